@@ -1,0 +1,1 @@
+"""Atomic, sticky, differentially private statistics across hospital sites."""

@@ -1,0 +1,1 @@
+"""Local cluster launcher and synthetic data."""

@@ -1,0 +1,1 @@
+"""Sans-IO Raft with recovery from old and empty disks."""

@@ -1,0 +1,1 @@
+"""Admission, commit driver and HTTP API."""

@@ -1,0 +1,1 @@
+"""Costs, keystream, samplers and intervals."""

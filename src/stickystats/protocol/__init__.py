@@ -1,0 +1,1 @@
+"""Messages, roster, seal and release document."""

@@ -1,0 +1,1 @@
+"""Schema, parser, canonical form and identities."""

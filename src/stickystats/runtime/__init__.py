@@ -1,0 +1,1 @@
+"""Event loop, TLS transport, disk and metrics: hosts a replicated state machine."""

@@ -1,0 +1,1 @@
+"""Site ledger, commit participant and steward operations."""

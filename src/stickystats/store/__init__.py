@@ -1,0 +1,1 @@
+"""Ingest, snapshot files and scan."""
