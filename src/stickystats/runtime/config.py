@@ -1,0 +1,133 @@
+"""Configuration files of a replica (`node.toml`) and of a group's commands (`group.toml`).
+
+Relative paths are resolved against the file's directory, so a group's directory can be moved.
+"""
+
+import os
+import tomllib
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+CONFIG_FORMAT = 1
+COORDINATOR_GROUP = "coordinator"
+NODE_CONFIG_NAME = "node.toml"
+GROUP_CONFIG_NAME = "group.toml"
+
+Role = Literal["site", "coordinator"]
+ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
+
+
+class ConfigError(ValueError):
+    """A configuration file is missing or invalid."""
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Everything that one replica process needs. Addresses are "host:port"."""
+
+    name: str
+    group: str
+    role: Role
+    peers: dict[str, str]  # The group port of every replica of `group`, this one included.
+    data_directory: Path
+    witness_path: Path
+    certificate_file: Path
+    key_file: Path
+    authority_file: Path
+    genesis_file: Path
+    listen_host: str | None = None  # The interface to bind, if it is not the advertised host.
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+
+    # Sites only.
+    coordinators: dict[str, str] = {}
+    coordinator_authority_file: Path | None = None
+    keys_file: Path | None = None
+    fault_rate: float = 0.0
+    proxy: str | None = None  # "http://[user:password@]host:port" of an HTTP CONNECT proxy.
+
+    # Coordinators only. The API uses TLS if and only if `api_certificate_file` is set.
+    site_address: str | None = None
+    api_address: str | None = None
+    api_certificate_file: Path | None = None
+    api_key_file: Path | None = None
+
+    def __post_init__(self) -> None:
+        if self.name not in self.peers:
+            raise ValueError(f"peers {sorted(self.peers)} does not contain name {self.name!r}")
+        if (self.role == "coordinator") != (self.group == COORDINATOR_GROUP):
+            raise ValueError(f"group {self.group!r} is not valid for role {self.role!r}")
+        if not 0 <= self.fault_rate < 1:
+            raise ValueError(f"fault_rate must be in [0, 1), got {self.fault_rate}")
+        for address in (*self.peers.values(), *self.coordinators.values()):
+            parse_address(address)
+
+    def get_bind_address(self, address: str) -> tuple[str, int]:
+        """Return the (host, port) to listen on for the advertised `address`."""
+        host, port = parse_address(address)
+        return self.listen_host or host, port
+
+
+class GroupConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What a steward's or operator's command needs to call the replicas of one group."""
+
+    group: str
+    role: Role
+    peers: dict[str, str]
+    certificate_file: Path  # The group's "admin" certificate.
+    key_file: Path
+    authority_file: Path
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split "host:port" or "[ipv6]:port"."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"address must be HOST:PORT with a port in 1..65535, got {address!r}")
+    return host.strip("[]"), int(port)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def load_node_config(path: Path | str) -> NodeConfig:
+    return _load_config(Path(path), NodeConfig)
+
+
+def load_group_config(directory: Path | str) -> GroupConfig:
+    """Load `group.toml` from a site's or the coordinator's `directory`."""
+    return _load_config(Path(directory) / GROUP_CONFIG_NAME, GroupConfig)
+
+
+def encode_config(config: NodeConfig | GroupConfig, directory: Path) -> str:
+    """Return `config` as TOML for a file in `directory`; paths in its group become relative."""
+    import tomli_w
+
+    group_directory = directory if isinstance(config, GroupConfig) else directory.parent
+
+    def encode_path(path: Path) -> str:
+        is_inside = path.is_relative_to(group_directory)
+        return os.path.relpath(path, directory) if is_inside else str(path)
+
+    fields = msgspec.to_builtins(config, enc_hook=encode_path)
+    present = {name: value for name, value in fields.items() if value not in (None, {})}
+    return tomli_w.dumps({"format": CONFIG_FORMAT, **present})
+
+
+def _load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
+    directory = path.resolve().parent
+
+    def decode_path(_: type, value: str) -> Path:
+        return Path(os.path.normpath(directory / value))
+
+    try:
+        fields = tomllib.loads(path.read_text(encoding="utf-8"))
+        config_format = fields.pop("format", None)
+        if config_format != CONFIG_FORMAT:
+            raise ValueError(f"format is {config_format!r}; this version reads {CONFIG_FORMAT}")
+        return msgspec.convert(fields, config_type, dec_hook=decode_path)
+    except OSError as error:
+        raise ConfigError(f"cannot read configuration file {path}: {error.strerror}") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise ConfigError(f"invalid configuration file {path}: {error}") from error
