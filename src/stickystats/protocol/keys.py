@@ -1,0 +1,59 @@
+"""A site's secret keys, which its replicas share and which never leave the site."""
+
+import secrets
+from typing import Annotated
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from stickystats.protocol.roster import Member
+
+KEYS_FORMAT = 1
+KEY_SIZE_BYTES = 32
+
+SecretKey = Annotated[bytes, msgspec.Meta(min_length=KEY_SIZE_BYTES, max_length=KEY_SIZE_BYTES)]
+
+
+class SiteKeys(msgspec.Struct, frozen=True):
+    """The noise PRF key, the Ed25519 private key and the X25519 private key."""
+
+    noise_key: SecretKey
+    signing_key: SecretKey
+    exchange_key: SecretKey
+
+    def __repr__(self) -> str:
+        return "SiteKeys(<redacted>)"
+
+
+class _KeysFile(msgspec.Struct):
+    format: int
+    keys: msgspec.Raw
+
+
+def generate_site_keys() -> SiteKeys:
+    return SiteKeys(*(secrets.token_bytes(KEY_SIZE_BYTES) for _ in range(3)))
+
+
+def get_member(name: str, keys: SiteKeys) -> Member:
+    """Return the roster entry of the site `name`: the public halves of `keys`."""
+    return Member(
+        name,
+        Ed25519PrivateKey.from_private_bytes(keys.signing_key).public_key().public_bytes_raw(),
+        X25519PrivateKey.from_private_bytes(keys.exchange_key).public_key().public_bytes_raw(),
+    )
+
+
+def encode_site_keys(keys: SiteKeys) -> bytes:
+    """Return the content of a site's `keys_file`."""
+    return msgspec.json.encode({"format": KEYS_FORMAT, "keys": keys}) + b"\n"
+
+
+def decode_site_keys(content: bytes) -> SiteKeys:
+    """Parse a `keys_file`; raise ValueError if it is malformed or has another format."""
+    keys_file = msgspec.json.decode(content, type=_KeysFile)
+    if keys_file.format != KEYS_FORMAT:
+        raise ValueError(
+            f"keys file has format {keys_file.format}; this version reads format {KEYS_FORMAT}"
+        )
+    return msgspec.json.decode(keys_file.keys, type=SiteKeys)
