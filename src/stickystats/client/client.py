@@ -1,0 +1,266 @@
+"""The Python client."""
+
+import copy
+import math
+import os
+import sys
+import time
+import tomllib
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar, Unpack
+from urllib.parse import quote
+
+import msgspec
+
+from stickystats.client.connections import ConnectionPool, Response
+from stickystats.client.errors import (
+    ConfigurationError,
+    ReleasePending,
+    Unavailable,
+    UnsupportedFormat,
+)
+from stickystats.client.release import Release
+from stickystats.client.resources import Analyst, Credentials, Dataset, Pending
+from stickystats.client.statistics import (
+    Axes,
+    Count,
+    Histogram,
+    Mean,
+    Number,
+    Statistic,
+    StatisticOptions,
+    Variance,
+    encode_request,
+)
+
+CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
+# Long-polls stay short, because their length bounds the time to detect a paused coordinator.
+FIRST_WAIT_S = 1.0
+POLL_WAIT_S = 5.0
+
+T = TypeVar("T")
+ProgressCallback = Callable[[Pending], None]
+
+
+class _Config(msgspec.Struct):
+    urls: list[str]
+    token: str
+    ca_file: str | None = None
+
+
+def print_progress(pending: Pending) -> None:
+    """The default progress callback: one line on standard error."""
+    sites = ", ".join(pending.waiting_for) or "the coordinator"
+    print(f"release {pending.id[:12]} is waiting for {sites}", file=sys.stderr)
+
+
+class Client:
+    """A thread-safe client of one network's coordinators.
+
+    `timeout_s` bounds the wait for a release (`None`: no bound), and `retry_timeout_s` the retries
+    of one call while no coordinator serves it. `on_progress` is called whenever the set of sites
+    that a pending release waits for changes.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ca_file: str | os.PathLike[str] | None = None,
+        *,
+        timeout_s: float | None = None,
+        retry_timeout_s: float = 30.0,
+        on_progress: ProgressCallback | None = print_progress,
+        purpose: str | None = None,
+    ) -> None:
+        self._pool = ConnectionPool(urls, token, ca_file)
+        self._pinned_snapshots: dict[str, str] = {}
+        self.timeout_s = timeout_s
+        self.retry_timeout_s = retry_timeout_s
+        self.on_progress = on_progress
+        self.purpose = purpose
+
+    @classmethod
+    def from_config(cls, path: str | os.PathLike[str] | None = None, **options: Any) -> Self:
+        """Read `urls`, `token` and `ca_file` from the TOML file `path` or $STICKYSTATS_CONFIG.
+
+        `options` are the constructor's keyword arguments, and override the file.
+        """
+        path = path or os.environ.get(CONFIG_VARIABLE)
+        if not path:
+            raise ConfigurationError(
+                f"no client configuration: give the path of client.toml, or set {CONFIG_VARIABLE}"
+            )
+        try:
+            with open(path, "rb") as file:
+                config = msgspec.convert(tomllib.load(file), _Config)
+        except (OSError, ValueError) as error:
+            raise ConfigurationError(f"cannot read client configuration {path}: {error}") from None
+        ca_file = Path(path).parent / config.ca_file if config.ca_file else None
+        return cls(**{"urls": config.urls, "token": config.token, "ca_file": ca_file, **options})
+
+    def close(self) -> None:
+        self._pool.close_connections()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def pin_snapshot(self, dataset: str, snapshot: str | None = None) -> Self:
+        """Return a client whose requests on `dataset` use `snapshot` (default: the current one)."""
+        snapshot = snapshot or self.get_dataset(dataset).snapshot
+        if snapshot is None:
+            raise Unavailable(f"dataset {dataset!r} has no snapshot until every site publishes")
+        pinned = copy.copy(self)
+        pinned._pinned_snapshots = {**self._pinned_snapshots, dataset: snapshot}
+        return pinned
+
+    def count(self, dataset: str, **options: Unpack[StatisticOptions]) -> Release:
+        return self.release(dataset, [Count(**options)])
+
+    def histogram(self, dataset: str, by: Axes, **options: Unpack[StatisticOptions]) -> Release:
+        return self.release(dataset, [Histogram(by, **options)])
+
+    def mean(
+        self,
+        dataset: str,
+        column: str,
+        lower: Number | None = None,
+        upper: Number | None = None,
+        by: Axes | None = None,
+        **options: Unpack[StatisticOptions],
+    ) -> Release:
+        return self.release(dataset, [Mean(column, lower, upper, by, **options)])
+
+    def variance(
+        self,
+        dataset: str,
+        column: str,
+        lower: Number | None = None,
+        upper: Number | None = None,
+        by: Axes | None = None,
+        **options: Unpack[StatisticOptions],
+    ) -> Release:
+        return self.release(dataset, [Variance(column, lower, upper, by, **options)])
+
+    def release(
+        self,
+        dataset: str,
+        statistics: Sequence[Statistic],
+        *,
+        snapshot: str | None = None,
+        purpose: str | None = None,
+        idempotency_key: str | None = None,
+    ) -> Release:
+        """Request `statistics` atomically and wait for the document."""
+        snapshot = snapshot or self._pinned_snapshots.get(dataset)
+        body = encode_request(dataset, statistics, snapshot, purpose or self.purpose)
+        # Without a key, a retry after a rotation would resolve a new snapshot and pay again. A
+        # pinned request is idempotent by itself, and needs no log write if it is a repeat.
+        if idempotency_key is None and snapshot is None:
+            idempotency_key = os.urandom(16).hex()
+        headers = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
+        return self._wait_for_release("POST", "/v1/releases", body, headers)
+
+    def get_release(self, release_id: str) -> Release:
+        """Return a saved release, or wait for a pending one."""
+        return self._wait_for_release("GET", _build_path("releases", release_id))
+
+    def get_dataset(self, name: str) -> Dataset:
+        return self._call("GET", _build_path("datasets", name), Dataset)
+
+    def list_datasets(self) -> list[Dataset]:
+        return self._call("GET", "/v1/datasets", dict[str, list[Dataset]])["datasets"]
+
+    def get_roster(self, roster_id: str) -> dict[str, Any]:
+        """Return the site names and public keys of the roster that a document names."""
+        return self._call("GET", _build_path("rosters", roster_id), dict[str, Any])
+
+    def create_analyst(
+        self,
+        name: str,
+        quota: Mapping[str, Number] | None = None,
+        *,
+        is_administrator: bool = False,
+    ) -> Credentials:
+        fields = {"name": name, "quota": dict(quota or {}), "is_administrator": is_administrator}
+        return self._call("POST", "/v1/analysts", Credentials, fields)
+
+    def get_analyst(self, name: str | None = None) -> Analyst:
+        """Return the analyst `name` (default: the caller) with quotas and token ids."""
+        path = "/v1/me" if name is None else _build_path("analysts", name)
+        return self._call("GET", path, Analyst)
+
+    def list_analysts(self) -> list[Analyst]:
+        return self._call("GET", "/v1/analysts", dict[str, list[Analyst]])["analysts"]
+
+    def set_quota(self, name: str, quota: Mapping[str, Number | None]) -> Analyst:
+        """Set the quotas of the datasets in `quota`; `None` removes a dataset's limit."""
+        return self._call("PATCH", _build_path("analysts", name), Analyst, {"quota": dict(quota)})
+
+    def create_token(self, name: str) -> Credentials:
+        return self._call("POST", _build_path("analysts", name, "tokens"), Credentials)
+
+    def revoke_token(self, name: str, token_id: str) -> Analyst:
+        return self._call("DELETE", _build_path("analysts", name, "tokens", token_id), Analyst)
+
+    def revoke_analyst(self, name: str) -> Analyst:
+        """Revoke all tokens of `name`. The name and its charges remain, for the audit trail."""
+        return self._call("DELETE", _build_path("analysts", name, "tokens"), Analyst)
+
+    def _call(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
+        response = self._pool.send_request(
+            method,
+            path,
+            None if fields is None else msgspec.json.encode(fields),
+            headers={"Idempotency-Key": os.urandom(16).hex()} if method == "POST" else None,
+            deadline_s=time.monotonic() + self.retry_timeout_s,
+        )
+        return _decode_response(response, response_type)
+
+    def _wait_for_release(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Release:
+        deadline_s = math.inf if self.timeout_s is None else time.monotonic() + self.timeout_s
+        wait_s = FIRST_WAIT_S
+        reported: Pending | None = None
+        while True:
+            now_s = time.monotonic()
+            wait_s = max(0.0, min(wait_s, deadline_s - now_s))
+            response = self._pool.send_request(
+                method,
+                f"{path}?wait={wait_s:.3f}",
+                body,
+                headers=headers,
+                wait_s=wait_s,
+                deadline_s=min(deadline_s, now_s + self.retry_timeout_s),
+            )
+            if response.status == 200:
+                return Release(response.body)
+            pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
+            if response.status == 202:
+                if time.monotonic() >= deadline_s:
+                    raise ReleasePending(pending.id, pending.waiting_for)
+                if self.on_progress is not None and pending != reported:
+                    self.on_progress(pending)
+                reported = pending
+            method, path, body, headers = "GET", _build_path("releases", pending.id), None, None
+            wait_s = POLL_WAIT_S
+
+
+def _build_path(*segments: str) -> str:
+    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+def _decode_response(response: Response, response_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(response.body, type=response_type)
+    except msgspec.DecodeError as error:
+        raise UnsupportedFormat(f"unexpected HTTP {response.status} response: {error}") from None

@@ -1,0 +1,127 @@
+"""The client's exceptions: one class per problem `code` of the HTTP API."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+
+class ClientError(Exception):
+    """The base class of every exception that the client raises."""
+
+
+class ConfigurationError(ClientError):
+    """The client configuration is missing or invalid, or a server certificate is untrusted."""
+
+
+class UnsupportedFormat(ClientError):
+    """A response is not in a format that this version reads."""
+
+
+class ReleasePending(ClientError):
+    """The timeout expired. The request is durable; `get_release(release_id)` resumes the wait."""
+
+    def __init__(self, release_id: str, waiting_for: Sequence[str]) -> None:
+        super().__init__(release_id, tuple(waiting_for))
+        self.release_id = release_id
+        self.waiting_for = tuple(waiting_for)
+
+    def __str__(self) -> str:
+        sites = f", waiting for {', '.join(self.waiting_for)}" if self.waiting_for else ""
+        return f"release {self.release_id} is pending{sites}; it finishes without the client"
+
+
+class ApiError(ClientError):
+    """An error response. `sites` names the sites that refused, if any did."""
+
+    code = "error"
+
+    def __init__(self, detail: str, status: int = 0, sites: Sequence[str] = ()) -> None:
+        super().__init__(detail)
+        self.detail = detail
+        self.status = status
+        self.sites = tuple(sites)
+
+
+class InvalidRequest(ApiError):
+    code = "invalid_request"
+
+
+class Unauthenticated(ApiError):
+    code = "unauthenticated"
+
+
+class Forbidden(ApiError):
+    code = "forbidden"
+
+
+class NotFound(ApiError):
+    code = "not_found"
+
+
+class AlreadyExists(ApiError):
+    code = "already_exists"
+
+
+class TooLarge(ApiError):
+    code = "too_large"
+
+
+class RateLimited(ApiError):
+    code = "rate_limited"
+
+
+class Unavailable(ApiError):
+    code = "unavailable"
+
+
+class Refused(ApiError):
+    """Nothing was charged. The same request succeeds once the cause is gone."""
+
+
+class BudgetExceeded(Refused):
+    code = "budget_exceeded"
+
+
+class QuotaExceeded(Refused):
+    code = "quota_exceeded"
+
+
+class DataDrift(Refused):
+    code = "data_drift"
+
+
+class SnapshotRetired(Refused):
+    code = "snapshot_retired"
+
+
+class SitePolicy(Refused):
+    code = "site_policy"
+
+
+class IdempotencyConflict(Refused):
+    code = "idempotency_conflict"
+
+
+_ERROR_CLASSES = {
+    error_class.code: error_class
+    for error_class in (*ApiError.__subclasses__(), *Refused.__subclasses__())
+    if error_class is not Refused
+}
+
+
+class _Problem(msgspec.Struct):
+    code: str
+    detail: str
+    sites: tuple[str, ...] = ()
+
+
+def decode_problem(status: int, body: bytes) -> ApiError:
+    """Return the exception for an error response, which may come from a reverse proxy."""
+    try:
+        problem = msgspec.json.decode(body, type=_Problem)
+    except msgspec.DecodeError:
+        return ApiError(f"HTTP {status} without a problem document: {body[:200]!r}", status)
+    error_class = _ERROR_CLASSES.get(problem.code, Refused if status == 409 else ApiError)
+    error = error_class(problem.detail, status, problem.sites)
+    error.code = problem.code
+    return error

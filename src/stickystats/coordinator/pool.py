@@ -1,0 +1,227 @@
+"""A pool of worker processes for CPU-bound jobs, so that the event loop never runs one.
+
+`concurrent.futures.ProcessPoolExecutor` is unsuitable: one dead worker breaks the whole executor,
+its workers outlive a parent that gets SIGKILL, and its single queue puts small jobs behind heavy
+ones. Here each worker is a fresh interpreter whose only inherited descriptors are one socket and
+standard error, and it exits when that socket closes.
+"""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+logger = logging.getLogger(__name__)
+
+MAX_WORKER_COUNT = 12
+MIN_WORKER_COUNT = 2  # One for heavy jobs, and one that heavy jobs never occupy.
+MAX_QUEUED_JOBS = 20_000
+MAX_JOB_ATTEMPTS = 2
+IDLE_TIMEOUT_S = 300.0
+RESTART_DELAY_S = 1.0
+_STREAM_BUFFER_BYTES = 4 << 20
+_LENGTH = struct.Struct("<Q")
+
+
+class WorkerError(Exception):
+    """The queue is full, or every worker that ran the job died."""
+
+
+@dataclass(slots=True)
+class _Job:
+    payload: bytes
+    is_heavy: bool
+    result: asyncio.Future[bytes]
+    attempt_count: int = 0
+
+
+def get_default_worker_count() -> int:
+    cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    return max(MIN_WORKER_COUNT, min(cores, MAX_WORKER_COUNT))
+
+
+class WorkerPool:
+    """Runs jobs in `python -m module_name` processes, which must call `serve_jobs`."""
+
+    def __init__(self, module_name: str, max_worker_count: int | None = None) -> None:
+        self._module_name = module_name
+        self._max_worker_count = max_worker_count or get_default_worker_count()
+        self._small_jobs: deque[_Job] = deque()
+        self._heavy_jobs: deque[_Job] = deque()
+        self._tasks: set[asyncio.Task[None]] = set()
+        # A stack, so that the busiest workers stay warm and the others reach their idle timeout.
+        self._idle_workers: list[asyncio.Future[_Job]] = []
+        self._starting_count = 0
+        self._ready_count = 0
+        self._running_heavy_count = 0
+        self._is_closed = False
+
+    async def run_job(self, payload: bytes, *, is_heavy: bool) -> bytes:
+        if len(self._small_jobs) + len(self._heavy_jobs) >= MAX_QUEUED_JOBS:
+            raise WorkerError(f"{MAX_QUEUED_JOBS} jobs are already queued")
+        job = _Job(payload, is_heavy, asyncio.get_running_loop().create_future())
+        (self._heavy_jobs if is_heavy else self._small_jobs).append(job)
+        self.start_workers()
+        self._dispatch_jobs()
+        return await job.result
+
+    def start_workers(self) -> None:
+        """Start the minimum number of workers, if they are not running."""
+        while not self._is_closed and self._starting_count + self._ready_count < MIN_WORKER_COUNT:
+            self._start_worker()
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for job in (*self._small_jobs, *self._heavy_jobs):
+            job.result.cancel()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_worker(self) -> None:
+        self._starting_count += 1
+        task = asyncio.create_task(self._run_worker())
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _dispatch_jobs(self) -> None:
+        while self._idle_workers and (job := self._take_job()) is not None:
+            self._idle_workers.pop().set_result(job)
+        has_backlog = self._small_jobs or self._heavy_jobs
+        can_grow = not self._starting_count and self._ready_count < self._max_worker_count
+        if has_backlog and can_grow and not self._is_closed:
+            self._start_worker()
+
+    def _take_job(self) -> _Job | None:
+        # Heavy jobs go first, or a steady flow of small ones would starve them.
+        if self._heavy_jobs and self._running_heavy_count < self._ready_count // 2:
+            self._running_heavy_count += 1
+            return self._heavy_jobs.popleft()
+        if self._small_jobs:
+            return self._small_jobs.popleft()
+        if self._heavy_jobs and self._running_heavy_count < self._ready_count - 1:
+            self._running_heavy_count += 1
+            return self._heavy_jobs.popleft()
+        return None
+
+    async def _wait_for_job(self) -> _Job | None:
+        """Return the next job, or `None` after the idle timeout."""
+        assignment: asyncio.Future[_Job] = asyncio.get_running_loop().create_future()
+        self._idle_workers.append(assignment)
+        self._dispatch_jobs()
+        await asyncio.wait([assignment], timeout=IDLE_TIMEOUT_S)
+        if assignment.done():
+            return assignment.result()
+        self._idle_workers.remove(assignment)
+        return None
+
+    async def _run_worker(self) -> None:
+        worker = _Worker()
+        try:
+            try:
+                await worker.start(self._module_name)
+            except (OSError, EOFError) as error:
+                logger.error("a worker process failed to start: %r", error)
+                await asyncio.sleep(RESTART_DELAY_S)
+                return
+            finally:
+                self._starting_count -= 1
+            self._ready_count += 1
+            try:
+                while (job := await self._wait_for_job()) and await self._execute_job(worker, job):
+                    pass
+            finally:
+                self._ready_count -= 1
+        finally:
+            worker.stop()
+            if not self._is_closed:
+                self._dispatch_jobs()
+
+    async def _execute_job(self, worker: "_Worker", job: _Job) -> bool:
+        """Return whether the worker survived."""
+        try:
+            if job.result.done():
+                return True
+            if not worker.has_exited():
+                job.attempt_count += 1
+            reply = await worker.exchange_frames(job.payload)
+        except (OSError, EOFError) as error:
+            logger.warning("a worker process died: %r", error)
+            if job.attempt_count < MAX_JOB_ATTEMPTS:
+                (self._heavy_jobs if job.is_heavy else self._small_jobs).appendleft(job)
+            elif not job.result.done():
+                job.result.set_exception(WorkerError(f"{job.attempt_count} workers died on a job"))
+            return False
+        finally:
+            self._running_heavy_count -= job.is_heavy
+        if not job.result.done():
+            job.result.set_result(reply)
+        return True
+
+
+class _Worker:
+    """The parent's end of one worker process."""
+
+    _process: subprocess.Popen[bytes] | None = None
+    _writer: asyncio.StreamWriter | None = None
+
+    async def start(self, module_name: str) -> None:
+        parent_socket, child_socket = socket.socketpair()
+        with child_socket:
+            self._reader, self._writer = await asyncio.open_unix_connection(
+                sock=parent_socket, limit=_STREAM_BUFFER_BYTES
+            )
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", module_name],
+                stdin=child_socket,
+                stdout=subprocess.DEVNULL,
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            )
+        await self._read_frame()
+
+    def has_exited(self) -> bool:
+        return self._reader.at_eof()
+
+    async def exchange_frames(self, payload: bytes) -> bytes:
+        if self._writer is None or self._writer.is_closing() or self.has_exited():
+            raise EOFError("the worker exited while it was idle")
+        self._writer.writelines([_LENGTH.pack(len(payload)), payload])
+        return await self._read_frame()
+
+    def stop(self) -> None:
+        if self._writer is not None:
+            self._writer.close()
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+
+    async def _read_frame(self) -> bytes:
+        (size_bytes,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
+        return await self._reader.readexactly(size_bytes)
+
+
+def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
+    """The main loop of a worker process. Returns when the parent exits."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
+    with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:
+        reply = b""  # The first frame tells the parent that the imports have finished.
+        try:
+            while True:
+                connection.sendall(_LENGTH.pack(len(reply)) + reply)
+                header = file.read(_LENGTH.size)
+                if len(header) < _LENGTH.size:
+                    return
+                (size_bytes,) = _LENGTH.unpack(header)
+                payload = file.read(size_bytes)
+                if len(payload) < size_bytes:
+                    return
+                reply = handle_job(payload)
+        except ConnectionError:
+            return
