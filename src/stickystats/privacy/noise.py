@@ -1,0 +1,125 @@
+"""Keyed, exact noise: a SHAKE-256 keystream feeds the integer samplers in `_sampler.c`.
+
+The keystream input, the rounding of the scale and the samplers are frozen by golden vectors.
+A change to any of them would give a second draw for a released statistic.
+"""
+
+import hashlib
+import hmac
+import math
+import struct
+from fractions import Fraction
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickystats.privacy._sampler import fill_noise
+from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, format_cost
+
+NOISE_KEY_SIZE_BYTES = 32
+# At this scale a value exceeds 2**53 with probability exp(-128), so 1,000 values fit in int64.
+MAX_SCALE = 2**46
+# The floor for the Laplace scale and for sigma**2. Noise is then nonzero with probability below
+# exp(-32,000), so raising a smaller parameter to it has no observable effect.
+_MIN_PARAMETER = Fraction(1, 2**16)
+_SIGNIFICANT_BITS = 24
+
+_KEYSTREAM_LABEL = b"stickystats/noise/1"
+_KEY_CHECK_LABEL = b"stickystats/noise-key-check/1"
+_FIELD_SIZES = struct.Struct(">5Q")
+
+
+class Distribution(NamedTuple):
+    """The sampler's parameters; `_sampler.pyi` defines them."""
+
+    numerator: int
+    shift: int
+    proposal_scale: int
+
+    @property
+    def parameter(self) -> Fraction:
+        """The Laplace scale, or the Gaussian's sigma**2, after rounding up."""
+        return Fraction(self.numerator * (self.proposal_scale or 1), 1 << self.shift)
+
+
+def check_noise_scale(cost: Cost, sensitivity: int) -> None:
+    """Raise ValueError unless the noise, even pooled over 1,000 sites, fits in int64."""
+    if cost.amount <= 0 or sensitivity <= 0:
+        raise ValueError(f"{format_cost(cost)} and sensitivity={sensitivity} must be positive")
+    if cost.unit == "epsilon":
+        is_too_large = sensitivity * AMOUNT_SCALE > MAX_SCALE * cost.amount
+    else:
+        is_too_large = sensitivity**2 * AMOUNT_SCALE > MAX_SCALE**2 * 2 * cost.amount
+    if is_too_large:
+        raise ValueError(
+            f"{format_cost(cost)} with sensitivity={sensitivity} gives a noise scale above 2**46; "
+            f"raise {cost.unit} or narrow the interval from lower to upper"
+        )
+
+
+@lru_cache(maxsize=4096)
+def get_distribution(cost: Cost, sensitivity: int) -> Distribution:
+    """Return the distribution for `cost`, its parameter rounded up by less than 2**-23 of itself.
+
+    Epsilon gives Laplace scale sensitivity / epsilon. Rho gives sigma**2 = sensitivity**2 / 2 rho.
+    """
+    check_noise_scale(cost, sensitivity)
+    if cost.unit == "epsilon":
+        scale = Fraction(sensitivity * AMOUNT_SCALE, cost.amount)
+        return Distribution(*_round_up_to_dyadic(max(scale, _MIN_PARAMETER)), proposal_scale=0)
+    variance = max(Fraction(sensitivity**2 * AMOUNT_SCALE, 2 * cost.amount), _MIN_PARAMETER)
+    proposal_scale = math.isqrt(math.floor(variance)) + 1
+    return Distribution(*_round_up_to_dyadic(variance / proposal_scale), proposal_scale)
+
+
+def _round_up_to_dyadic(value: Fraction) -> tuple[int, int]:
+    """Return (numerator, shift) with numerator / 2**shift >= value, in lowest terms."""
+    exponent = math.floor(value / _MIN_PARAMETER).bit_length() - 16
+    denominator = 1 << max(_SIGNIFICANT_BITS - exponent, 0)
+    rounded = Fraction(math.ceil(value * denominator), denominator)
+    return rounded.numerator, rounded.denominator.bit_length() - 1
+
+
+def sample_noise(
+    noise_key: bytes,
+    draw_id: bytes,
+    fingerprint: bytes,
+    cost: Cost,
+    sensitivity: int,
+    value_count: int,
+) -> NDArray[np.int64]:
+    """Return `value_count` independent noise values; value i does not depend on `value_count`."""
+    if len(noise_key) != NOISE_KEY_SIZE_BYTES:
+        raise ValueError(f"noise_key has {len(noise_key)} bytes, expected {NOISE_KEY_SIZE_BYTES}")
+    distribution = get_distribution(cost, sensitivity)
+    # The draw id already covers the parameters. They are repeated here because two noise scales
+    # from one keystream reveal the true value.
+    parameters = f"{cost.unit}:{cost.amount}:{sensitivity}".encode()
+    fields = (_KEYSTREAM_LABEL, noise_key, draw_id, fingerprint, parameters)
+    keystream = hashlib.shake_256(_FIELD_SIZES.pack(*map(len, fields)) + b"".join(fields))
+
+    noise = np.empty(value_count, dtype=np.int64)
+    size_bytes = _estimate_bytes_per_value(distribution) * value_count + 96
+    # A longer digest extends a shorter one, so the estimate affects speed and never the result.
+    while not fill_noise(noise, keystream.digest(size_bytes), *distribution):
+        size_bytes *= 2
+    return noise
+
+
+@lru_cache(maxsize=4096)
+def _estimate_bytes_per_value(distribution: Distribution) -> int:
+    """Return slightly more than the mean number of keystream bytes that one value consumes."""
+    numerator, shift, proposal_scale = distribution
+    word_size_bytes = ((proposal_scale or numerator).bit_length() + 15) // 8
+    scale = proposal_scale or numerator / 2**shift
+    laplace_size_bytes = (1.6 * word_size_bytes + 6.5) * 2 / (1 + math.exp(-1 / scale))
+    if not proposal_scale:
+        return math.ceil(1.02 * laplace_size_bytes)
+    return math.ceil((laplace_size_bytes + 1.6) * (1.33 + 0.95 / proposal_scale**2))
+
+
+def get_key_check_value(noise_key: bytes) -> bytes:
+    """Return a public value that identifies `noise_key` and reveals nothing about the noise."""
+    return hmac.digest(noise_key, _KEY_CHECK_LABEL, "sha256")

@@ -1,0 +1,133 @@
+/* Renders a table of fixed-point numbers as a JSON array, without a Python object per number.
+ * The output is part of the document format, so it depends on no library's float formatting. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+#define MAX_COLUMNS 16
+#define MAX_PLACES 64
+/* Below this count, handing over the GIL costs more than the formatting. */
+#define MIN_VALUES_TO_RELEASE_GIL 65536
+
+typedef struct {
+    const char *text;
+    Py_ssize_t size_bytes;
+} Literal;
+
+/* A row is literals[0], number 0, literals[1], number 1, ..., literals[column_count]. */
+typedef struct {
+    Literal literals[MAX_COLUMNS + 1];
+    int places[MAX_COLUMNS];
+    Py_ssize_t column_count;
+    Py_ssize_t max_row_size_bytes;
+} RowFormat;
+
+static inline char *write_literal(char *output, Literal literal) {
+    for (Py_ssize_t index = 0; index < literal.size_bytes; index++) *output++ = literal.text[index];
+    return output;
+}
+
+static inline char *write_number(char *output, int64_t value, int places) {
+    if (places > 0 && value == INT64_MIN) return write_literal(output, (Literal){"null", 4});
+    uint64_t magnitude = value < 0 ? -(uint64_t)value : (uint64_t)value;
+    *output = '-';
+    output += value < 0;
+    for (; places > 1 && magnitude % 10 == 0; places--) magnitude /= 10;
+
+    char digits[MAX_PLACES + 24];
+    char *const end = digits + sizeof digits;
+    char *start = end;
+    for (int index = 0; index < places; index++, magnitude /= 10) *--start = '0' + magnitude % 10;
+    if (places > 0) *--start = '.';
+    do {
+        *--start = '0' + magnitude % 10;
+    } while (magnitude /= 10);
+    return write_literal(output, (Literal){start, end - start});
+}
+
+static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
+                        const RowFormat *format) {
+    *output++ = '[';
+    for (Py_ssize_t row = 0; row < row_count; row++) {
+        if (row > 0) *output++ = ',';
+        for (Py_ssize_t column = 0; column < format->column_count; column++) {
+            int64_t value;
+            memcpy(&value, table, sizeof value);
+            table += sizeof value;
+            output = write_literal(output, format->literals[column]);
+            output = write_number(output, value, format->places[column]);
+        }
+        output = write_literal(output, format->literals[format->column_count]);
+    }
+    *output++ = ']';
+    return output;
+}
+
+/* Splits `template` at each '%'. Returns -1 with an exception set if the arguments disagree. */
+static int parse_format(Literal template, Literal places, RowFormat *format) {
+    format->column_count = places.size_bytes;
+    format->max_row_size_bytes = template.size_bytes + 1;
+    if (format->column_count < 1 || format->column_count > MAX_COLUMNS) goto invalid;
+    const char *start = template.text, *end = template.text + template.size_bytes;
+    for (Py_ssize_t column = 0; column < format->column_count; column++) {
+        const char *placeholder = memchr(start, '%', end - start);
+        format->places[column] = (uint8_t)places.text[column];
+        if (placeholder == NULL || format->places[column] > MAX_PLACES) goto invalid;
+        format->literals[column] = (Literal){start, placeholder - start};
+        format->max_row_size_bytes += format->places[column] + 22;
+        start = placeholder + 1;
+    }
+    format->literals[format->column_count] = (Literal){start, end - start};
+    if (memchr(start, '%', end - start) == NULL) return 0;
+invalid:
+    PyErr_Format(PyExc_ValueError,
+                 "expected 1 to %d placeholders in template, each with at most %d places",
+                 MAX_COLUMNS, MAX_PLACES);
+    return -1;
+}
+
+static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
+    Py_ssize_t row_size_bytes = format->column_count * (Py_ssize_t)sizeof(int64_t);
+    Py_ssize_t row_count = table->len / row_size_bytes;
+    if (table->len % row_size_bytes) {
+        return PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
+                            table->len, row_size_bytes);
+    }
+    if (row_count > (PY_SSIZE_T_MAX - 2) / format->max_row_size_bytes) return PyErr_NoMemory();
+    char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2);
+    if (buffer == NULL) return PyErr_NoMemory();
+
+    PyThreadState *thread =
+        row_count * format->column_count >= MIN_VALUES_TO_RELEASE_GIL ? PyEval_SaveThread() : NULL;
+    char *end = write_rows(buffer, table->buf, row_count, format);
+    if (thread) PyEval_RestoreThread(thread);
+
+    PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);
+    PyMem_Free(buffer);
+    return result;
+}
+
+static PyObject *format_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer table;
+    Literal template, places;
+    if (!PyArg_ParseTuple(arguments, "y*y#y#", &table, &template.text, &template.size_bytes,
+                          &places.text, &places.size_bytes)) {
+        return NULL;
+    }
+    RowFormat format;
+    PyObject *result =
+        parse_format(template, places, &format) < 0 ? NULL : render_table(&table, &format);
+    PyBuffer_Release(&table);
+    return result;
+}
+
+static PyMethodDef methods[] = {
+    {"format_rows", format_rows, METH_VARARGS, "Render an int64 table as JSON; see _numbers.pyi."},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, .m_name = "_numbers", .m_size = 0, .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__numbers(void) { return PyModuleDef_Init(&definition); }

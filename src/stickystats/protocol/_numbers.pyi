@@ -1,0 +1,9 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def format_rows(table: NDArray[np.int64], template: bytes, places: bytes, /) -> bytes:
+    """Return a JSON array with one copy of `template` per row of the C-contiguous `table`.
+
+    Placeholder `%` number i becomes column i divided by 10**places[i], in plain decimal notation.
+    If places[i] > 0, trailing zeros are dropped down to one place, and -2**63 becomes null.
+    """
