@@ -1,0 +1,45 @@
+"""The errors that an invalid request raises, and helpers for their messages."""
+
+from collections.abc import Iterable
+from itertools import islice
+
+_MAX_QUOTED_LENGTH = 60
+_MAX_LISTED_NAMES = 20
+_MAX_COMPARED_NAMES = 2000
+
+
+class InvalidRequest(ValueError):
+    """A request or definition is malformed, or does not fit the schema."""
+
+
+class TooLarge(InvalidRequest):
+    """A request or definition exceeds a stated limit."""
+
+
+def check_limit(description: str, value: int, limit: int) -> None:
+    """Raise TooLarge if `value` exceeds `limit`."""
+    if value > limit:
+        raise TooLarge(f"{description} is {value:,}; the limit is {limit:,}")
+
+
+def quote_input(value: object) -> str:
+    """Return a short, printable rendering of untrusted input for an error message."""
+    if isinstance(value, list | dict):
+        return "an array" if isinstance(value, list) else "an object"
+    text = str(value)
+    if len(text) > _MAX_QUOTED_LENGTH:
+        text = text[:_MAX_QUOTED_LENGTH] + "..."
+    return repr(text) if isinstance(value, str) else text
+
+
+def suggest_name(name: str, valid_names: Iterable[str]) -> str:
+    """Return a message clause with the closest of `valid_names`, or else a list of them."""
+    from difflib import get_close_matches
+
+    names = list(islice(valid_names, _MAX_COMPARED_NAMES))
+    by_lower_case = {valid_name.lower(): valid_name for valid_name in names}
+    matches = get_close_matches(name[:_MAX_QUOTED_LENGTH].lower(), by_lower_case, n=1)
+    if matches:
+        return f"did you mean {by_lower_case[matches[0]]!r}?"
+    suffix = ", ..." if len(names) > _MAX_LISTED_NAMES else ""
+    return f"expected one of {', '.join(map(repr, names[:_MAX_LISTED_NAMES]))}{suffix}"

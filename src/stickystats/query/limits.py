@@ -1,0 +1,23 @@
+"""Limits on requests and definitions. Exceeding one raises TooLarge."""
+
+# Per request.
+MAX_BODY_BYTES = 1 << 20
+MAX_STATISTICS = 50
+MAX_CELLS = 20_000
+MAX_PURPOSE_LENGTH = 2000
+MAX_REQUEST_DEFINITION_BYTES = 4 << 20
+
+# Per statistic.
+MAX_AXES = 3
+MAX_CASES = 256
+MAX_DEFINITION_BYTES = 2 << 20
+MAX_PREDICATE_NODES = 8192
+# A variance sums values of up to (upper - lower)**2, which must not exceed 2**32.
+MAX_VARIANCE_WIDTH = 2**16
+
+# Per `where` or case.
+MAX_WHERE_BYTES = 64 << 10
+MAX_CODE_PATTERNS = 2000
+MAX_CODE_LENGTH = 256
+MAX_PARENTHESIS_DEPTH = 128
+MAX_PREDICATE_DEPTH = 48

@@ -1,0 +1,309 @@
+"""A dataset's schema: its columns and their declared domains, in TOML and JSON."""
+
+import re
+from collections.abc import Callable
+from decimal import Decimal
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
+from stickystats.query.units import (
+    MAX_SCALE,
+    MAX_WIDTH,
+    ColumnType,
+    convert_to_units,
+    format_units,
+)
+
+SCHEMA_FORMAT = 1
+MAX_COLUMNS = 2000
+MAX_CATEGORY_VALUES = 20_000
+MAX_VALUE_LENGTH = 256
+
+_DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+_COLUMN_NAME = re.compile(r"\w(?:[\w .-]{0,126}\w)?")
+_REQUIRED_FIELDS: dict[str, tuple[str, ...]] = {
+    "integer": ("min", "max"),
+    "decimal": ("scale", "min", "max"),
+    "date": ("min", "max"),
+    "boolean": (),
+    "category": ("values",),
+    "codes": (),
+}
+_CODES_FIELDS = ("ignore_characters", "ignore_case", "pattern")
+
+
+class InvalidSchema(ValueError):
+    """A schema is malformed, or is not an extension of its predecessor."""
+
+
+class Column(msgspec.Struct, frozen=True, dict=True):
+    """`minimum` and `maximum` are inclusive and in units, for every type but codes."""
+
+    name: str
+    type: ColumnType
+    nullable: bool = False
+    minimum: int = 0
+    maximum: int = 0
+    scale: int = 0
+    values: tuple[str, ...] = ()
+    ignore_characters: str = ""
+    ignore_case: bool = False
+    pattern: str | None = None
+
+    @cached_property
+    def value_indexes(self) -> dict[str, int]:
+        return {value: index for index, value in enumerate(self.values)}
+
+    @cached_property
+    def _match_pattern(self) -> Callable[[bytes], object]:
+        # RE2 runs in linear time: with backtracking, one code in a request could block a replica.
+        import re2  # type: ignore[import-untyped]
+
+        options = re2.Options()
+        options.case_sensitive = not self.ignore_case
+        options.never_capture = True
+        options.log_errors = False
+        try:
+            match: Callable[[bytes], object] = re2.compile(self.pattern, options).fullmatch
+        except re2.error as error:
+            raise InvalidSchema(f"pattern is not a valid RE2 expression: {error}") from None
+        return match
+
+
+class Schema(msgspec.Struct, frozen=True, dict=True):
+    dataset: str
+    key: str
+    columns: tuple[Column, ...]
+
+    @cached_property
+    def _columns_by_name(self) -> dict[str, Column]:
+        return {column.name.lower(): column for column in self.columns}
+
+    def get_column(self, name: str) -> Column:
+        """Look up a column, ignoring case. Raises InvalidRequest with a suggestion."""
+        column = self._columns_by_name.get(name.lower())
+        if column is not None:
+            return column
+        if name.lower() == self.key.lower():
+            raise InvalidRequest(f"column {self.key!r} is the key, which cannot be queried")
+        suggestion = suggest_name(name, (column.name for column in self.columns))
+        raise InvalidRequest(f"unknown column {quote_input(name)}; {suggestion}")
+
+
+def normalize_code(column: Column, text: str) -> str:
+    """Apply ignore_case (to upper case) and ignore_characters, and strip outer whitespace."""
+    ignored = column.ignore_characters
+    if column.ignore_case:
+        text, ignored = text.upper(), ignored.upper()
+    for character in ignored:
+        text = text.replace(character, "")
+    return text.strip()
+
+
+def is_valid_code(column: Column, code: str) -> bool:
+    """Return whether the whole of a normalized code matches the column's pattern, if it has one."""
+    return column.pattern is None or column._match_pattern(code.encode()) is not None
+
+
+class _ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    type: str
+    scale: int | None = None
+    min: Any = None
+    max: Any = None
+    values: list[str] | None = None
+    nullable: bool | None = None
+    ignore_characters: str | None = None
+    ignore_case: bool | None = None
+    pattern: str | None = None
+
+
+class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
+    dataset: str
+    key: str
+    columns: dict[str, Any]
+    format: int = SCHEMA_FORMAT
+
+
+def parse_schema(toml_text: str) -> Schema:
+    """Parse a schema file's text. Raises InvalidSchema."""
+    import tomllib
+
+    schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal))
+    for column in schema.columns:
+        try:
+            is_valid_code(column, "")  # Compiles the pattern.
+        except InvalidSchema as error:
+            raise InvalidSchema(f"invalid schema: column {column.name!r}: {error}") from None
+    return schema
+
+
+def load_schema(path: Path | str) -> Schema:
+    return parse_schema(Path(path).read_text(encoding="utf-8-sig"))
+
+
+def encode_schema(schema: Schema) -> bytes:
+    """Return the schema as JSON with the structure of its TOML file."""
+    columns = {column.name: _get_column_fields(column) for column in schema.columns}
+    return msgspec.json.encode(
+        {"format": SCHEMA_FORMAT, "dataset": schema.dataset, "key": schema.key, "columns": columns}
+    )
+
+
+def decode_schema(encoded: bytes) -> Schema:
+    """Invert encode_schema. Raises InvalidSchema."""
+    return _read_schema(lambda: msgspec.json.Decoder(float_hook=Decimal).decode(encoded))
+
+
+def check_schema_extension(old: Schema, new: Schema) -> None:
+    """Raise InvalidSchema unless `new` only adds columns and appends category values."""
+    for field in ("dataset", "key"):
+        if getattr(old, field) != getattr(new, field):
+            raise InvalidSchema(
+                f"{field} cannot change from {getattr(old, field)!r} to {getattr(new, field)!r}"
+            )
+    new_columns = {column.name: column for column in new.columns}
+    for column in old.columns:
+        if column.name not in new_columns:
+            raise InvalidSchema(f"column {column.name!r} cannot be removed or renamed")
+        old_fields = _get_column_fields(column)
+        new_fields = _get_column_fields(new_columns[column.name])
+        if new_fields.values:
+            del new_fields.values[len(column.values) :]
+        for field in _ColumnFields.__struct_fields__:
+            if getattr(old_fields, field) != getattr(new_fields, field):
+                raise InvalidSchema(
+                    f"column {column.name!r}: {field} cannot change; a new schema version may "
+                    "only add columns and append category values"
+                )
+
+
+def _read_schema(decode: Callable[[], Any]) -> Schema:
+    try:
+        document = decode()
+        if isinstance(document, dict) and document.get("format", SCHEMA_FORMAT) != SCHEMA_FORMAT:
+            raise ValueError(
+                f"format is {quote_input(document['format'])}, and this version of stickystats "
+                f"reads format {SCHEMA_FORMAT}"
+            )
+        return _build_schema(msgspec.convert(document, _SchemaFields))
+    except (ValueError, ArithmeticError, RecursionError, msgspec.MsgspecError) as error:
+        raise InvalidSchema(f"invalid schema: {error}") from None
+
+
+def _build_schema(fields: _SchemaFields) -> Schema:
+    if not _DATASET_NAME.fullmatch(fields.dataset):
+        raise ValueError(
+            f"dataset {quote_input(fields.dataset)} must match {_DATASET_NAME.pattern}"
+        )
+    if not 1 <= len(fields.columns) <= MAX_COLUMNS:
+        raise ValueError(f"expected 1 to {MAX_COLUMNS} columns, got {len(fields.columns)}")
+    for name in (fields.key, *fields.columns):
+        if not _COLUMN_NAME.fullmatch(name):
+            raise ValueError(
+                f"column name {quote_input(name)} must be 1 to 128 letters, digits and "
+                "underscores, with spaces, dots and hyphens allowed between them"
+            )
+    columns: dict[str, Column] = {}
+    for name, column_fields in fields.columns.items():
+        if name.lower() in columns:
+            raise ValueError(
+                f"columns {columns[name.lower()].name!r} and {name!r} differ only in case"
+            )
+        try:
+            columns[name.lower()] = _build_column(
+                name, msgspec.convert(column_fields, _ColumnFields)
+            )
+        except (ValueError, msgspec.MsgspecError) as error:
+            raise ValueError(f"column {name!r}: {error}") from None
+    return Schema(fields.dataset, fields.key, tuple(columns.values()))
+
+
+def _build_column(name: str, fields: _ColumnFields) -> Column:
+    _check_field_presence(fields)
+    column_type: Any = fields.type
+    nullable = bool(fields.nullable)
+    if column_type == "boolean":
+        return Column(name, "boolean", nullable, 0, 1)
+    if column_type == "category":
+        values = _read_category_values(fields.values or [])
+        return Column(name, "category", nullable, 0, len(values) - 1, values=values)
+    if column_type == "codes":
+        ignored = fields.ignore_characters or ""
+        if "*" in ignored or "|" in ignored or len(ignored) > 32:
+            raise ValueError("ignore_characters must be at most 32 characters, without * and |")
+        # Null means no codes, so `nullable` has no effect.
+        return Column(
+            name,
+            "codes",
+            ignore_characters=ignored,
+            ignore_case=bool(fields.ignore_case),
+            pattern=fields.pattern,
+        )
+    scale = fields.scale or 0
+    if not 0 <= scale <= MAX_SCALE:
+        raise ValueError(f"scale must be 0 to {MAX_SCALE}, got {scale}")
+    minimum = convert_to_units(fields.min, column_type, scale)
+    maximum = convert_to_units(fields.max, column_type, scale)
+    if minimum > maximum:
+        raise ValueError(f"min {fields.min} exceeds max {fields.max}")
+    if maximum - minimum > MAX_WIDTH:
+        raise ValueError(
+            f"max - min exceeds {format_units(MAX_WIDTH, column_type, scale)}; "
+            "narrow the bounds or reduce the scale"
+        )
+    return Column(name, column_type, nullable, minimum, maximum, scale)
+
+
+def _check_field_presence(fields: _ColumnFields) -> None:
+    required = _REQUIRED_FIELDS.get(fields.type)
+    if required is None:
+        suggestion = suggest_name(fields.type, _REQUIRED_FIELDS)
+        raise ValueError(f"unknown type {quote_input(fields.type)}; {suggestion}")
+    allowed = ("type", "nullable", *required, *(_CODES_FIELDS if fields.type == "codes" else ()))
+    for field in fields.__struct_fields__:
+        is_present = getattr(fields, field) is not None
+        if field in required and not is_present:
+            raise ValueError(f"type {fields.type} requires the field {field!r}")
+        if is_present and field not in allowed:
+            raise ValueError(f"type {fields.type} does not take the field {field!r}")
+
+
+def _read_category_values(declared_values: list[str]) -> tuple[str, ...]:
+    if not 1 <= len(declared_values) <= MAX_CATEGORY_VALUES:
+        raise ValueError(f"expected 1 to {MAX_CATEGORY_VALUES} values, got {len(declared_values)}")
+    values: dict[str, None] = {}
+    # Loading strips every field, so a value with outer whitespace could never match.
+    for value in map(str.strip, declared_values):
+        if not 1 <= len(value) <= MAX_VALUE_LENGTH or "\0" in value:
+            raise ValueError(
+                f"value {quote_input(value)} must be 1 to {MAX_VALUE_LENGTH} characters, "
+                "without NUL"
+            )
+        if value in values:
+            raise ValueError(f"duplicate value {quote_input(value)}")
+        values[value] = None
+    return tuple(values)
+
+
+def _get_column_fields(column: Column) -> _ColumnFields:
+    fields = _ColumnFields(
+        column.type,
+        scale=column.scale if column.type == "decimal" else None,
+        values=list(column.values) or None,
+        nullable=column.nullable or None,
+        ignore_characters=column.ignore_characters or None,
+        ignore_case=column.ignore_case or None,
+        pattern=column.pattern,
+    )
+    if "min" in _REQUIRED_FIELDS[column.type]:
+        texts = [
+            format_units(x, column.type, column.scale) for x in (column.minimum, column.maximum)
+        ]
+        fields.min, fields.max = (
+            texts if column.type == "date" else [msgspec.Raw(text.encode()) for text in texts]
+        )
+    return fields

@@ -1,0 +1,468 @@
+"""The canonical form of a statistic, and its encoding as a definition (canonical JSON).
+
+A statistic is self-contained: it can be labelled without a schema, and evaluated on a snapshot
+that is bound to an older schema version. The encoding is frozen by golden vectors.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from math import prod
+from typing import Literal
+
+import msgspec
+
+from stickystats.privacy.amounts import Cost, format_amount, format_cost, parse_amount
+from stickystats.privacy.noise import check_noise_scale
+from stickystats.query import limits
+from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
+from stickystats.query.predicate import (
+    FALSE,
+    TRUE,
+    And,
+    CategorySet,
+    Constant,
+    HasCode,
+    Or,
+    Predicate,
+    RangeSet,
+    format_column_name,
+    format_predicate,
+    iterate_leaves,
+)
+from stickystats.query.predicate_codec import (
+    Node,
+    PredicateDecoder,
+    Scale,
+    check_ascending,
+    decode_scale,
+    encode_predicate,
+    encode_scale,
+)
+from stickystats.query.schema import Column, Schema
+from stickystats.query.units import (
+    BOOLEAN_VALUES,
+    MAX_WIDTH,
+    ColumnType,
+    format_units,
+    parse_units,
+)
+
+__all__ = [
+    "COST_DECIMAL_PLACES",
+    "FALSE",
+    "TRUE",
+    "And",
+    "Axis",
+    "AxisLabels",
+    "CasesAxis",
+    "CategorySet",
+    "Constant",
+    "EdgesAxis",
+    "HasCode",
+    "Kind",
+    "Measure",
+    "Or",
+    "Predicate",
+    "RangeSet",
+    "Statistic",
+    "ValuesAxis",
+    "check_invariants",
+    "check_statistic",
+    "decode_statistic",
+    "describe_statistic",
+    "encode_statistic",
+    "format_where",
+    "get_axis_labels",
+    "get_columns",
+]
+
+Kind = Literal["count", "histogram", "mean", "variance"]
+
+DEFINITION_VERSION = 1
+COST_DECIMAL_PLACES = 12
+_VALUES_PER_CELL = {"count": 1, "histogram": 1, "mean": 2, "variance": 3}
+
+
+class ValuesAxis(msgspec.Struct, frozen=True):
+    """One cell per value, in schema order ("false", "true" for a boolean), then the null cell.
+
+    Cell i holds units i. A row whose category value is not listed is not counted.
+    """
+
+    column: str
+    type: ColumnType
+    values: tuple[str, ...]
+    has_null_cell: bool
+
+    @property
+    def cell_count(self) -> int:
+        return len(self.values) + self.has_null_cell
+
+
+class EdgesAxis(msgspec.Struct, frozen=True):
+    """One cell per [edge, next edge), then the null cell. Rows outside the edges are not counted.
+
+    `edges` are in units and strictly ascending, and may lie outside the column's bounds.
+    """
+
+    column: str
+    type: ColumnType
+    scale: int
+    edges: tuple[int, ...]
+    has_null_cell: bool
+
+    @property
+    def cell_count(self) -> int:
+        return len(self.edges) - 1 + self.has_null_cell
+
+
+class CasesAxis(msgspec.Struct, frozen=True):
+    """A row is in the cell of the first case that matches, or else in one more cell, last."""
+
+    cases: tuple[Predicate, ...]
+
+    @property
+    def cell_count(self) -> int:
+        return len(self.cases) + 1
+
+
+Axis = ValuesAxis | EdgesAxis | CasesAxis
+
+
+class Measure(msgspec.Struct, frozen=True):
+    """The column of a mean or variance, with its clamp in units. Rows with a null are skipped.
+
+    lower < upper; either may lie outside the column's bounds.
+    """
+
+    column: str
+    type: ColumnType
+    scale: int
+    lower: int
+    upper: int
+
+
+class Statistic(msgspec.Struct, frozen=True):
+    """Cells are row-major over `axes`, which are sorted by column name, with cases last.
+
+    With a = x - lower and b = upper - x for the clamped x, a cell's values are [count],
+    [Σa, Σb] for a mean, and [Σ2ab, Σa², Σb²] for a variance.
+    """
+
+    kind: Kind
+    cost: Cost
+    where: Predicate = TRUE
+    axes: tuple[Axis, ...] = ()
+    measure: Measure | None = None
+
+    @property
+    def sensitivity(self) -> int:
+        """The total that one row adds to all values, none of which it decreases."""
+        if self.measure is None:
+            return 1
+        width = self.measure.upper - self.measure.lower
+        return width * width if self.kind == "variance" else width
+
+    @property
+    def cell_count(self) -> int:
+        return prod([axis.cell_count for axis in self.axes])
+
+    @property
+    def values_per_cell(self) -> int:
+        return _VALUES_PER_CELL[self.kind]
+
+    @property
+    def value_count(self) -> int:
+        return self.cell_count * self.values_per_cell
+
+
+class AxisLabels(msgspec.Struct, frozen=True):
+    """An entry of a document's `axes`. None labels the null cell and the cell for no case.
+
+    `column` is None for a cases axis.
+    """
+
+    column: str | None
+    labels: list[str | None]
+
+
+def get_columns(statistic: Statistic) -> set[str]:
+    """Return the names of all columns that the statistic reads."""
+    return {reference.column for reference in _iterate_references(statistic)}
+
+
+def get_axis_labels(statistic: Statistic) -> list[AxisLabels]:
+    return [_get_labels(axis) for axis in statistic.axes]
+
+
+def format_where(statistic: Statistic) -> str:
+    """Return the canonical filter as `where` text; "TRUE" if there is none."""
+    return format_predicate(statistic.where)
+
+
+def describe_statistic(statistic: Statistic) -> str:
+    """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
+    parts: list[str] = [statistic.kind]
+    if measure := statistic.measure:
+        lower, upper = _format_clamp(measure)
+        parts.append(f"of {format_column_name(measure.column)} in [{lower}, {upper}]")
+    if statistic.axes:
+        parts.append("by " + ", ".join(map(_describe_axis, statistic.axes)))
+    if statistic.where != TRUE:
+        parts.append(f"where {format_where(statistic)}")
+    return f"{' '.join(parts)} ({format_cost(statistic.cost)})"
+
+
+def check_statistic(statistic: Statistic, schema: Schema) -> None:
+    """Raise InvalidRequest if a decoded statistic cannot be evaluated on `schema`."""
+    for reference in _iterate_references(statistic):
+        column = schema.get_column(reference.column)
+        if column.name != reference.column or not _fits_column(reference, column):
+            raise InvalidRequest(
+                f"the definition's type, scale or domain for column {reference.column!r} "
+                "differs from the schema's"
+            )
+
+
+def check_invariants(statistic: Statistic) -> None:
+    """Check the shape of a statistic and everything that its sensitivity and noise rely on."""
+    kind, axes, measure = statistic.kind, statistic.axes, statistic.measure
+    if kind == "count" and axes:
+        raise InvalidRequest("a count takes no `by`; use kind 'histogram'")
+    if kind == "histogram" and not axes:
+        raise InvalidRequest("a histogram needs at least one axis in `by`; or use kind 'count'")
+    if (measure is not None) != (kind in ("mean", "variance")):
+        raise InvalidRequest("`column` is required for a mean or variance, and only for those")
+    if axes:
+        _check_axes(axes)
+        check_limit("the cell count", statistic.cell_count, limits.MAX_CELLS)
+    if measure is not None:
+        _check_measure(measure, limits.MAX_VARIANCE_WIDTH if kind == "variance" else MAX_WIDTH)
+    if statistic.cost.amount <= 0:
+        raise InvalidRequest(f"{statistic.cost.unit} must be positive")
+    try:
+        check_noise_scale(statistic.cost, statistic.sensitivity)
+    except ValueError as error:
+        raise InvalidRequest(str(error)) from None
+
+
+class _AxisFields(msgspec.Struct, omit_defaults=True):
+    column: str | None = None
+    type: ColumnType | None = None
+    scale: Scale | None = None
+    values: tuple[str, ...] | None = None
+    edges: list[str] | None = None
+    null: bool = False
+    cases: list[Node] | None = None
+
+
+class _Definition(msgspec.Struct, omit_defaults=True, kw_only=True):
+    kind: Kind
+    column: str | None = None
+    type: ColumnType | None = None
+    scale: Scale | None = None
+    lower: str | None = None
+    upper: str | None = None
+    where: Node = True
+    by: tuple[_AxisFields, ...] = ()
+    epsilon: str | None = None
+    rho: str | None = None
+    version: int
+
+
+class _VersionField(msgspec.Struct):
+    version: int
+
+
+_DECODER = msgspec.json.Decoder(_Definition)
+
+
+def encode_statistic(statistic: Statistic) -> bytes:
+    """Return the definition: the JSON that identifies the statistic and appears in documents."""
+    fields = _Definition(
+        kind=statistic.kind,
+        where=encode_predicate(statistic.where),
+        by=tuple(map(_encode_axis, statistic.axes)),
+        version=DEFINITION_VERSION,
+    )
+    if measure := statistic.measure:
+        fields.column, fields.type = measure.column, measure.type
+        fields.scale = encode_scale(measure.type, measure.scale)
+        fields.lower, fields.upper = _format_clamp(measure)
+    setattr(fields, statistic.cost.unit, format_amount(statistic.cost.amount))
+    return msgspec.json.encode(fields)
+
+
+def decode_statistic(definition: bytes) -> Statistic:
+    """Decode untrusted bytes. Raises InvalidRequest unless they are a valid definition."""
+    check_limit("the definition's size in bytes", len(definition), limits.MAX_DEFINITION_BYTES)
+    try:
+        statistic = _build_statistic(_decode_fields(definition))
+    except InvalidRequest:
+        raise
+    except RecursionError:
+        raise TooLarge("the definition is nested too deeply") from None
+    except (ValueError, msgspec.MsgspecError) as error:
+        raise InvalidRequest(f"invalid definition: {error}") from None
+    check_invariants(statistic)
+    if encode_statistic(statistic) != definition:
+        raise InvalidRequest("invalid definition: the encoding is not canonical")
+    return statistic
+
+
+def _decode_fields(definition: bytes) -> _Definition:
+    try:
+        fields = _DECODER.decode(definition)
+    except msgspec.ValidationError:
+        _check_version(msgspec.json.decode(definition, type=_VersionField).version)
+        raise
+    _check_version(fields.version)
+    return fields
+
+
+def _check_version(version: int) -> None:
+    if version != DEFINITION_VERSION:
+        raise InvalidRequest(
+            f"the definition has version {quote_input(version)}, and this version of stickystats "
+            f"reads version {DEFINITION_VERSION}"
+        )
+
+
+def _build_statistic(fields: _Definition) -> Statistic:
+    amount = fields.epsilon or fields.rho or ""
+    if len(amount.partition(".")[2]) > COST_DECIMAL_PLACES:
+        raise ValueError(f"the cost has more than {COST_DECIMAL_PLACES} decimal places")
+    cost = Cost("epsilon" if fields.epsilon else "rho", parse_amount(amount))
+    measure = None
+    if fields.column and fields.type and fields.lower and fields.upper:
+        scale = decode_scale(fields.type, fields.scale)
+        lower, upper = (parse_units(x, fields.type, scale) for x in (fields.lower, fields.upper))
+        measure = Measure(fields.column, fields.type, scale, lower, upper)
+    if len(fields.by) > limits.MAX_AXES:
+        raise ValueError(f"`by` takes up to {limits.MAX_AXES} axes")
+    decoder = PredicateDecoder()
+    axes = tuple([_decode_axis(axis, decoder) for axis in fields.by])
+    return Statistic(fields.kind, cost, decoder.decode_predicate(fields.where), axes, measure)
+
+
+def _encode_axis(axis: Axis) -> _AxisFields:
+    if isinstance(axis, CasesAxis):
+        return _AxisFields(cases=[encode_predicate(case) for case in axis.cases])
+    if isinstance(axis, ValuesAxis):
+        return _AxisFields(axis.column, axis.type, values=axis.values, null=axis.has_null_cell)
+    scale = encode_scale(axis.type, axis.scale)
+    return _AxisFields(
+        axis.column, axis.type, scale, edges=_format_edges(axis), null=axis.has_null_cell
+    )
+
+
+def _decode_axis(fields: _AxisFields, decoder: PredicateDecoder) -> Axis:
+    if fields.cases:
+        check_limit("the number of cases", len(fields.cases), limits.MAX_CASES)
+        return CasesAxis(tuple([decoder.decode_predicate(case) for case in fields.cases]))
+    if fields.column and fields.type == "boolean":
+        return ValuesAxis(fields.column, "boolean", BOOLEAN_VALUES, fields.null)
+    if fields.column and fields.type == "category" and fields.values:
+        if len(set(fields.values)) < len(fields.values):
+            raise ValueError("an axis has duplicate values")
+        return ValuesAxis(fields.column, "category", fields.values, fields.null)
+    texts = fields.edges or []
+    if fields.column and fields.type in ("integer", "decimal", "date") and len(texts) > 1:
+        check_limit("the cell count", len(texts) - 1, limits.MAX_CELLS)
+        scale = decode_scale(fields.type, fields.scale)
+        edges = tuple([parse_units(text, fields.type, scale) for text in texts])
+        check_ascending(edges, "edges")
+        return EdgesAxis(fields.column, fields.type, scale, edges, fields.null)
+    raise ValueError("an axis needs values, at least two edges, or cases")
+
+
+def _check_axes(axes: tuple[Axis, ...]) -> None:
+    columns = [axis.column for axis in axes if not isinstance(axis, CasesAxis)]
+    if any(isinstance(axis, CasesAxis) for axis in axes[:-1]):
+        raise InvalidRequest("`by` takes at most one cases axis, which sorts last")
+    for column, next_column in pairwise(columns):
+        if column == next_column:
+            raise InvalidRequest(f"column {quote_input(column)} appears twice in `by`")
+    check_ascending(columns, "axis columns")
+
+
+def _check_measure(measure: Measure, max_width: int) -> None:
+    if measure.type not in ("integer", "decimal"):
+        raise InvalidRequest(f"`column` must be an integer or decimal column, not {measure.type}")
+    if not 0 < measure.upper - measure.lower <= max_width:
+        lower, upper = _format_clamp(measure)
+        if measure.lower >= measure.upper:
+            raise InvalidRequest(f"lower ({lower}) must be less than upper ({upper})")
+        raise InvalidRequest(
+            f"the clamp [{lower}, {upper}] is too wide; narrow it so that upper - lower is at "
+            f"most {format_units(max_width, measure.type, measure.scale)}"
+        )
+
+
+_ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | Measure
+
+
+def _iterate_references(statistic: Statistic) -> Iterator[_ColumnReference]:
+    yield from iterate_leaves(statistic.where)
+    for axis in statistic.axes:
+        if isinstance(axis, CasesAxis):
+            yield from iterate_leaves(Or(axis.cases))
+        else:
+            yield axis
+    if statistic.measure:
+        yield statistic.measure
+
+
+def _fits_column(reference: _ColumnReference, column: Column) -> bool:
+    if isinstance(reference, HasCode):
+        return column.type == "codes"
+    if isinstance(reference, CategorySet):
+        return column.type == "category" and reference.includes_null <= column.nullable
+    if reference.type != column.type:
+        return False
+    if isinstance(reference, ValuesAxis):
+        # Either list may come from the later schema version, which only appends values.
+        is_aligned = (
+            reference.values[: len(column.values)] == column.values[: len(reference.values)]
+        )
+        return is_aligned and reference.has_null_cell == column.nullable
+    if reference.scale != column.scale:
+        return False
+    if isinstance(reference, RangeSet):
+        ranges = reference.ranges
+        is_inside = not ranges or (
+            column.minimum <= ranges[0][0] <= ranges[-1][1] <= column.maximum
+        )
+        return is_inside and reference.includes_null <= column.nullable
+    return isinstance(reference, Measure) or reference.has_null_cell == column.nullable
+
+
+def _get_labels(axis: Axis) -> AxisLabels:
+    if isinstance(axis, CasesAxis):
+        return AxisLabels(None, [*map(format_predicate, axis.cases), None])
+    labels: list[str | None]
+    if isinstance(axis, ValuesAxis):
+        labels = list(axis.values)
+    else:
+        labels = [f"[{low}, {high})" for low, high in pairwise(_format_edges(axis))]
+    return AxisLabels(axis.column, [*labels, None] if axis.has_null_cell else labels)
+
+
+def _describe_axis(axis: Axis) -> str:
+    if isinstance(axis, CasesAxis):
+        return f"cases ({'; '.join(map(format_predicate, axis.cases))})"
+    name = format_column_name(axis.column)
+    if isinstance(axis, ValuesAxis):
+        return name
+    return f"{name} (edges {', '.join(_format_edges(axis))})"
+
+
+def _format_edges(axis: EdgesAxis) -> list[str]:
+    return [format_units(edge, axis.type, axis.scale) for edge in axis.edges]
+
+
+def _format_clamp(measure: Measure) -> tuple[str, str]:
+    return (
+        format_units(measure.lower, measure.type, measure.scale),
+        format_units(measure.upper, measure.type, measure.scale),
+    )
