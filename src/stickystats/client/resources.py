@@ -23,7 +23,7 @@ class Budget(msgspec.Struct, frozen=True):
 class DatasetSite(msgspec.Struct, frozen=True):
     name: str
     snapshot: str | None
-    budget: Budget | None
+    budget: Budget
 
 
 class Dataset(msgspec.Struct, frozen=True):

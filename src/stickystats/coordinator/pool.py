@@ -77,7 +77,7 @@ class WorkerPool:
         while not self._is_closed and self._starting_count + self._ready_count < MIN_WORKER_COUNT:
             self._start_worker()
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         self._is_closed = True
         for job in (*self._small_jobs, *self._heavy_jobs):
             job.result.cancel()
@@ -180,7 +180,7 @@ class _Worker:
             )
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", module_name],
-                stdin=child_socket,
+                stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
             )

@@ -1,0 +1,54 @@
+"""Per-analyst rate limits, and a cache bounded by size. Both are local to one replica."""
+
+from collections import OrderedDict
+from collections.abc import Hashable
+from typing import Generic, TypeVar
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+ValueT = TypeVar("ValueT")
+
+_CACHE_ENTRY_OVERHEAD_BYTES = 256
+
+
+class RateLimiter:
+    """One token bucket per name, stored as the time at which the bucket is full again."""
+
+    def __init__(self, rate_per_s: float, burst: float) -> None:
+        self.rate_per_s = rate_per_s
+        self.burst = burst
+        self._full_times_s: dict[str, float] = {}
+
+    def acquire_tokens(self, name: str, token_count: float, now_s: float) -> float:
+        """Take `token_count` tokens and return 0, or return the seconds until they exist."""
+        full_time_s = max(self._full_times_s.get(name, now_s), now_s)
+        full_time_s += token_count / self.rate_per_s
+        delay_s = full_time_s - now_s - self.burst / self.rate_per_s
+        if delay_s > 1e-9:
+            return delay_s
+        self._full_times_s[name] = full_time_s
+        return 0.0
+
+
+class SizedCache(Generic[KeyT, ValueT]):
+    """Evicts the least recently used entries beyond `capacity_bytes`."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self._capacity_bytes = capacity_bytes
+        self._size_bytes = 0
+        self._entries: OrderedDict[KeyT, tuple[ValueT, int]] = OrderedDict()
+
+    def get(self, key: KeyT) -> ValueT | None:
+        entry = self._entries.get(key)
+        if entry is None:
+            return None
+        self._entries.move_to_end(key)
+        return entry[0]
+
+    def put(self, key: KeyT, value: ValueT, size_bytes: int) -> None:
+        size_bytes += _CACHE_ENTRY_OVERHEAD_BYTES
+        if key in self._entries or size_bytes > self._capacity_bytes // 2:
+            return
+        self._entries[key] = (value, size_bytes)
+        self._size_bytes += size_bytes
+        while self._size_bytes > self._capacity_bytes:
+            self._size_bytes -= self._entries.popitem(last=False)[1][1]

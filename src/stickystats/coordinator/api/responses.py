@@ -1,0 +1,92 @@
+"""JSON bodies in both directions, and RFC 9457 problem documents."""
+
+import math
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+PROBLEM_CONTENT_TYPE = "application/problem+json"
+
+# Every other code is a refusal, with status 409.
+_STATUS_BY_CODE = {
+    "invalid_request": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "too_large": 413,
+    "rate_limited": 429,
+    "internal_error": 500,
+    "unavailable": 503,
+}
+
+
+class Problem(Exception):
+    """An error response. `detail` names the cause; `sites` names the sites that refused."""
+
+    def __init__(
+        self, code: str, detail: str, *, sites: Sequence[str] = (), retry_after_s: float = 1.0
+    ) -> None:
+        super().__init__(detail)
+        self.code = code
+        self.detail = detail
+        self.sites = sites
+        self.retry_after_s = retry_after_s
+
+
+def create_json_response(
+    value: Any, status: int = 200, headers: Mapping[str, str] | None = None
+) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(value),
+        status=status,
+        headers={
+            "Content-Type": "application/json",
+            "Cache-Control": "no-store",
+            **(headers or {}),
+        },
+    )
+
+
+def create_problem_response(problem: Problem, status: int | None = None) -> web.Response:
+    status = status or _STATUS_BY_CODE.get(problem.code, 409)
+    fields = {
+        "type": "about:blank",
+        "title": HTTPStatus(status).phrase,
+        "status": status,
+        "code": problem.code,
+        # A detail can quote a header, in which undecodable bytes are lone surrogates.
+        "detail": problem.detail.encode(errors="backslashreplace").decode(),
+    }
+    if problem.sites:
+        fields["sites"] = problem.sites
+    headers = {"Content-Type": PROBLEM_CONTENT_TYPE}
+    if status in (429, 503):
+        headers["Retry-After"] = str(max(1, math.ceil(problem.retry_after_s)))
+    elif status == 401:
+        headers["WWW-Authenticate"] = "Bearer"
+    return create_json_response(fields, status, headers)
+
+
+def convert_error_response(request: web.BaseRequest, response: web.Response) -> web.Response:
+    """Return the problem document for an error that aiohttp itself produced."""
+    target = f"{request.method} {request.raw_path[:200]}"
+    if response.status == 404:
+        problem = Problem("not_found", f"no endpoint matches {target}")
+    elif response.status == 405:
+        detail = f"{target} is not allowed; use {response.headers['Allow']}"
+        problem = Problem("invalid_request", detail)
+    elif response.status >= 500:
+        problem = Problem("internal_error", f"{target} failed; the coordinator's log has the cause")
+    else:
+        problem = Problem(
+            "invalid_request", f"malformed HTTP request: {(response.text or '')[:200]}"
+        )
+    converted = create_problem_response(problem, response.status)
+    if "Allow" in response.headers:
+        converted.headers["Allow"] = response.headers["Allow"]
+    if response.keep_alive is False:
+        converted.force_close()
+    return converted

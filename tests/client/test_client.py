@@ -1,0 +1,247 @@
+"""The client against scripted HTTP servers."""
+
+import io
+import json
+import socket
+import subprocess
+import sys
+import threading
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import pytest
+
+from stickystats import Cases, Client, Count, Edges, Histogram, Mean, Release
+from stickystats.client import connections, errors
+from stickystats.client.statistics import encode_request
+from stickystats.client.tables import write_csv
+
+DOCUMENT = {
+    "format": 1,
+    "id": "aa",
+    "dataset": "patients",
+    "snapshot": "bb",
+    "roster": "cc",
+    "sites": [{"name": "site-01", "snapshot": "s1", "as_of": None, "signature": "00"}],
+    "statistics": [
+        {
+            "definition": {"kind": "histogram"},
+            "axes": [{"column": "ward", "labels": ["=1+1", None]}],
+            "sites": {"site-01": {"values": [7, -4]}},
+            "pooled": [
+                {"estimate": 7, "low": 1, "high": 13},
+                {"estimate": -4, "low": -10, "high": 2},
+            ],
+        }
+    ],
+}
+SAVED = (200, DOCUMENT, {})
+
+
+def build_problem(status, code, headers=None, **fields):
+    return status, {"code": code, "detail": f"detail of {code}", **fields}, headers or {}
+
+
+def build_pending(*sites, release_id="aa", status=202):
+    return status, {"id": release_id, "status": "pending", "waiting_for": sites}, {}
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append((self.path, self.headers, body))
+        self.server.client_ports.add(self.client_address[1])
+        status, fields, headers = self.server.responses.pop(0)
+        encoded = json.dumps(fields).encode()
+        self.send_response(status)
+        for name, value in {**headers, "Content-Length": len(encoded)}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(encoded)
+
+    do_POST = do_GET
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture
+def start_server():
+    servers = []
+
+    def start(*responses):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler)
+        server.responses, server.requests, server.client_ports = list(responses), [], set()
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.append(server)
+        return server
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture(autouse=True)
+def sleep_durations(monkeypatch):
+    durations = []
+    monkeypatch.setattr(connections.time, "sleep", durations.append)
+    monkeypatch.setattr(connections.random, "randrange", lambda count: 0)
+    return durations
+
+
+def test_request_encoding():
+    statistics = [
+        Count(where="smoker", epsilon=0.1),
+        Histogram([Edges("age", np.arange(0, 30, 10)), "sex", Cases(["smoker"])], rho="0.01"),
+        Mean("bmi", upper=Decimal("40.5"), by="sex", rho=1),
+        {"kind": "count", "rho": "1"},
+    ]
+    assert json.loads(encode_request("patients", statistics, None, None)) == {
+        "dataset": "patients",
+        "statistics": [
+            {"kind": "count", "where": "smoker", "epsilon": 0.1},
+            {
+                "kind": "histogram",
+                "by": [
+                    {"column": "age", "edges": [0, 10, 20]},
+                    {"column": "sex"},
+                    {"cases": ["smoker"]},
+                ],
+                "rho": "0.01",
+            },
+            {"kind": "mean", "column": "bmi", "upper": "40.5", "by": [{"column": "sex"}], "rho": 1},
+            {"kind": "count", "rho": "1"},
+        ],
+    }
+
+
+def test_requests_share_one_connection_and_have_distinct_keys(start_server):
+    server = start_server(SAVED, SAVED)
+    with Client([server.url], "secret") as client:
+        assert client.count("patients", rho=1) == client.count("patients", rho=1)
+    assert len(server.client_ports) == 1
+    assert len({headers["Idempotency-Key"] for _, headers, _ in server.requests}) == 2
+    assert server.requests[0][1]["Authorization"] == "Bearer secret"
+
+
+def test_failover_keeps_the_idempotency_key(start_server, sleep_durations):
+    first, second = start_server(build_problem(503, "unavailable")), start_server(SAVED, SAVED)
+    client = Client([first.url, second.url], "secret")
+    client.count("patients", rho=1)
+    assert first.requests[0][1]["Idempotency-Key"] == second.requests[0][1]["Idempotency-Key"]
+    client.count("patients", rho=1)
+    assert len(first.requests) == 1
+    assert not sleep_durations
+
+
+def test_failover_from_a_coordinator_that_never_responds(start_server, monkeypatch):
+    monkeypatch.setattr(connections, "INITIAL_RESPONSE_TIMEOUT_S", 0.05)
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        urls = [f"http://127.0.0.1:{paused.getsockname()[1]}", start_server(SAVED).url]
+        assert Client(urls, "secret").get_release("aa").id == "aa"
+
+
+def test_retry_after_is_honoured(start_server, sleep_durations):
+    limited = start_server(build_problem(429, "rate_limited", {"Retry-After": 7}), SAVED)
+    other = start_server()
+    Client([limited.url, other.url], "secret").count("patients", rho=1)
+    assert len(sleep_durations) == 1 and 7 <= sleep_durations[0] < 8
+    assert not other.requests
+
+
+def test_retries_end_at_the_deadline(start_server):
+    server = start_server(build_problem(503, "unavailable"))
+    with pytest.raises(errors.Unavailable, match="detail of unavailable"):
+        Client([server.url], "secret", retry_timeout_s=0).count("patients", rho=1)
+
+
+def test_progress_names_missing_sites_and_follows_redirects(start_server):
+    server = start_server(
+        build_pending("site-01", "site-02"),
+        build_pending("site-02"),
+        build_pending("site-02"),
+        build_pending(release_id="dd", status=308),
+        SAVED,
+    )
+    progress = []
+    Client([server.url], "secret", on_progress=progress.append).count("patients", rho=1)
+    assert [pending.waiting_for for pending in progress] == [("site-01", "site-02"), ("site-02",)]
+    assert server.requests[-1][0].startswith("/v1/releases/dd?")
+
+
+def test_timeout_raises_release_pending(start_server):
+    server = start_server(build_pending("site-02"))
+    with pytest.raises(errors.ReleasePending, match="site-02") as caught:
+        Client([server.url], "secret", timeout_s=0).count("patients", rho=1)
+    assert caught.value.release_id == "aa"
+
+
+@pytest.mark.parametrize(
+    ("code", "expected_class"),
+    [
+        ("budget_exceeded", errors.BudgetExceeded),
+        ("quota_exceeded", errors.QuotaExceeded),
+        ("data_drift", errors.DataDrift),
+        ("snapshot_retired", errors.SnapshotRetired),
+        ("site_policy", errors.SitePolicy),
+        ("idempotency_conflict", errors.IdempotencyConflict),
+        ("future_refusal", errors.Refused),
+    ],
+)
+def test_each_refusal_has_a_class(start_server, code, expected_class):
+    server = start_server(build_problem(409, code, sites=["site-02"]))
+    with pytest.raises(errors.Refused) as caught:
+        Client([server.url], "secret").count("patients", rho=1)
+    assert type(caught.value) is expected_class
+    assert (caught.value.code, caught.value.sites) == (code, ("site-02",))
+
+
+def test_pinning_leaves_the_original_client_unpinned(start_server):
+    server = start_server(SAVED, SAVED)
+    client = Client([server.url], "secret")
+    client.pin_snapshot("patients", "bb").count("patients", rho=1)
+    client.count("patients", rho=1)
+    assert [json.loads(body).get("snapshot") for _, _, body in server.requests] == ["bb", None]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ('urls = ["http://coordinator.invalid"]\ntoken = "t"', "unencrypted"),
+        ('urls = []\ntoken = "t"', "at least one"),
+        ('urls = ["http://127.0.0.1:1"]', "token"),
+        ('urls = ["https://127.0.0.1:1"]\ntoken = "t"\nca_file = "absent.pem"', "absent.pem"),
+        ("urls = [", "cannot read"),
+    ],
+)
+def test_invalid_configuration(tmp_path, text, expected_message):
+    path = tmp_path / "client.toml"
+    path.write_text(text)
+    with pytest.raises(errors.ConfigurationError, match=expected_message):
+        Client.from_config(path)
+
+
+def test_newer_document_format_is_refused():
+    with pytest.raises(errors.UnsupportedFormat, match="format 2"):
+        Release(b'{"format": 2}')
+
+
+def test_csv_keeps_labels_as_text_and_numbers_as_numbers():
+    file = io.StringIO()
+    write_csv(Release(json.dumps(DOCUMENT).encode()), file)
+    assert file.getvalue().splitlines() == [
+        "statistic,kind,ward,estimate,low,high,site-01",
+        "0,histogram,'=1+1,7,1,13,7",
+        "0,histogram,null,-4,-10,2,-4",
+    ]
+
+
+def test_client_imports_no_heavy_library():
+    program = "import sys; from stickystats import Client; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"numpy", "aiohttp", "cryptography", "rich", "asyncio"} & set(modules)

@@ -1,0 +1,22 @@
+import pytest
+
+from stickystats.coordinator.api.limits import RateLimiter, SizedCache
+
+
+def test_rate_limiter_allows_a_burst_then_the_rate():
+    limiter = RateLimiter(rate_per_s=10, burst=5)
+    assert [limiter.acquire_tokens("ada", 1, 100.0) for _ in range(5)] == [0] * 5
+    assert limiter.acquire_tokens("ada", 1, 100.0) == pytest.approx(0.1)
+    assert limiter.acquire_tokens("bob", 1, 100.0) == 0
+    assert limiter.acquire_tokens("ada", 1, 100.1) == 0
+    assert limiter.acquire_tokens("ada", 6, 999.0) > 0
+
+
+def test_cache_evicts_the_least_recently_used_entry():
+    cache = SizedCache(capacity_bytes=25_000)
+    cache.put("a", 1, 10_000)
+    cache.put("b", 2, 10_000)
+    assert cache.get("a") == 1
+    cache.put("c", 3, 10_000)
+    cache.put("oversized", 4, 20_000)
+    assert [cache.get(key) for key in ("a", "b", "c", "oversized")] == [1, None, 3, None]

@@ -1,0 +1,98 @@
+import asyncio
+import json
+import os
+import select
+import socket
+import subprocess
+import sys
+from contextlib import aclosing
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from stickystats.coordinator.pool import WorkerError, WorkerPool
+
+WORKER_MODULE = "tests.support.pool_worker"
+
+
+@pytest.fixture(autouse=True)
+def set_import_path(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+
+
+def run_with_pool(scenario):
+    async def run_scenario():
+        async with aclosing(WorkerPool(WORKER_MODULE, 2)) as pool, asyncio.timeout(60):
+            await scenario(pool)
+
+    uvloop.run(run_scenario())
+
+
+async def run_echo(pool, size_bytes=4):
+    return json.loads(await pool.run_job(b"x" * size_bytes, is_heavy=False))
+
+
+def test_concurrent_jobs_get_their_own_replies():
+    async def check_replies(pool):
+        sizes = [1, 5_000_000, *range(2, 200)]
+        replies = await asyncio.gather(*(run_echo(pool, size) for size in sizes))
+        assert [reply["size_bytes"] for reply in replies] == sizes
+        assert len({reply["pid"] for reply in replies}) <= 2
+
+    run_with_pool(check_replies)
+
+
+def test_small_jobs_run_while_heavy_jobs_block(tmp_path):
+    paths = [tmp_path / "first", tmp_path / "second"]
+    for path in paths:
+        os.mkfifo(path)
+
+    async def check_order(pool):
+        jobs = [pool.run_job(f"read {path}".encode(), is_heavy=True) for path in paths]
+        heavy_replies = asyncio.gather(*jobs)
+        with await asyncio.to_thread(paths[0].open, "wb") as first_fifo:
+            assert (await run_echo(pool))["size_bytes"] == 4
+            first_fifo.write(b"1")
+        await asyncio.to_thread(paths[1].write_bytes, b"2")
+        assert await heavy_replies == [b"1", b"2"]
+
+    run_with_pool(check_order)
+
+
+def test_job_is_retried_once_when_its_worker_dies(tmp_path):
+    async def check_retries(pool):
+        assert await pool.run_job(f"exit-once {tmp_path}/marker".encode(), is_heavy=True)
+        with pytest.raises(WorkerError, match="2 workers died"):
+            await pool.run_job(f"exit {tmp_path}/marker".encode(), is_heavy=False)
+        assert await run_echo(pool)
+
+    run_with_pool(check_retries)
+
+
+def test_workers_do_not_inherit_sockets():
+    async def check_socket_closes(pool):
+        local, remote = socket.socketpair()
+        remote.set_inheritable(True)
+        await run_echo(pool)
+        remote.close()
+        with local:
+            assert local.recv(1, socket.MSG_DONTWAIT) == b""
+
+    run_with_pool(check_socket_closes)
+
+
+def test_workers_exit_when_the_parent_is_killed():
+    program = (
+        "import asyncio, os\n"
+        "from stickystats.coordinator.pool import WorkerPool\n"
+        "async def main():\n"
+        f"    await WorkerPool({WORKER_MODULE!r}).run_job(b'x', is_heavy=True)\n"
+        "    os.kill(os.getpid(), 9)\n"
+        "asyncio.run(main())"
+    )
+    with subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.PIPE) as parent:
+        assert parent.wait() == -9
+        # The workers share the parent's standard error, so EOF means that all have exited.
+        assert select.select([parent.stderr], [], [], 30)[0]
+        assert parent.stderr.read() == b""
