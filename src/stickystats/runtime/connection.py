@@ -1,0 +1,295 @@
+"""One mutual-TLS connection: the dial, the hello and length-prefixed frames.
+
+After the handshake the dialer sends a `Hello`, and the acceptor answers with its own. Only then
+is the connection established: under TLS 1.3 a dialer learns late that its certificate was refused.
+"""
+
+import asyncio
+import base64
+import contextlib
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal, NamedTuple, cast
+from urllib.parse import unquote, urlsplit
+
+import msgspec
+
+from stickystats.runtime.config import format_address, parse_address
+
+WIRE_VERSION = 1
+ADMIN_NAME = "admin"
+MAX_GROUP_FRAME_BYTES = 64 * 2**20
+MAX_PEER_FRAME_BYTES = 16 * 2**20
+MAX_HELLO_BYTES = 4096
+CONNECT_TIMEOUT_S = 3.0
+HANDSHAKE_TIMEOUT_S = 15.0
+UNACKNOWLEDGED_TIMEOUT_MS = 5000
+
+_LENGTH = struct.Struct("<I")
+_TCP_RTO_MAX_MS = 44  # Linux 6.15 and later; the `socket` module does not define it.
+
+Channel = Literal["replica", "peer", "rpc"]
+
+
+class Hello(msgspec.Struct):
+    version: int
+    channel: str
+    error: str | None = None
+
+
+class Identity(NamedTuple):
+    """What a verified certificate names."""
+
+    group: str
+    name: str
+    serial: int
+
+
+class HandshakeError(ConnectionError):
+    """The remote end was reached, but one end refused the other."""
+
+
+class Connection(asyncio.Protocol):
+    """A framed connection. `authorize` raises `HandshakeError`, or sets the callbacks."""
+
+    def __init__(
+        self, authorize: Callable[["Connection"], None], dial_channel: Channel | None = None
+    ) -> None:
+        self.channel: str = dial_channel or ""
+        self.identity = Identity("", "", 0)
+        self.certificate = b""  # The remote leaf, in DER.
+        self.on_frame: Callable[[bytes], None] = self._receive_hello
+        self.on_established: Callable[[], None] | None = None
+        self.on_close: Callable[[], None] | None = None
+        self.close_reason = "the remote end closed the connection"
+        self.is_closed = False
+        self.is_established = False
+        self._loop = asyncio.get_running_loop()
+        self._settled = asyncio.Event()
+        self._authorize = authorize
+        self._is_dialer = dial_channel is not None
+        self._transport: asyncio.Transport | None = None
+        self._hello_timer: asyncio.TimerHandle | None = None
+        self._max_frame_bytes = MAX_HELLO_BYTES
+        self._input_chunks: list[bytes] = []
+        self._missing_bytes = 0
+        self._output_chunks: list[bytes] = []
+        self._output_bytes = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        tls = transport.get_extra_info("ssl_object")
+        certificate = tls.getpeercert()
+        subject = dict(attribute for name in certificate["subject"] for attribute in name)
+        self.identity = Identity(
+            subject.get("organizationName", ""),
+            subject.get("commonName", ""),
+            int(certificate["serialNumber"], 16),
+        )
+        self.certificate = tls.getpeercert(binary_form=True)
+        self._hello_timer = self._loop.call_later(
+            HANDSHAKE_TIMEOUT_S, self.close, f"no hello within {HANDSHAKE_TIMEOUT_S} s"
+        )
+        if self._is_dialer:
+            self._send_hello()
+
+    def data_received(self, data: bytes) -> None:
+        if self._input_chunks:
+            self._input_chunks.append(data)
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                return
+            data = b"".join(self._input_chunks)
+            self._input_chunks.clear()
+        offset, size = 0, len(data)
+        while offset < size and not self.is_closed:
+            end = start = offset + _LENGTH.size
+            if start <= size:
+                (frame_bytes,) = _LENGTH.unpack_from(data, offset)
+                if frame_bytes > self._max_frame_bytes:
+                    self.close(f"frame of {frame_bytes} bytes exceeds {self._max_frame_bytes}")
+                    return
+                end += frame_bytes
+            if end > size:
+                self._input_chunks.append(data[offset:])
+                self._missing_bytes = end - size
+                return
+            offset = end
+            self.on_frame(data[start:end])
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(str(exc) if exc else self.close_reason)
+
+    def eof_received(self) -> None:
+        self.close(self.close_reason)
+
+    def send(self, payload: bytes) -> bool:
+        """Queue one frame; return False if it is too large or the send buffer is over its bound.
+
+        Frames queued in one event loop iteration are written together.
+        """
+        if self.is_closed or self._transport is None or len(payload) > self._max_frame_bytes:
+            return False
+        if self._output_bytes + self._transport.get_write_buffer_size() > self._max_frame_bytes:
+            return False
+        if not self._output_chunks:
+            self._loop.call_soon(self.flush)
+        self._output_chunks += (_LENGTH.pack(len(payload)), payload)
+        self._output_bytes += _LENGTH.size + len(payload)
+        return True
+
+    def flush(self) -> None:
+        if self._output_chunks and self._transport and not self._transport.is_closing():
+            self._transport.write(b"".join(self._output_chunks))
+        self._output_chunks.clear()
+        self._output_bytes = 0
+
+    def close(self, reason: str) -> None:
+        """Abort the connection and call `on_close` at once. Idempotent."""
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self.close_reason = reason
+        self._input_chunks.clear()
+        if self._hello_timer:
+            self._hello_timer.cancel()
+        if self._transport:
+            self._transport.abort()
+        self._settled.set()
+        if self.on_close:
+            self.on_close()
+
+    async def wait_established(self) -> None:
+        await self._settled.wait()
+        if not self.is_established:
+            raise HandshakeError(self.close_reason)
+
+    def _send_hello(self, error: str | None = None) -> None:
+        self.send(msgspec.msgpack.encode(Hello(WIRE_VERSION, self.channel, error)))
+        self.flush()
+
+    def _receive_hello(self, frame: bytes) -> None:
+        try:
+            hello = msgspec.msgpack.decode(frame, type=Hello)
+            if hello.error is not None:
+                raise HandshakeError(f"refused by the remote end: {hello.error}")
+            if hello.version != WIRE_VERSION:
+                raise HandshakeError(f"wire version {hello.version} is not {WIRE_VERSION}")
+            if not self._is_dialer:
+                self.channel = hello.channel
+            self._authorize(self)
+        except (msgspec.DecodeError, UnicodeDecodeError, HandshakeError) as error:
+            if not self._is_dialer:
+                self._send_hello(str(error))
+            self.close(str(error))
+            return
+        if not self._is_dialer:
+            self._send_hello()
+        assert self._hello_timer is not None
+        self._hello_timer.cancel()
+        is_peer = self.channel == "peer"
+        self._max_frame_bytes = MAX_PEER_FRAME_BYTES if is_peer else MAX_GROUP_FRAME_BYTES
+        self.is_established = True
+        self._settled.set()
+        if self.on_established:
+            self.on_established()
+
+
+def create_tls_context(
+    certificate_file: Path, key_file: Path, authority_file: Path | None, *, is_server: bool
+) -> ssl.SSLContext:
+    """Return a TLS 1.3 context that requires a certificate and trusts `authority_file` alone."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # Certificates name (group, replica), which `authorize` checks.
+    context.verify_mode = ssl.CERT_REQUIRED
+    if is_server:
+        context.num_tickets = 0
+    context.load_cert_chain(certificate_file, key_file)
+    if authority_file is not None:
+        context.load_verify_locations(authority_file)
+    return context
+
+
+def create_socket(family: int) -> socket.socket:
+    """Return a TCP socket that detects a dead path; accepted sockets inherit the options."""
+    stream = socket.socket(family, socket.SOCK_STREAM)
+    stream.setblocking(False)
+    # On a dialing socket, this keeps its ephemeral port from blocking a restarted listener.
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
+    with contextlib.suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
+    return stream
+
+
+async def dial_connection(
+    connection: Connection, address: str, context: ssl.SSLContext, proxy: str | None = None
+) -> None:
+    """Establish `connection` to `address`, or raise `OSError`."""
+    host, port = parse_address(address)
+    stream = await (_open_tunnel(proxy, host, port) if proxy else _open_socket(host, port))
+    try:
+        await asyncio.get_running_loop().create_connection(
+            lambda: connection,
+            sock=stream,
+            ssl=context,
+            server_hostname=host,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        )
+        await connection.wait_established()
+    except BaseException as error:
+        connection.close("the dial was interrupted")
+        if isinstance(error, ssl.SSLError):
+            raise HandshakeError(f"TLS handshake failed: {error}") from error
+        raise
+
+
+async def _open_socket(host: str, port: int) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    failure = OSError(f"host {host!r} has no address")
+    for family, _, _, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        with contextlib.ExitStack() as cleanup:
+            try:
+                stream = cleanup.enter_context(create_socket(family))
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    await loop.sock_connect(stream, address)
+            except OSError as error:
+                failure = error
+                continue
+            cleanup.pop_all()
+            return stream
+    raise failure
+
+
+async def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    url = urlsplit(proxy)
+    target = format_address(host, port)
+    request = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n"
+    if url.username:
+        credentials = f"{unquote(url.username)}:{unquote(url.password or '')}".encode()
+        request += f"Proxy-Authorization: Basic {base64.b64encode(credentials).decode()}\r\n"
+    with contextlib.ExitStack() as cleanup:
+        stream = cleanup.enter_context(await _open_socket(url.hostname or "", url.port or 80))
+        response = b""
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            await loop.sock_sendall(stream, f"{request}\r\n".encode())
+            # The TLS client speaks first, so nothing can follow the header.
+            while b"\r\n\r\n" not in response and len(response) < 4 * MAX_HELLO_BYTES:
+                chunk = await loop.sock_recv(stream, MAX_HELLO_BYTES)
+                if not chunk:
+                    break
+                response += chunk
+        status_line = response.partition(b"\r\n")[0]
+        if not status_line.partition(b" ")[2].startswith(b"2"):
+            raise HandshakeError(f"proxy {url.hostname} refused CONNECT {target}: {status_line!r}")
+        cleanup.pop_all()
+        return stream

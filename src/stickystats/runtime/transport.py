@@ -1,0 +1,355 @@
+"""A replica's connections: to its own group, and between sites and coordinators.
+
+Of two replicas of a group, the one with the smaller name dials. Every site replica dials every
+coordinator replica. Messages on one connection arrive in order; a message is dropped if its
+connection is down or its send buffer is over the bound.
+"""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from functools import partial
+from typing import Protocol
+
+from stickystats.consensus.interface import Peer
+from stickystats.runtime.config import COORDINATOR_GROUP, ConfigError, NodeConfig
+from stickystats.runtime.connection import (
+    ADMIN_NAME,
+    HANDSHAKE_TIMEOUT_S,
+    Channel,
+    Connection,
+    HandshakeError,
+    Identity,
+    create_socket,
+    create_tls_context,
+    dial_connection,
+)
+from stickystats.runtime.rpc import Handler, RpcClient, RpcServer, check_identity
+
+MIN_RETRY_S = 0.02
+MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
+MAX_HANDSHAKE_RETRY_S = 2.0
+MAX_CONNECTIONS_PER_SITE = 16
+LISTEN_BACKLOG = 4096
+
+logger = logging.getLogger(__name__)
+
+
+class Listener(Protocol):
+    """Connection events alternate per name, starting with `True`; messages come in between."""
+
+    def on_replica_message(self, name: str, payload: bytes) -> None: ...
+
+    def on_replica_connection(self, name: str, is_connected: bool) -> None: ...
+
+    def on_peer_message(self, peer: Peer, payload: bytes) -> None: ...
+
+    def on_peer_connection(self, peer: Peer, is_connected: bool) -> None: ...
+
+
+class Transport:
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._listener: Listener
+        self._links: dict[Peer, Connection] = {}
+        self._replica_peers = {name: Peer(config.group, name) for name in config.peers}
+        self._rpc_connections: set[Connection] = set()
+        self._unflushed: set[Connection] = set()
+        self._congested: set[Peer] = set()
+        self._servers: list[asyncio.Server] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self._is_closed = False
+        self._site_authorities: dict[str, bytes] = {}
+        self._has_site_authorities = asyncio.Event()
+        self._revoked_serials: Mapping[str, Collection[int]] = {}
+        self._group_context = self._create_context(is_server=False)
+        self._site_port_context = (
+            create_tls_context(config.certificate_file, config.key_file, None, is_server=True)
+            if config.site_address
+            else None
+        )
+        self._rpc_server = RpcServer()
+        self._rpc_client = RpcClient(config.group, config.peers, self._group_context)
+        self._rpc_client.is_revoked = self._is_revoked
+
+    async def start(self, listener: Listener) -> None:
+        """Bind the ports and start dialing. Raises `ConfigError` if a port cannot be bound."""
+        config = self._config
+        self._listener = listener
+        group_server = await self._bind_server(
+            config.peers[config.name], self._create_context(is_server=True), self._accept_replica
+        )
+        await group_server.start_serving()
+        if config.site_address and self._site_port_context:
+            site_server = await self._bind_server(
+                config.site_address, self._site_port_context, self._accept_site
+            )
+            self._start_task(self._serve_sites(site_server))
+        for name, address in config.peers.items():
+            if name > config.name:
+                peer = self._replica_peers[name]
+                self._start_task(self._maintain_link(peer, address, self._group_context, None))
+        if config.coordinators:
+            context = create_tls_context(
+                config.certificate_file,
+                config.key_file,
+                config.coordinator_authority_file,
+                is_server=False,
+            )
+            for name, address in config.coordinators.items():
+                peer = Peer(COORDINATOR_GROUP, name)
+                self._start_task(self._maintain_link(peer, address, context, config.proxy))
+
+    def close(self) -> None:
+        """Close everything, with no further listener callbacks."""
+        self._is_closed = True
+        for task in self._tasks:
+            task.cancel()
+        for server in self._servers:
+            server.close()
+        self._rpc_server.close()
+        self._rpc_client.close()
+        for connection in (*self._links.values(), *self._rpc_connections):
+            connection.flush()
+            connection.close("the transport is closed")
+
+    def send_to_replica(self, name: str, payload: bytes) -> None:
+        self.send_to_peer(self._replica_peers[name], payload)
+
+    def send_to_peer(self, peer: Peer, payload: bytes) -> None:
+        connection = self._links.get(peer)
+        if connection is None:
+            return
+        if connection.send(payload):
+            self._unflushed.add(connection)
+            self._congested.discard(peer)
+        elif peer not in self._congested:
+            self._congested.add(peer)
+            extra = {"group": peer.group, "replica": peer.replica, "size_bytes": len(payload)}
+            logger.warning("dropping messages over the frame or send buffer limit", extra=extra)
+
+    def flush(self) -> None:
+        """Write queued messages now instead of in the next loop iteration, e.g. before a sync."""
+        while self._unflushed:
+            self._unflushed.pop().flush()
+
+    def get_connected_peers(self) -> list[Peer]:
+        """Return the connected replicas of other groups."""
+        return [peer for peer in self._links if peer.group != self._config.group]
+
+    def register_method(self, name: str, handler: Handler) -> None:
+        self._rpc_server.handlers[name] = handler
+
+    async def call_replica(
+        self, replica: str, method: str, payload: bytes, timeout_s: float
+    ) -> bytes:
+        return await self._rpc_client.call(replica, method, payload, timeout_s)
+
+    async def call_leader(self, method: str, payload: bytes, timeout_s: float) -> bytes:
+        return await self._rpc_client.call_leader(method, payload, timeout_s)
+
+    def set_site_authorities(self, authorities: Mapping[str, bytes]) -> None:
+        """Accept, for each site, the leaves issued by its PEM authority; disconnect the rest."""
+        from stickystats.runtime.certificates import check_authority
+
+        assert self._site_port_context is not None
+        previous, self._site_authorities = self._site_authorities, {}
+        for group, authority in authorities.items():
+            if previous.get(group) != authority:
+                try:
+                    check_authority(authority, group)
+                    # A context cannot forget an authority, so `_check_site` is the real check.
+                    self._site_port_context.load_verify_locations(cadata=authority.decode())
+                except (ValueError, ssl.SSLError) as error:
+                    logger.error("invalid authority", extra={"group": group, "reason": error})
+                    continue
+            self._site_authorities[group] = authority
+        if self._site_authorities:
+            self._has_site_authorities.set()
+        for peer in self.get_connected_peers():
+            if previous.get(peer.group) != self._site_authorities.get(peer.group):
+                self._recheck_connection(self._links[peer], self._check_site)
+
+    def set_revoked_serials(self, serials: Mapping[str, Collection[int]]) -> None:
+        """Refuse and disconnect the certificates with these serial numbers, listed by group."""
+        self._revoked_serials = serials
+        self._rpc_client.close()
+        for connection in (*self._links.values(), *self._rpc_connections):
+            self._recheck_connection(connection, self._check_revocation)
+
+    def _create_context(self, *, is_server: bool) -> ssl.SSLContext:
+        config = self._config
+        try:
+            return create_tls_context(
+                config.certificate_file, config.key_file, config.authority_file, is_server=is_server
+            )
+        except OSError as error:
+            raise ConfigError(
+                f"cannot load certificate {config.certificate_file}, key {config.key_file} "
+                f"and authority {config.authority_file}: {error}"
+            ) from error
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        self._tasks.append(asyncio.create_task(coroutine))
+
+    async def _bind_server(
+        self, address: str, context: ssl.SSLContext, authorize: Callable[[Connection], None]
+    ) -> asyncio.Server:
+        loop = asyncio.get_running_loop()
+        try:
+            candidates = await loop.getaddrinfo(
+                *self._config.get_bind_address(address), type=socket.SOCK_STREAM
+            )
+            family, _, _, _, socket_address = min(candidates, key=lambda entry: entry[0])
+            stream = create_socket(family)
+            stream.bind(socket_address)
+        except OSError as error:
+            raise ConfigError(f"cannot listen on {address}: {error.strerror}") from error
+        server = await loop.create_server(
+            partial(Connection, partial(self._authorize_inbound, authorize)),
+            sock=stream,
+            backlog=LISTEN_BACKLOG,
+            ssl=context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+            start_serving=False,
+        )
+        self._servers.append(server)
+        return server
+
+    async def _serve_sites(self, server: asyncio.Server) -> None:
+        # Until then every handshake would fail, and sites would back off for longer.
+        await self._has_site_authorities.wait()
+        await server.start_serving()
+
+    async def _maintain_link(
+        self, peer: Peer, address: str, context: ssl.SSLContext, proxy: str | None
+    ) -> None:
+        channel: Channel = "replica" if peer.group == self._config.group else "peer"
+        closed = asyncio.Event()
+        loop = asyncio.get_running_loop()
+
+        def authorize(connection: Connection) -> None:
+            check_identity(connection.identity, *peer)
+            self._check_revocation(connection)
+            self._attach_link(connection, closed.set)
+
+        retry_s, last_reason = MIN_RETRY_S, ""
+        while True:
+            closed.clear()
+            max_retry_s = MAX_RETRY_S
+            try:
+                await dial_connection(Connection(authorize, channel), address, context, proxy)
+                connected_at = loop.time()
+                await closed.wait()
+                last_reason = ""
+                if loop.time() - connected_at > MAX_HANDSHAKE_RETRY_S:
+                    retry_s = MIN_RETRY_S
+            except OSError as error:
+                if isinstance(error, HandshakeError | ConnectionResetError):
+                    max_retry_s = MAX_HANDSHAKE_RETRY_S
+                if (reason := str(error) or type(error).__name__) != last_reason:
+                    last_reason = reason
+                    extra = {"replica": peer.replica, "address": address, "reason": reason}
+                    logger.info("cannot connect; retrying", extra=extra)
+            retry_s = min(retry_s, max_retry_s)
+            await asyncio.sleep(retry_s * random.uniform(0.7, 1.0))
+            retry_s *= 2
+
+    def _authorize_inbound(
+        self, authorize: Callable[[Connection], None], connection: Connection
+    ) -> None:
+        try:
+            self._check_revocation(connection)
+            authorize(connection)
+        except HandshakeError as error:
+            logger.warning("refused a connection", extra={"reason": error})
+            raise
+
+    def _accept_replica(self, connection: Connection) -> None:
+        config = self._config
+        group, name, _ = connection.identity
+        is_replica = group == config.group and name in config.peers
+        if connection.channel == "rpc" and (
+            is_replica or (group, name) == (config.group, ADMIN_NAME)
+        ):
+            self._rpc_connections.add(connection)
+            connection.on_frame = partial(self._rpc_server.receive_request, connection)
+            connection.on_close = partial(self._rpc_connections.discard, connection)
+        elif connection.channel == "replica" and is_replica and name < config.name:
+            self._attach_link(connection)
+        else:
+            raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
+
+    def _accept_site(self, connection: Connection) -> None:
+        self._check_site(connection)
+        group, name, _ = connection.identity
+        others = sum(peer.group == group and peer.replica != name for peer in self._links)
+        if others >= MAX_CONNECTIONS_PER_SITE:
+            raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")
+        self._attach_link(connection)
+
+    def _check_site(self, connection: Connection) -> None:
+        from stickystats.runtime.certificates import is_issued_by
+
+        group, name, _ = connection.identity
+        if connection.channel != "peer" or name == ADMIN_NAME or group == self._config.group:
+            raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
+        authority = self._site_authorities.get(group)
+        if authority is None or not is_issued_by(connection.certificate, authority):
+            raise HandshakeError(f"{group}/{name} is not certified by the authority of {group}")
+
+    def _is_revoked(self, identity: Identity) -> bool:
+        return identity.serial in self._revoked_serials.get(identity.group, ())
+
+    def _check_revocation(self, connection: Connection) -> None:
+        if self._is_closed:
+            raise HandshakeError("the transport is closed")
+        if self._is_revoked(connection.identity):
+            raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
+
+    def _recheck_connection(
+        self, connection: Connection, check: Callable[[Connection], None]
+    ) -> None:
+        try:
+            check(connection)
+        except HandshakeError as error:
+            # Deferred, since the caller may be inside a listener callback.
+            connection.on_frame = lambda frame: None
+            asyncio.get_running_loop().call_soon(connection.close, str(error))
+
+    def _attach_link(
+        self, connection: Connection, on_close: Callable[[], None] | None = None
+    ) -> None:
+        peer = Peer(connection.identity.group, connection.identity.name)
+        listener = self._listener
+        notify: Callable[[bool], None]
+        if connection.channel == "replica":
+            connection.on_frame = partial(listener.on_replica_message, peer.replica)
+            notify = partial(listener.on_replica_connection, peer.replica)
+        else:
+            connection.on_frame = partial(listener.on_peer_message, peer)
+            notify = partial(listener.on_peer_connection, peer)
+        extra = {"group": peer.group, "replica": peer.replica}
+
+        def add_link() -> None:
+            if previous := self._links.get(peer):
+                previous.close("replaced by a newer connection")
+            self._links[peer] = connection
+            connection.on_close = remove_link
+            logger.info("connected", extra=extra)
+            notify(True)
+
+        def remove_link() -> None:
+            del self._links[peer]
+            self._unflushed.discard(connection)
+            self._congested.discard(peer)
+            if on_close:
+                on_close()
+            if not self._is_closed:
+                logger.info("disconnected", extra={**extra, "reason": connection.close_reason})
+                notify(False)
+
+        connection.on_established = add_link
