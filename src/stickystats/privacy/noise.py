@@ -1,10 +1,9 @@
-"""Keyed, exact noise: a SHAKE-256 keystream feeds the integer samplers in `_sampler.c`.
+"""Keyed, exact noise: a ChaCha20 keystream feeds the integer samplers in `_sampler.c`.
 
 The keystream input, the rounding of the scale and the samplers are frozen by golden vectors.
 A change to any of them would give a second draw for a released statistic.
 """
 
-import hashlib
 import hmac
 import math
 import struct
@@ -13,6 +12,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from numpy.typing import NDArray
 
 from stickystats.privacy._sampler import fill_noise
@@ -28,7 +28,8 @@ _SIGNIFICANT_BITS = 24
 
 _KEYSTREAM_LABEL = b"stickystats/noise/1"
 _KEY_CHECK_LABEL = b"stickystats/noise-key-check/1"
-_FIELD_SIZES = struct.Struct(">5Q")
+_ZERO_COUNTER_AND_NONCE = bytes(16)
+_FIELD_SIZES = struct.Struct(">4Q")
 
 
 class Distribution(NamedTuple):
@@ -97,27 +98,27 @@ def sample_noise(
     # The draw id already covers the parameters. They are repeated here because two noise scales
     # from one keystream reveal the true value.
     parameters = f"{cost.unit}:{cost.amount}:{sensitivity}".encode()
-    fields = (_KEYSTREAM_LABEL, noise_key, draw_id, fingerprint, parameters)
-    keystream = hashlib.shake_256(_FIELD_SIZES.pack(*map(len, fields)) + b"".join(fields))
+    fields = (_KEYSTREAM_LABEL, draw_id, fingerprint, parameters)
+    message = _FIELD_SIZES.pack(*map(len, fields)) + b"".join(fields)
+    draw_key = hmac.digest(noise_key, message, "sha256")
+    cipher = Cipher(algorithms.ChaCha20(draw_key, _ZERO_COUNTER_AND_NONCE), mode=None).encryptor()
 
     noise = np.empty(value_count, dtype=np.int64)
-    size_bytes = _estimate_bytes_per_value(distribution) * value_count + 96
-    # A longer digest extends a shorter one, so the estimate affects speed and never the result.
-    while not fill_noise(noise, keystream.digest(size_bytes), *distribution):
-        size_bytes *= 2
+    keystream = cipher.update(bytes(_estimate_bytes_per_value(distribution) * value_count + 96))
+    # The estimate affects speed and never the result: a retry reads the same bytes, and then more.
+    while not fill_noise(noise, keystream, *distribution):
+        keystream += cipher.update(bytes(len(keystream)))
     return noise
 
 
 @lru_cache(maxsize=4096)
 def _estimate_bytes_per_value(distribution: Distribution) -> int:
-    """Return slightly more than the mean number of keystream bytes that one value consumes."""
-    numerator, shift, proposal_scale = distribution
+    """Return slightly more than the measured mean of the keystream bytes that one value reads."""
+    numerator, _, proposal_scale = distribution
+    if distribution.parameter < (16 if proposal_scale else 4):
+        return 27  # Many magnitudes are zero, and half of those are rejected.
     word_size_bytes = ((proposal_scale or numerator).bit_length() + 15) // 8
-    scale = proposal_scale or numerator / 2**shift
-    laplace_size_bytes = (1.6 * word_size_bytes + 6.5) * 2 / (1 + math.exp(-1 / scale))
-    if not proposal_scale:
-        return math.ceil(1.02 * laplace_size_bytes)
-    return math.ceil((laplace_size_bytes + 1.6) * (1.33 + 0.95 / proposal_scale**2))
+    return 3 * word_size_bytes + 10 if proposal_scale else 2 * word_size_bytes + 7
 
 
 def get_key_check_value(noise_key: bytes) -> bytes:

@@ -7,8 +7,6 @@
 
 #define MAX_COLUMNS 16
 #define MAX_PLACES 64
-/* Below this count, handing over the GIL costs more than the formatting. */
-#define MIN_VALUES_TO_RELEASE_GIL 65536
 
 typedef struct {
     const char *text;
@@ -29,7 +27,7 @@ static inline char *write_literal(char *output, Literal literal) {
 }
 
 static inline char *write_number(char *output, int64_t value, int places) {
-    if (places > 0 && value == INT64_MIN) return write_literal(output, (Literal){"null", 4});
+    if (value == INT64_MIN) return write_literal(output, (Literal){"null", 4});
     uint64_t magnitude = value < 0 ? -(uint64_t)value : (uint64_t)value;
     *output = '-';
     output += value < 0;
@@ -97,12 +95,7 @@ static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
     if (row_count > (PY_SSIZE_T_MAX - 2) / format->max_row_size_bytes) return PyErr_NoMemory();
     char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2);
     if (buffer == NULL) return PyErr_NoMemory();
-
-    PyThreadState *thread =
-        row_count * format->column_count >= MIN_VALUES_TO_RELEASE_GIL ? PyEval_SaveThread() : NULL;
     char *end = write_rows(buffer, table->buf, row_count, format);
-    if (thread) PyEval_RestoreThread(thread);
-
     PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);
     PyMem_Free(buffer);
     return result;

@@ -5,5 +5,5 @@ def format_rows(table: NDArray[np.int64], template: bytes, places: bytes, /) -> 
     """Return a JSON array with one copy of `template` per row of the C-contiguous `table`.
 
     Placeholder `%` number i becomes column i divided by 10**places[i], in plain decimal notation.
-    If places[i] > 0, trailing zeros are dropped down to one place, and -2**63 becomes null.
+    Trailing zeros after the first decimal place are dropped, and -2**63 becomes null.
     """

@@ -1,0 +1,160 @@
+"""Renders one entry of a document's `statistics` from the sites' noisy values.
+
+The bytes are frozen by golden vectors. Estimates are rounded to fixed point here and printed by
+`_numbers.c`, so they depend on no library's float formatting.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from stickystats.privacy import intervals
+from stickystats.privacy.intervals import Estimates, FloatArray
+from stickystats.protocol._numbers import format_rows
+from stickystats.query.statistic import Measure, Statistic, get_axis_labels
+
+IntArray = NDArray[np.int64]
+
+# Estimates have this many more decimal places than their column, within 18 digits in all.
+EXTRA_PLACES = 6
+_MAX_DIGITS = 18
+_NULL = np.iinfo(np.int64).min
+
+_INTERVAL = b'"estimate":%,"low":%,"high":%'
+_POOLED_TEMPLATE = b"{" + _INTERVAL + b"}"
+_POOLED_VARIANCE_TEMPLATE = (
+    b"{" + _INTERVAL + b',"standard_deviation":' + _POOLED_TEMPLATE + b',"mean":'
+) + (_POOLED_TEMPLATE + b"}")
+
+
+class _FixedPoint(NamedTuple):
+    """Converts offsets from `origin`, in units of 10**-scale, to integers for `format_rows`."""
+
+    origin: int
+    scale: int
+    extra_places: int = EXTRA_PLACES
+
+    @property
+    def places(self) -> bytes:
+        return bytes([self.scale + self.extra_places])
+
+    def quantize(
+        self, offsets: FloatArray, rounding: Callable[[FloatArray], FloatArray] = np.rint
+    ) -> IntArray:
+        multiplier = 10**self.extra_places
+        rounded = rounding(offsets * float(multiplier))
+        is_null = np.isnan(rounded)
+        rounded[is_null] = 0.0
+        integers = rounded.astype(np.int64)
+        integers += self.origin * multiplier
+        integers[is_null] = _NULL
+        return integers
+
+    def quantize_interval(self, estimates: Estimates) -> list[IntArray]:
+        """Round the estimate half to even, and its bounds outwards."""
+        return [
+            self.quantize(estimates.estimate),
+            self.quantize(estimates.low, np.floor),
+            self.quantize(estimates.high, np.ceil),
+        ]
+
+
+def get_value_limit(statistic: Statistic, site_count: int) -> int:
+    """Return the largest magnitude of a site's value that `render_result` accepts.
+
+    No count of real rows reaches the limit, which keeps a pooled count and its margin in int64.
+    """
+    return 2**62 // site_count if statistic.measure is None else 2**63 - 1
+
+
+def render_result(
+    definition: bytes, statistic: Statistic, site_keys: Sequence[bytes], values: IntArray
+) -> list[bytes]:
+    """Return the JSON object in fragments.
+
+    `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
+    """
+    if statistic.measure is None:
+        site_fields, pooled = _render_counts(statistic, values)
+    else:
+        sums = values.reshape(len(site_keys), -1, statistic.values_per_cell)
+        render = _render_variances if statistic.kind == "variance" else _render_means
+        site_fields, pooled = render(statistic, statistic.measure, sums)
+    axes = msgspec.json.encode(get_axis_labels(statistic))
+    fragments = [b'{"definition":', definition, b',"axes":', axes, b',"sites":{']
+    for site_key, fields in zip(site_keys, site_fields, strict=True):
+        fragments += (site_key, b':{"values":', fields, b"},")
+    fragments[-1] = b'}},"pooled":'
+    fragments += (pooled, b"}")
+    return fragments
+
+
+def _render_counts(statistic: Statistic, counts: IntArray) -> tuple[list[bytes], bytes]:
+    margin = intervals.get_count_margin(statistic.cost, len(counts))
+    table = counts.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
+    site_fields = [format_rows(site_counts, b"%", b"\0") for site_counts in counts]
+    return site_fields, format_rows(table, _POOLED_TEMPLATE, bytes(3))
+
+
+def _render_means(
+    statistic: Statistic, measure: Measure, sums: IntArray
+) -> tuple[list[bytes], bytes]:
+    width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
+    site_means = mean_format.quantize(intervals.get_mean_fractions(sums) * width)
+    pooled = intervals.estimate_means(_pool_sums(sums), statistic.cost, width, len(sums))
+    table = np.stack(mean_format.quantize_interval(pooled), axis=1)
+    return (
+        _render_site_fields(site_means, mean_format, sums),
+        format_rows(table, _POOLED_TEMPLATE, mean_format.places * 3),
+    )
+
+
+def _render_variances(
+    statistic: Statistic, measure: Measure, sums: IntArray
+) -> tuple[list[bytes], bytes]:
+    width, variance_format = measure.upper - measure.lower, _FixedPoint(0, 2 * measure.scale)
+    site_variances = variance_format.quantize(intervals.get_variance_fractions(sums) * width**2)
+    moments = intervals.estimate_moments(_pool_sums(sums), statistic.cost, width, len(sums))
+    columns, places = [], b""
+    for estimates, number_format in (
+        (moments.variance, variance_format),
+        (moments.standard_deviation, _FixedPoint(0, measure.scale)),
+        (moments.mean, _get_mean_format(measure)),
+    ):
+        columns += number_format.quantize_interval(estimates)
+        places += number_format.places * 3
+    return (
+        _render_site_fields(site_variances, variance_format, sums),
+        format_rows(np.stack(columns, axis=1), _POOLED_VARIANCE_TEMPLATE, places),
+    )
+
+
+def _render_site_fields(
+    estimates: IntArray, number_format: _FixedPoint, sums: IntArray
+) -> list[bytes]:
+    sum_count, places = sums.shape[-1], number_format.places
+    sums_template = b"[" + b",".join([b"%"] * sum_count) + b"]"
+    return [
+        b'%b,"sums":%b'
+        % (
+            format_rows(site_estimates, b"%", places),
+            format_rows(site_sums, sums_template, bytes(sum_count)),
+        )
+        for site_estimates, site_sums in zip(estimates, sums, strict=True)
+    ]
+
+
+def _get_mean_format(measure: Measure) -> _FixedPoint:
+    digit_count = len(str(max(abs(measure.lower), abs(measure.upper))))
+    extra_places = max(min(EXTRA_PLACES, _MAX_DIGITS - digit_count), 0)
+    return _FixedPoint(measure.lower, measure.scale, extra_places)
+
+
+def _pool_sums(sums: IntArray) -> FloatArray:
+    """Return the sum over sites, which may exceed int64, rounded once to the nearest float."""
+    high, low = (sums >> 32).sum(axis=0), (sums & 0xFFFFFFFF).sum(axis=0)
+    pooled: FloatArray = high.astype(np.float64) * float(2**32) + low.astype(np.float64)
+    return pooled
