@@ -21,3 +21,7 @@ MAX_CODE_PATTERNS = 2000
 MAX_CODE_LENGTH = 256
 MAX_PARENTHESIS_DEPTH = 128
 MAX_PREDICATE_DEPTH = 48
+
+# Bounds the CPU time and memory of canonicalizing one request. A step visits one condition,
+# range or code pattern, or copies one character of a category value.
+MAX_CANONICALIZATION_STEPS = 3_000_000

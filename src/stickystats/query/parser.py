@@ -1,0 +1,323 @@
+"""Parses `where` text by recursive descent.
+
+    disjunction := conjunction (OR conjunction)*
+    conjunction := negation (AND negation)*
+    negation    := NOT* (primary [truth_test] | operand [comparison | truth_test])
+    primary     := "(" disjunction ")" | has_code "(" column ("," string)+ ")"
+    comparison  := OPERATOR operand | IS [NOT] NULL | [NOT] BETWEEN operand AND operand
+                 | [NOT] IN "(" operand ("," operand)* ")"
+    truth_test  := (IS [NOT] | "=" | "<>") (TRUE | FALSE)
+
+Each rule returns both the rows where it is true and those where it is false, so NOT is a swap and
+the result is two-valued with no negation left.
+"""
+
+import re
+from collections.abc import Sequence
+from itertools import islice
+
+from stickystats.query import limits
+from stickystats.query.comparisons import (
+    OPERATORS,
+    Condition,
+    Operand,
+    Value,
+    build_code_test,
+    build_comparison,
+    build_constant,
+    build_membership_test,
+    build_null_test,
+)
+from stickystats.query.errors import InvalidRequest, check_limit, quote_input
+from stickystats.query.predicate import KEYWORDS, And, Or, Predicate
+from stickystats.query.schema import Column
+from stickystats.query.simplify import Simplifier
+from stickystats.query.units import parse_date, parse_number
+
+_TOKEN = re.compile(
+    r"""'[^']*+(?:''[^']*+)*+'
+      | [,()]
+      | [^\W\d]\w*+
+      | [+-]?(?:[0-9]++(?:\.[0-9]*+)?|\.[0-9]++)(?:[eE][+-]?[0-9]++)?
+      | <[=>] | [>!]=
+      | "[^"]*+(?:""[^"]*+)*+"
+      | \S""",
+    re.VERBOSE,
+)
+_INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
+_NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
+_END = ""
+_TRUTH_VALUES = {"TRUE": True, "FALSE": False}
+_HINTS = {
+    "'": "this string has no closing quote",
+    '"': "this name has no closing quote",
+    "&": "use AND",
+    "|": "use OR",
+    "!": "use NOT",
+    "=": "equality is a single =",
+    "LIKE": "use IN for categories, and has_code(column, 'PREFIX*') for codes",
+    **dict.fromkeys("+-*/%", "arithmetic and comments are not supported"),
+}
+# The cost of parsing one comparison, in the steps of limits.MAX_CANONICALIZATION_STEPS.
+_STEPS_PER_COMPARISON = 12
+
+
+def parse_where(text: str, simplifier: Simplifier) -> Predicate:
+    """Return the simplified predicate for the rows where `text` is true.
+
+    Category leaves still hold indexes: see Simplifier.name_categories.
+    """
+    size_bytes = len(text.encode(errors="surrogatepass"))
+    check_limit("the expression's size in bytes", size_bytes, limits.MAX_WHERE_BYTES)
+    if invalid := _INVALID_CHARACTER.search(text):
+        raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
+    predicate = _Parser(text, simplifier).parse_expression().when_true
+    _check_depth(predicate)
+    return simplifier.simplify_predicate(predicate)
+
+
+class _Parser:
+    def __init__(self, text: str, simplifier: Simplifier) -> None:
+        self._text = text
+        self._simplifier = simplifier
+        # Three end markers cover the longest lookahead.
+        self._tokens: list[str] = [*_TOKEN.findall(text), _END, _END, _END]
+        self._index = 0
+        self._depth = 0
+        self._pattern_count = 0
+
+    def parse_expression(self) -> Condition:
+        condition = self._parse_disjunction()
+        if self._peek_token() != _END:
+            raise self._build_syntax_error("AND, OR or the end of the expression")
+        return condition
+
+    def _parse_disjunction(self) -> Condition:
+        alternatives = []
+        while True:
+            terms = [self._parse_negation()]
+            while self._accept_token("AND"):
+                terms.append(self._parse_negation())
+            alternatives.append(_conjoin_conditions(terms))
+            if not self._accept_token("OR"):
+                return _disjoin_conditions(alternatives)
+
+    def _parse_negation(self) -> Condition:
+        is_negated = False
+        while self._accept_token("NOT"):
+            is_negated = not is_negated
+        if self._peek_token() == "(" and self._peek_token(2) != ")":
+            self._index += 1
+            self._depth += 1
+            check_limit("the depth of parentheses", self._depth, limits.MAX_PARENTHESIS_DEPTH)
+            condition = self._parse_disjunction()
+            self._expect_token(")", "AND, OR or ')'")
+            self._depth -= 1
+            condition = self._parse_truth_test(condition)
+        elif self._peek_token() == "HAS_CODE" and self._peek_token(1) == "(":
+            condition = self._parse_truth_test(self._parse_has_code())
+        else:
+            condition = self._parse_comparison(self._parse_operand())
+        return condition.negate() if is_negated else condition
+
+    def _parse_truth_test(self, condition: Condition) -> Condition:
+        if self._accept_token("IS"):
+            is_negated = self._accept_token("NOT")
+        elif self._peek_token() in ("=", "<>", "!="):
+            is_equality = self._peek_token() == "="
+            self._index += 1
+            return condition if self._parse_truth_value() == is_equality else condition.negate()
+        else:
+            return condition
+        matches = condition.when_true if self._parse_truth_value() else condition.when_false
+        _check_depth(matches)
+        condition = Condition(matches, self._simplifier.negate_predicate(matches))
+        return condition.negate() if is_negated else condition
+
+    def _parse_truth_value(self) -> bool:
+        value = _TRUTH_VALUES.get(self._peek_token())
+        if value is None:
+            raise self._build_syntax_error("TRUE or FALSE")
+        self._index += 1
+        return value
+
+    def _parse_comparison(self, subject: Operand) -> Condition:
+        symbol = self._peek_token().replace("!=", "<>")
+        if symbol in OPERATORS:
+            self._index += 1
+            return self._compare_operands(subject, symbol, self._parse_operand(subject))
+        if symbol == "IS":
+            is_negated = self._peek_token(1) == "NOT"
+            if self._peek_token(1 + is_negated) in _TRUTH_VALUES:
+                return self._parse_truth_test(self._convert_to_condition(subject))
+            self._index += 1 + is_negated
+            self._expect_token("NULL", "NULL, TRUE or FALSE")
+            self._simplifier.add_steps(_STEPS_PER_COMPARISON)
+            condition = build_null_test(subject)
+        elif symbol in ("NOT", "BETWEEN", "IN"):
+            is_negated = self._accept_token("NOT")
+            if self._accept_token("BETWEEN"):
+                condition = self._parse_between(subject)
+            else:
+                self._expect_token("IN", "IN or BETWEEN")
+                condition = self._parse_list(subject)
+        else:
+            return self._convert_to_condition(subject)
+        return condition.negate() if is_negated else condition
+
+    def _parse_between(self, subject: Operand) -> Condition:
+        lower_test = self._compare_operands(subject, ">=", self._parse_operand(subject))
+        self._expect_token("AND", "AND")
+        upper_test = self._compare_operands(subject, "<=", self._parse_operand(subject))
+        return _conjoin_conditions([lower_test, upper_test])
+
+    def _parse_list(self, subject: Operand) -> Condition:
+        self._expect_token("(", "'('")
+        operands = [self._parse_operand(subject)]
+        while self._accept_token(","):
+            operands.append(self._parse_operand(subject))
+        self._expect_token(")", "',' or ')'")
+        values = [operand for operand in operands if isinstance(operand, Value)]
+        if isinstance(subject, Column) and len(values) == len(operands):
+            self._simplifier.add_steps(_STEPS_PER_COMPARISON * len(values))
+            return build_membership_test(subject, values)
+        return _disjoin_conditions([self._compare_operands(subject, "=", x) for x in operands])
+
+    def _parse_has_code(self) -> Condition:
+        self._index += 2
+        column = self._parse_operand()
+        if not isinstance(column, Column):
+            raise InvalidRequest("the first argument of has_code must be a column, without quotes")
+        tokens, index = self._tokens, self._index
+        while tokens[index] == "," and _is_quoted(tokens[index + 1], "'"):
+            index += 2
+        pattern_tokens = tokens[self._index + 1 : index : 2]
+        self._index = index
+        if self._accept_token(",") or not pattern_tokens:
+            raise self._build_syntax_error("a code pattern in single quotes, such as 'E11*'")
+        self._expect_token(")", "',' or ')'")
+        self._pattern_count += len(pattern_tokens)
+        check_limit("the number of code patterns", self._pattern_count, limits.MAX_CODE_PATTERNS)
+        self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(pattern_tokens))
+        return build_code_test(column, list(map(_unquote_token, pattern_tokens)))
+
+    def _parse_operand(self, subject: Operand | None = None) -> Operand:
+        """Parse a literal or a column, which will be compared with `subject` if that is given."""
+        if self._peek_token() == "(" and self._peek_token(2) == ")":
+            self._index += 1
+            operand = self._parse_bare_operand(subject)
+            self._index += 1
+            return operand
+        return self._parse_bare_operand(subject)
+
+    def _parse_bare_operand(self, subject: Operand | None) -> Operand:
+        token, keyword = self._tokens[self._index], self._peek_token()
+        operand: Operand
+        if _is_quoted(token, "'"):
+            operand = Value("string", _unquote_token(token))
+        elif _NUMBER_START.match(token):
+            operand = Value("number", parse_number(token))
+        elif keyword in _TRUTH_VALUES:
+            operand = Value("boolean", _TRUTH_VALUES[keyword])
+        elif keyword == "DATE" and _is_quoted(self._peek_token(1), "'"):
+            self._index += 1
+            operand = Value("date", _unquote_token(self._tokens[self._index]))
+            parse_date(operand.content)
+        elif keyword == "NULL":
+            raise InvalidRequest("a comparison with NULL is never true; use IS NULL or IS NOT NULL")
+        elif _is_quoted(token, '"'):
+            operand = self._get_column(_unquote_token(token), subject)
+        elif keyword not in KEYWORDS and (token[:1].isalpha() or token[:1] == "_"):
+            if self._peek_token(1) == "(":
+                raise InvalidRequest(
+                    f"function {quote_input(token)} is not supported here; the only function is "
+                    "the condition has_code(column, 'PATTERN', ...)"
+                )
+            operand = self._get_column(token, subject)
+        else:
+            raise self._build_syntax_error("a column or a literal")
+        self._index += 1
+        return operand
+
+    def _get_column(self, name: str, subject: Operand | None) -> Column:
+        try:
+            return self._simplifier.schema.get_column(name)
+        except InvalidRequest:
+            if not (isinstance(subject, Column) and subject.type == "category"):
+                raise
+            raise InvalidRequest(
+                f"a value of column {subject.name!r} takes single quotes: {quote_input(name)}"
+            ) from None
+
+    def _compare_operands(self, left: Operand, symbol: str, right: Operand) -> Condition:
+        step_count = _STEPS_PER_COMPARISON
+        if symbol not in ("=", "<>"):  # An ordering of categories visits every value.
+            step_count += sum(len(x.values) for x in (left, right) if isinstance(x, Column))
+        self._simplifier.add_steps(step_count)
+        return build_comparison(left, symbol, right)
+
+    def _convert_to_condition(self, operand: Operand) -> Condition:
+        if operand.type != "boolean":
+            name = repr(operand.name) if isinstance(operand, Column) else f"a {operand.type}"
+            expected = "has_code(...) around" if operand.type == "codes" else "a comparison after"
+            raise self._build_syntax_error(f"{expected} {name}, which is not a boolean")
+        if isinstance(operand, Value):
+            return build_constant(operand.content)
+        return self._compare_operands(operand, "=", Value("boolean", True))
+
+    def _peek_token(self, offset: int = 0) -> str:
+        return self._tokens[self._index + offset].upper()
+
+    def _accept_token(self, token: str) -> bool:
+        is_match = self._tokens[self._index].upper() == token
+        self._index += is_match
+        return is_match
+
+    def _expect_token(self, token: str, description: str) -> None:
+        if not self._accept_token(token):
+            raise self._build_syntax_error(description)
+
+    def _build_syntax_error(self, expected: str) -> InvalidRequest:
+        match = next(islice(_TOKEN.finditer(self._text), self._index, None), None)
+        if match is None:
+            return InvalidRequest(f"expected {expected}, but the expression ends")
+        hint = _HINTS.get(match[0].upper())
+        return InvalidRequest(
+            f"expected {expected}, but found {quote_input(match[0])} at position "
+            f"{match.start() + 1}{f'; {hint}' if hint else ''}"
+        )
+
+
+def _is_quoted(token: str, quote: str) -> bool:
+    return len(token) > 1 and token[0] == quote
+
+
+def _unquote_token(token: str) -> str:
+    quote = token[0]
+    return token[1:-1].replace(quote + quote, quote)
+
+
+def _conjoin_conditions(conditions: Sequence[Condition]) -> Condition:
+    if len(conditions) == 1:
+        return conditions[0]
+    conjuncts: list[Predicate] = []
+    disjuncts: list[Predicate] = []
+    for when_true, when_false in conditions:
+        conjuncts += when_true.terms if isinstance(when_true, And) else [when_true]
+        disjuncts += when_false.terms if isinstance(when_false, Or) else [when_false]
+    return Condition(And(tuple(conjuncts)), Or(tuple(disjuncts)))
+
+
+def _disjoin_conditions(conditions: Sequence[Condition]) -> Condition:
+    if len(conditions) == 1:
+        return conditions[0]
+    return _conjoin_conditions([condition.negate() for condition in conditions]).negate()
+
+
+def _check_depth(predicate: Predicate) -> None:
+    """Bound the recursion of every later pass, without recursing."""
+    depth = 0
+    level = [predicate]
+    while level := [term for node in level if isinstance(node, And | Or) for term in node.terms]:
+        depth += 1
+    check_limit("the nesting depth of AND and OR", depth, limits.MAX_PREDICATE_DEPTH)
