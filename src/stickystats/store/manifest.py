@@ -1,0 +1,135 @@
+"""A store's manifest: its schema, fingerprint and file checksums."""
+
+import hashlib
+import os
+from pathlib import Path
+
+import msgspec
+
+from stickystats.query.schema import Schema, decode_schema, encode_schema
+from stickystats.store.sources import FileMonitor, hash_file
+
+STORE_FORMAT = 1
+MANIFEST_NAME = "manifest.json"
+
+
+class DamagedStore(Exception):
+    """A store's files are missing, unreadable or different from their checksums."""
+
+
+class UnsupportedStore(DamagedStore):
+    """A store is intact, but written in a format that this version cannot scan."""
+
+
+class StoreFile(msgspec.Struct, frozen=True):
+    size_bytes: int
+    checksum: bytes  # SHA-256
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    format: int
+    schema: Schema
+    row_count: int
+    fingerprint: bytes
+    files: dict[str, StoreFile]  # Every file of the store except the manifest.
+
+
+class _Envelope(msgspec.Struct):
+    """The same in every format. `checksum` covers `content`, which no other checksum does."""
+
+    format: int
+    checksum: str
+    content: msgspec.Raw
+
+
+class _Content(msgspec.Struct):
+    schema: msgspec.Raw
+    row_count: int
+    fingerprint: bytes
+    files: dict[str, StoreFile]
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    schema = msgspec.Raw(encode_schema(manifest.schema))
+    content = msgspec.json.encode(
+        _Content(schema, manifest.row_count, manifest.fingerprint, manifest.files)
+    )
+    checksum = hashlib.sha256(content).hexdigest()
+    return msgspec.json.encode(_Envelope(manifest.format, checksum, msgspec.Raw(content)))
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    try:
+        envelope = msgspec.json.decode(data, type=_Envelope)
+        if hashlib.sha256(envelope.content).hexdigest() != envelope.checksum:
+            raise DamagedStore(f"{MANIFEST_NAME} does not match its checksum")
+        if envelope.format != STORE_FORMAT:
+            raise UnsupportedStore(
+                f"the store has format {envelope.format}, and this version of stickystats reads "
+                f"format {STORE_FORMAT}"
+            )
+        content = msgspec.json.decode(envelope.content, type=_Content)
+        schema = decode_schema(bytes(content.schema))
+    except ValueError as error:
+        raise DamagedStore(f"{MANIFEST_NAME} is malformed: {error}") from error
+    for name in content.files:
+        if Path(name).name != name or name in ("", "..", MANIFEST_NAME):
+            raise DamagedStore(f"{MANIFEST_NAME} lists the invalid file name {name!r}")
+    return Manifest(envelope.format, schema, content.row_count, content.fingerprint, content.files)
+
+
+def read_manifest(directory: Path) -> Manifest:
+    try:
+        return decode_manifest((directory / MANIFEST_NAME).read_bytes())
+    except OSError as error:
+        raise DamagedStore(f"cannot read {directory / MANIFEST_NAME}: {error.strerror}") from error
+
+
+def write_manifest(directory: Path, schema: Schema, row_count: int, fingerprint: bytes) -> Manifest:
+    """Checksum the files in `directory`, add the manifest, and sync all of them."""
+    files = {
+        path.name: StoreFile(path.stat().st_size, hash_file(path))
+        for path in sorted(directory.iterdir())
+    }
+    manifest = Manifest(STORE_FORMAT, schema, row_count, fingerprint, files)
+    (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
+    for path in directory.iterdir():
+        path.chmod(0o600)
+        sync_path(path)
+    sync_path(directory)
+    return manifest
+
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class StoreMonitor:
+    """Verifies a store's checksums at the first check, and again when `stat` shows a change."""
+
+    def __init__(self, directory: Path, manifest: Manifest) -> None:
+        self._monitors = [
+            FileMonitor(directory / name, file.size_bytes, file.checksum)
+            for name, file in manifest.files.items()
+        ]
+
+    def verify_files(self) -> int:
+        """Return a number that increases with every change to a file. Raises DamagedStore."""
+        for monitor in self._monitors:
+            try:
+                if monitor.has_changed():
+                    raise DamagedStore(f"{monitor.path} does not match its checksum")
+            except OSError as error:
+                raise DamagedStore(f"cannot read {monitor.path}: {error.strerror}") from error
+        return sum(monitor.version for monitor in self._monitors)
+
+
+def verify_store(directory: Path) -> Manifest:
+    """Hash every file of the store and return its manifest. Raises DamagedStore."""
+    manifest = read_manifest(directory)
+    StoreMonitor(directory, manifest).verify_files()
+    return manifest

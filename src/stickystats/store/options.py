@@ -1,0 +1,67 @@
+"""Options, progress reports and errors shared by every step of a load."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+DateOrder = Literal["dmy", "mdy", "ymd"]
+DecimalSeparator = Literal[".", ","]
+
+
+class LoadError(ValueError):
+    """The sources cannot be loaded. The message may quote records, so it stays at the site."""
+
+
+class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """How to read the sources. Error messages name the command-line flag beside each field."""
+
+    null_tokens: tuple[str, ...] = ()  # --null
+    invalid: Literal["error", "null"] = "error"  # --invalid
+    sql_file: Path | None = None  # --sql
+    delimiter: str | None = None  # --delimiter
+    decimal_separator: DecimalSeparator | None = None  # --decimal-separator
+    date_order: DateOrder | None = None  # --date-order
+    encoding: str = "utf-8"  # --encoding
+    threads: int = min(4, os.cpu_count() or 1)  # --threads
+    memory_limit_bytes: int = 2 << 30  # --memory-limit
+
+    def __post_init__(self) -> None:
+        if self.threads < 1:
+            raise LoadError(f"--threads must be at least 1, not {self.threads}")
+        if self.memory_limit_bytes < 256 << 20:
+            raise LoadError(
+                f"--memory-limit must be at least 256 MiB, not {self.memory_limit_bytes} bytes"
+            )
+        if self.delimiter is not None and not (
+            len(self.delimiter) == 1 and self.delimiter.isascii() and self.delimiter not in '"\r\n'
+        ):
+            raise LoadError(f"--delimiter must be one ASCII character, not {self.delimiter!r}")
+        for flag, value, choices in (
+            ("--invalid", self.invalid, ("error", "null")),
+            ("--decimal-separator", self.decimal_separator, (".", ",")),
+            ("--date-order", self.date_order, ("dmy", "mdy", "ymd")),
+        ):
+            if value is not None and value not in choices:
+                raise LoadError(f"{flag} must be one of {choices}, not {value!r}")
+        try:
+            "".encode(self.encoding)
+        except LookupError:
+            raise LoadError(f"--encoding {self.encoding!r} is not a known encoding") from None
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The position within one stage of a load. `total` is None when it is not known."""
+
+    stage: Literal["read", "fingerprint", "write"]
+    completed: int
+    total: int | None
+
+
+ProgressCallback = Callable[[Progress], None]
+
+
+def ignore_progress(progress: Progress) -> None:
+    """The callback for callers that display no progress."""

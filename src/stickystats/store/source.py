@@ -1,0 +1,142 @@
+"""What every kind of source provides, and how its columns map to a schema's."""
+
+import abc
+import difflib
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from stickystats.query.schema import Column, Schema
+from stickystats.store import spelling
+from stickystats.store.columns import encode_dictionary, is_text_type
+from stickystats.store.options import DecimalSeparator, LoadError, LoadOptions
+from stickystats.store.values import Conventions
+
+MAX_BATCH_ROWS = 250_000
+MAX_INFERENCE_VALUES = 5_000
+
+
+@dataclass(frozen=True)
+class SourceBatch:
+    table: pa.Table
+    record_indexes: npt.NDArray[np.int64]  # Per row, the argument for `Source.locate_record`.
+
+
+class Source(abc.ABC):
+    """One file or query result."""
+
+    name: str
+    column_names: list[str]
+    row_count: int | None = None  # If known before reading.
+    uses_decimal_point = True  # False if the format suggests a locale with decimal commas.
+
+    @abc.abstractmethod
+    def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
+        """Raises LoadError if the source is malformed."""
+
+    def locate_record(self, record_index: int) -> str:
+        return f"{self.name}, row {record_index + 1}"
+
+
+def get_batch_row_count(options: LoadOptions, column_count: int) -> int:
+    """Size batches so that one per thread, and two that wait, fit in half the memory limit."""
+    working_bytes_per_row = 400 + 20 * column_count
+    batch_bytes = options.memory_limit_bytes // 2 // (options.threads + 2)
+    return max(1_000, min(MAX_BATCH_ROWS, batch_bytes // working_bytes_per_row))
+
+
+def group_batches(batches: Iterable[pa.RecordBatch], row_count: int) -> Iterator[SourceBatch]:
+    """Merge consecutive small batches until they hold at least half of `row_count` rows."""
+    pending: list[pa.RecordBatch] = []
+    start = stop = 0
+    for batch in batches:
+        pending.append(batch)
+        stop += batch.num_rows
+        if stop - start >= row_count // 2:
+            yield SourceBatch(pa.Table.from_batches(pending), np.arange(start, stop))
+            pending, start = [], stop
+    if pending:
+        yield SourceBatch(pa.Table.from_batches(pending), np.arange(start, stop))
+
+
+def fold_name(name: str) -> str:
+    """Return the form in which a header matches a column: `Last Visit` is `last_visit`."""
+    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+
+
+def get_required_names(schema: Schema) -> list[str]:
+    return list(dict.fromkeys([schema.key, *(column.name for column in schema.columns)]))
+
+
+def match_columns(source: Source, schema: Schema) -> dict[str, str]:
+    """Map the key's and each column's name to its name in `source`."""
+    names = {}
+    missing = []
+    for name in get_required_names(schema):
+        matches = [other for other in source.column_names if other == name] or [
+            other for other in source.column_names if fold_name(other) == fold_name(name)
+        ]
+        if len(matches) > 1:
+            raise LoadError(f"{source.name}: column {name!r} appears more than once: {matches}")
+        if matches:
+            names[name] = matches[0]
+        else:
+            missing.append(name)
+    if missing:
+        unused = [name for name in source.column_names if name not in names.values()]
+        descriptions = [
+            repr(name) + "".join(f" (found {other!r})" for other in nearest)
+            for name in missing
+            for nearest in [difflib.get_close_matches(name, unused, n=1)]
+        ]
+        raise LoadError(f"{source.name}: missing columns: {', '.join(descriptions)}")
+    return names
+
+
+def infer_conventions(
+    source: Source, schema: Schema, names: dict[str, str], sample: pa.Table, options: LoadOptions
+) -> dict[str, Conventions]:
+    """Take each column's conventions from `options`, or else from what `sample` requires."""
+    texts = {
+        column.name: encode_dictionary(array.combine_chunks())[0][:MAX_INFERENCE_VALUES]
+        for column in schema.columns
+        for array in [sample[names[column.name]]]
+        if column.type in ("integer", "decimal", "date") and _holds_text(array.type)
+    }
+    separators = {
+        column.name: spelling.find_decimal_separators(texts[column.name])
+        for column in schema.columns
+        if column.name in texts and column.type != "date"
+    }
+
+    def get_separator(column: Column) -> DecimalSeparator | None:
+        if column.name not in separators:
+            return "."  # Typed numbers are cast to text with a decimal point.
+        if options.decimal_separator:
+            return options.decimal_separator
+        required = separators[column.name] or set().union(*separators.values())
+        if len(required) == 1:
+            return next(iter(required))
+        # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
+        has_comma = any("," in text for text in texts[column.name])
+        is_plain = source.uses_decimal_point and not required and not has_comma
+        return "." if is_plain and column.type == "decimal" else None
+
+    return {
+        column.name: Conventions(
+            frozenset(token.strip() for token in options.null_tokens),
+            get_separator(column),
+            (options.date_order or spelling.find_date_order(texts.get(column.name, ())))
+            if column.type == "date"
+            else None,
+        )
+        for column in schema.columns
+    }
+
+
+def _holds_text(data_type: pa.DataType) -> bool:
+    return is_text_type(data_type.value_type if pa.types.is_dictionary(data_type) else data_type)

@@ -1,0 +1,142 @@
+"""Source files: listing them, recording their digests and detecting drift."""
+
+import hashlib
+import os
+import threading
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from stickystats.store.options import LoadError
+
+DATA_SUFFIXES = (".parquet", ".pq", ".csv", ".tsv", ".csv.gz", ".tsv.gz")
+
+StatSignature = tuple[int, int, int, int, int]
+
+
+class SourceFile(msgspec.Struct, frozen=True):
+    """A file's absolute path and SHA-256, or a directory in which a new data file is drift."""
+
+    path: str
+    size_bytes: int
+    digest: bytes
+    is_directory: bool = False
+
+
+def hash_file(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def get_stat_signature(status: os.stat_result) -> StatSignature:
+    """Return the fields that any write or replacement changes; ctime cannot be set back."""
+    return (status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def list_directory(directory: Path) -> list[Path]:
+    """List data files recursively, without hidden entries and markers such as `_SUCCESS`."""
+    files = []
+    for entry in sorted(directory.iterdir()):
+        if entry.name.startswith((".", "_")):
+            continue
+        if entry.is_dir():
+            files += list_directory(entry)
+        elif entry.name.lower().endswith(DATA_SUFFIXES):
+            files.append(entry)
+    return files
+
+
+def list_data_files(paths: Iterable[Path]) -> list[Path]:
+    """Replace each directory with its data files. Raises LoadError for an unusable path."""
+    files = []
+    for path in map(Path, paths):
+        if path.is_dir():
+            entries = list_directory(path)
+            if not entries:
+                raise LoadError(f"directory {path} has no {', '.join(DATA_SUFFIXES)} file")
+            files += entries
+        elif path.is_file():
+            files.append(path)
+        elif path.exists():
+            raise LoadError(f"source {path} is not a regular file or a directory")
+        else:
+            raise LoadError(f"source {path} does not exist")
+    return files
+
+
+def describe_sources(paths: Iterable[Path]) -> list[SourceFile]:
+    """Hash every data file. Symbolic links stay unresolved, so retargeting one is drift."""
+    absolute_paths = [Path(path).absolute() for path in paths]
+    files = [
+        SourceFile(str(path), path.stat().st_size, hash_file(path))
+        for path in dict.fromkeys(list_data_files(absolute_paths))
+    ]
+    return files + [SourceFile(str(path), 0, b"", True) for path in absolute_paths if path.is_dir()]
+
+
+class FileMonitor:
+    """Compares one file with an expected digest, and hashes again only when `stat` changes."""
+
+    def __init__(self, path: Path, size_bytes: int, digest: bytes) -> None:
+        self.path = path
+        self._size_bytes = size_bytes
+        self._digest = digest
+        self._lock = threading.Lock()
+        self._signature: StatSignature | None = None
+        self._is_changed = False
+        self._last_signature: StatSignature | None = None
+        self.version = 0  # Increases whenever a check finds the file written or replaced.
+
+    def has_changed(self) -> bool:
+        """Raises OSError if the file cannot be read."""
+        with self._lock:
+            status = self.path.stat()
+            signature = get_stat_signature(status)
+            self.version += signature != self._last_signature
+            self._last_signature = signature
+            if status.st_size != self._size_bytes:
+                return True
+            if signature != self._signature:
+                self._signature = None
+                # A second write within one timestamp tick leaves the signature equal, so the
+                # result for a file that recent is not cached.
+                tick_ns = 20_000_000 if status.st_ctime_ns % 1_000_000_000 else 2_000_000_000
+                is_recent = abs(time.time_ns() - status.st_ctime_ns) < tick_ns
+                self._is_changed = hash_file(self.path) != self._digest
+                if get_stat_signature(self.path.stat()) != signature:
+                    self._is_changed = hash_file(self.path) != self._digest
+                elif not is_recent:
+                    self._signature = signature
+            return self._is_changed
+
+
+class SourceMonitor:
+    """Detects drift in a snapshot's sources. Thread-safe; the first check hashes every file."""
+
+    def __init__(self, files: Sequence[SourceFile]) -> None:
+        self._directories = [Path(file.path) for file in files if file.is_directory]
+        self._monitors = [
+            FileMonitor(Path(file.path), file.size_bytes, file.digest)
+            for file in files
+            if not file.is_directory
+        ]
+        self._paths = {monitor.path for monitor in self._monitors}
+
+    def check(self) -> bool | None:
+        """Return True if changed, False if all present and unchanged, None if undetermined."""
+        result: bool | None = False
+        for monitor in self._monitors:
+            try:
+                if monitor.has_changed():
+                    return True
+            except OSError:
+                result = None
+        for directory in self._directories:
+            try:
+                if not self._paths.issuperset(list_directory(directory)):
+                    return True
+            except OSError:
+                result = None
+        return result
