@@ -1,0 +1,157 @@
+"""The coordinator's unbounded history, as typed views of its replicated records."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+import msgspec
+
+from stickystats.consensus.interface import Records
+from stickystats.protocol.messages import Message, NetworkSnapshot, Refusal, decode_roster, encode
+from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.query.identity import hash_fields
+
+ID_SIZE_BYTES = 32
+
+# Documents and catalogue entries are keyed by their number in order of publication, so the bulk of
+# the history is appended, and only small records have random keys.
+_CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
+_NETWORK, _RELEASE, _ROSTER = b"n", b"i", b"r"
+
+
+class NetworkRecord(Message, frozen=True):
+    """A network snapshot. Every tuple is in roster order."""
+
+    dataset: str
+    roster_id: bytes
+    schema_version: int
+    sites: tuple[str, ...]
+    snapshots: tuple[str, ...]
+    as_of: tuple[str | None, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Network:
+    record: NetworkRecord
+    snapshots_by_site: dict[str, str]
+    encoded: bytes  # As sent to sites.
+
+
+class Saved(Message, frozen=True, tag=1):
+    number: int
+
+
+class Redirect(Message, frozen=True, tag=2):
+    release_id: bytes
+
+
+class RefusedRelease(Message, frozen=True, tag=3):
+    refusal: Refusal
+
+
+ClosedRelease = Saved | Redirect | RefusedRelease
+
+
+class CatalogueEntry(Message, frozen=True):
+    """A saved release; or, with no `release_id`, charges that some sites kept for a refused one."""
+
+    release_id: bytes | None
+    dataset: str
+    network_snapshot_id: bytes
+    definitions: tuple[bytes, ...]
+
+
+class IdempotencyRecord(Message, frozen=True):
+    request_digest: bytes
+    network_snapshot_id: bytes
+
+
+_decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
+_decode_release = msgspec.msgpack.Decoder(ClosedRelease).decode
+_decode_catalogue_entry = msgspec.msgpack.Decoder(CatalogueEntry).decode
+_decode_idempotency = msgspec.msgpack.Decoder(IdempotencyRecord).decode
+
+
+def get_idempotency_id(analyst: str, key: str) -> bytes:
+    return hash_fields("idempotency key", analyst.encode(), key.encode())
+
+
+class Archive:
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        # Both are immutable once written. A missing id raises `KeyError`, which is not cached.
+        self.get_roster = lru_cache(maxsize=64)(self._read_roster)
+        self.get_network = lru_cache(maxsize=256)(self._read_network)
+
+    def put_roster(self, roster: Roster) -> bytes:
+        roster_id = get_roster_id(roster)
+        self._records.put(_ROSTER + roster_id, encode(roster))
+        return roster_id
+
+    def find_network(self, network_snapshot_id: bytes) -> Network | None:
+        try:
+            return self.get_network(network_snapshot_id)
+        except KeyError:
+            return None
+
+    def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
+        if self.find_network(network_snapshot_id) is None:
+            self._records.put(_NETWORK + network_snapshot_id, encode(record))
+
+    def get_release(self, release_id: bytes) -> ClosedRelease | None:
+        record = self._records.get(_RELEASE + release_id)
+        return None if record is None else _decode_release(record)
+
+    def put_release(self, release_id: bytes, release: ClosedRelease) -> None:
+        self._records.put(_RELEASE + release_id, encode(release))
+
+    def get_document(self, saved: Saved) -> bytes:
+        """Return the document in its stored form."""
+        return self._read(_DOCUMENT + saved.number.to_bytes(8))
+
+    def put_document(self, number: int, document: bytes) -> None:
+        self._records.put(_DOCUMENT + number.to_bytes(8), document)
+
+    def get_catalogue_entry(self, number: int) -> CatalogueEntry:
+        """Entries are numbered from 0 to `CoordinatorState.catalogue_size` - 1."""
+        return _decode_catalogue_entry(self._read(_CATALOGUE + number.to_bytes(8)))
+
+    def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
+        self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))
+
+    def iterate_charged_networks(self, dataset: str, statistic_id: bytes) -> Iterator[Network]:
+        """Yield the network snapshots on which the statistic was charged, newest first.
+
+        One id stands for a charge at every site, so the ledger does not grow with the site count.
+        """
+        ids = self._records.get(_CHARGES + statistic_id + dataset.encode()) or b""
+        for end in range(len(ids), 0, -ID_SIZE_BYTES):
+            yield self.get_network(ids[end - ID_SIZE_BYTES : end])
+
+    def add_charged_network(self, dataset: str, statistic_id: bytes, network_id: bytes) -> None:
+        key = _CHARGES + statistic_id + dataset.encode()
+        self._records.put(key, (self._records.get(key) or b"") + network_id)
+
+    def get_idempotency(self, idempotency_id: bytes) -> IdempotencyRecord | None:
+        record = self._records.get(_IDEMPOTENCY + idempotency_id)
+        return _decode_idempotency(record) if record else None
+
+    def put_idempotency(self, idempotency_id: bytes, record: IdempotencyRecord | None) -> None:
+        self._records.put(_IDEMPOTENCY + idempotency_id, b"" if record is None else encode(record))
+
+    def _read(self, key: bytes) -> bytes:
+        record = self._records.get(key)
+        if record is None:
+            raise KeyError(key)
+        return record
+
+    def _read_roster(self, roster_id: bytes) -> Roster:
+        return decode_roster(self._read(_ROSTER + roster_id))
+
+    def _read_network(self, network_snapshot_id: bytes) -> Network:
+        record: NetworkRecord = _decode_network(self._read(_NETWORK + network_snapshot_id))
+        return Network(
+            record,
+            dict(zip(record.sites, record.snapshots, strict=True)),
+            encode(NetworkSnapshot(record.roster_id, record.snapshots)),
+        )

@@ -1,0 +1,280 @@
+"""A coordinator replica without I/O: the replicated machine and the volatile logic around it."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from stickystats.consensus.interface import Group, Peer
+from stickystats.coordinator import commands
+from stickystats.coordinator.driver import Driver
+from stickystats.coordinator.links import Link
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.state import Outcome, Request
+from stickystats.protocol import messages
+from stickystats.protocol.document import AssemblyJob
+from stickystats.protocol.messages import encode
+from stickystats.protocol.state_format import encode_state
+
+SUBMISSION_CHECK_INTERVAL_MS = 25.0
+SUBMISSION_RESEND_TIMEOUT_MS = 1000.0
+
+
+@dataclass(slots=True)
+class PendingSubmission:
+    payload: bytes
+    callback: Callable[[Outcome], None]
+    leadership: tuple[int, str | None]  # The term and leader when it was last proposed.
+    due_ms: float
+
+
+class Coordinator:
+    """The `Application` of a coordinator replica.
+
+    `origin` is random per process. `start_assembly` gets an attempt number and a job; it must not
+    call back into the coordinator, but reports later to `finish_assembly` or `fail_assembly`.
+    Callbacks of `submit` and `watch_release` run once their entry is fully applied.
+    """
+
+    def __init__(
+        self,
+        group: Group,
+        origin: bytes,
+        genesis: tuple[commands.Command, ...],
+        start_assembly: Callable[[int, AssemblyJob], None],
+        get_time_ms: Callable[[], int],
+    ) -> None:
+        self._group = group
+        self._origin = origin
+        self._genesis = genesis
+        self._start_assembly = start_assembly
+        self._get_time_ms = get_time_ms
+        self._now_ms = 0.0
+        self._sequence = 0
+        self._submissions: dict[int, PendingSubmission] = {}
+        self._submission_check_ms = math.inf
+        self._watchers: dict[bytes, dict[Callable[[], None], None]] = {}
+        self._closed_ids: list[bytes] = []
+        self._links: dict[str, Link] = {}
+        self._unacknowledged: dict[Link, int] = {}  # With the offer version that the site has.
+        self._proposed_events: dict[str, int] = {}
+        self._site_offer_versions: dict[str, int] = {}
+        self.driver: Driver | None = None  # Present while this replica leads.
+        self.machine: CoordinatorMachine
+        # Called when `machine.state.offer_version` may have changed, and so the site authorities.
+        self.on_registry_change: Callable[[], None] = lambda: None
+
+    def submit(
+        self, command: commands.Command, callback: Callable[[Outcome], None]
+    ) -> Callable[[], object]:
+        """Replicate `command` from any replica, exactly once, across leader changes.
+
+        Return a function that stops waiting; the command may still take effect after it.
+        """
+        sequence = self._sequence = self._sequence + 1
+        floor = next(iter(self._submissions), sequence)
+        payload = encode(
+            commands.Submission(self._origin, sequence, floor, self._get_time_ms(), command)
+        )
+        self._submissions[sequence] = PendingSubmission(
+            payload, callback, self._get_leadership(), self._now_ms + SUBMISSION_RESEND_TIMEOUT_MS
+        )
+        self._submission_check_ms = min(
+            self._submission_check_ms, self._now_ms + SUBMISSION_CHECK_INTERVAL_MS
+        )
+        self._group.propose(payload)
+        return lambda: self._submissions.pop(sequence, None)
+
+    def watch_release(self, release_id: bytes, callback: Callable[[], None]) -> Callable[[], None]:
+        """Call `callback` once, when the open request may have ended: read it again then.
+
+        Return a function that cancels the watch.
+        """
+        watchers = self._watchers.setdefault(release_id, {})
+        watchers[callback] = None
+
+        def cancel() -> None:
+            watchers.pop(callback, None)
+            if not watchers and self._watchers.get(release_id) is watchers:
+                del self._watchers[release_id]
+
+        return cancel
+
+    def get_waiting_sites(self, request: Request) -> list[str]:
+        """Return the sites that delay `request`. A follower knows only which sites are down."""
+        unanswered = None if self.driver is None else self.driver.get_unanswered_sites(request)
+        if unanswered is not None:
+            return unanswered
+        sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
+        return [site for site in sites if not self.is_site_up(site)]
+
+    def is_site_up(self, site: str) -> bool:
+        return self._get_link(site).is_up(self._now_ms)
+
+    def finish_assembly(self, attempt: int, document: bytes) -> None:
+        if self.driver is not None:
+            self.driver.finish_assembly(attempt, document)
+
+    def fail_assembly(self, attempt: int) -> None:
+        if self.driver is not None:
+            self.driver.fail_assembly(attempt)
+
+    def on_reserved(self, request: Request) -> None:
+        if self.driver is not None:
+            self.driver.add(request)
+
+    def on_closed(self, request: Request) -> None:
+        self._closed_ids.append(request.release_id)
+        if self.driver is not None:
+            self.driver.remove(request)
+
+    def restore(self, state: bytes | None) -> None:
+        self.machine = CoordinatorMachine(self._group.records, state, self)
+        self._closed_ids = list(self._watchers)
+        self.on_registry_change()
+        self._notify(list(self._submissions))
+
+    def serialize(self) -> bytes:
+        return encode_state(self.machine.state)
+
+    def apply(self, command: bytes) -> None:
+        entry = commands.decode_entry(command)
+        offer_version = self.machine.state.offer_version
+        self.machine.apply(entry)
+        if self.machine.state.offer_version != offer_version:
+            self.on_registry_change()
+        if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
+            link = self._get_link(entry.site)
+            self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
+        is_own = isinstance(entry, commands.Submission) and entry.origin == self._origin
+        self._notify([entry.sequence] if isinstance(entry, commands.Submission) and is_own else [])
+
+    def set_leadership(self, is_leader: bool) -> None:
+        self.driver = None
+        self._unacknowledged.clear()
+        self._proposed_events.clear()
+        for link in self._links.values():
+            link.outbox.clear()
+        if not is_leader:
+            return
+        machine = self.machine
+        if not machine.state.is_initialized:
+            self._propose(commands.Genesis(self._genesis))
+        self.driver = Driver(
+            machine.state, machine.archive, self._get_link, self._propose, self._start_assembly
+        )
+        self.driver.now_ms = self._now_ms
+
+    def set_connected(self, peer: Peer, is_connected: bool) -> None:
+        link = self._links.get(peer.group)
+        if link is not None and link.peer == peer:
+            link.peer = None
+
+    def tick(self, now_ms: float) -> None:
+        self._now_ms = now_ms
+        if self.driver is not None:
+            self.driver.now_ms = now_ms
+
+    def get_deadline_ms(self) -> float:
+        driver_deadline_ms = math.inf if self.driver is None else self.driver.get_deadline_ms()
+        return min(self._submission_check_ms, driver_deadline_ms)
+
+    def receive(self, peer: Peer, payload: bytes) -> None:
+        if peer.group not in self.machine.state.sites:
+            return
+        try:
+            message = messages.decode_site_message(payload)
+        except messages.DECODE_ERRORS:
+            return
+        link = self._get_link(peer.group)
+        if isinstance(message, messages.Status):
+            return self._receive_status(peer, link, message)
+        if link.position is None or message.position.sequence > link.position.sequence:
+            link.position = message.position
+        if self.driver is not None:
+            for reply in message.replies:
+                self.driver.receive(link, reply)
+
+    def flush(self) -> list[tuple[Peer, bytes]]:
+        if self._now_ms >= self._submission_check_ms:
+            self._resend_submissions()
+        if self.driver is None:
+            return []
+        self.driver.advance()
+        output = self._flush_acknowledgements() if self._unacknowledged else []
+        for link in self.driver.pending_links:
+            if link.peer is not None:
+                calls = messages.Calls(self._get_position(link), link.outbox)
+                output.append((link.peer, encode(calls)))
+            link.outbox.clear()
+        self.driver.pending_links.clear()
+        return output
+
+    def _receive_status(self, peer: Peer, link: Link, status: messages.Status) -> None:
+        previous = (link.peer, link.term, link.is_up(self._now_ms))
+        if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
+            return
+        if status.is_serving and previous != (peer, status.term, True):
+            self.driver.on_link_up(link)
+        self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
+        event, logged_number = status.event, self.machine.state.sites[link.name].event_number
+        if event is not None and event.number > self._proposed_events.get(link.name, logged_number):
+            self._proposed_events[link.name] = event.number
+            self._propose(commands.RecordSiteEvent(link.name, event))
+
+    def _flush_acknowledgements(self) -> list[tuple[Peer, bytes]]:
+        state, registry = self.machine.state, self.machine.registry
+        oldest_versions = self.machine.get_oldest_roster_versions()
+        output = []
+        for link, offer_version in self._unacknowledged.items():
+            if link.peer is not None:
+                acknowledgement = messages.Acknowledgement(
+                    self._get_position(link),
+                    state.sites[link.name].event_number,
+                    oldest_versions,
+                    state.offer_version,
+                    None
+                    if offer_version == state.offer_version
+                    else registry.get_offers(link.name),
+                )
+                output.append((link.peer, encode(acknowledgement)))
+        self._unacknowledged.clear()
+        return output
+
+    def _get_position(self, link: Link) -> messages.Position | None:
+        logged = self.machine.state.sites[link.name].position
+        if link.position is None or (logged and logged.sequence >= link.position.sequence):
+            return logged
+        return link.position
+
+    def _resend_submissions(self) -> None:
+        leadership = self._get_leadership()
+        for submission in self._submissions.values():
+            if submission.leadership != leadership or submission.due_ms <= self._now_ms:
+                submission.leadership = leadership
+                submission.due_ms = self._now_ms + SUBMISSION_RESEND_TIMEOUT_MS
+                self._group.propose(submission.payload)
+        self._submission_check_ms = (
+            self._now_ms + SUBMISSION_CHECK_INTERVAL_MS if self._submissions else math.inf
+        )
+
+    def _notify(self, sequences: list[int]) -> None:
+        session = self.machine.state.sessions.get(self._origin)
+        for sequence in sequences:
+            if session and sequence in session.outcomes and sequence in self._submissions:
+                self._submissions.pop(sequence).callback(session.outcomes[sequence])
+        closed_ids, self._closed_ids = self._closed_ids, []
+        for release_id in closed_ids:
+            for callback in list(self._watchers.pop(release_id, ())):
+                callback()
+
+    def _get_leadership(self) -> tuple[int, str | None]:
+        return self._group.term, self._group.leader_name
+
+    def _get_link(self, site: str) -> Link:
+        link = self._links.get(site)
+        if link is None:
+            link = self._links[site] = Link(site)
+        return link
+
+    def _propose(self, entry: commands.AnyEntry) -> None:
+        self._group.propose(encode(entry))

@@ -1,0 +1,93 @@
+"""The coordinator's replicated state machine: decodes each committed entry and applies it."""
+
+from stickystats.consensus.interface import Records
+from stickystats.coordinator import commands
+from stickystats.coordinator.admission import Admission, Observer
+from stickystats.coordinator.archive import Archive, ClosedRelease
+from stickystats.coordinator.registry import Registry
+from stickystats.coordinator.state import CoordinatorState, Outcome, Refused, Request, Session
+from stickystats.protocol.messages import Refusal
+from stickystats.protocol.state_format import decode_state
+
+MAX_SESSIONS = 64
+
+
+class CoordinatorMachine:
+    def __init__(self, records: Records, encoded: bytes | None, observer: Observer) -> None:
+        self.state = (
+            CoordinatorState() if encoded is None else decode_state(encoded, CoordinatorState)
+        )
+        self.archive = Archive(records)
+        self.registry = Registry(self.state, self.archive)
+        self.admission = Admission(self.state, self.archive, self.registry, observer)
+
+    def get_release(self, release_id: bytes) -> Request | ClosedRelease | None:
+        """Return the open request, or else how the release last ended."""
+        return self.state.requests.get(release_id) or self.archive.get_release(release_id)
+
+    def get_oldest_roster_versions(self) -> dict[str, int]:
+        """Return, per dataset, the lowest roster version that sites must keep pinned."""
+        roster_ids = {dataset.roster_id for dataset in self.state.datasets.values()}
+        network_ids = {request.network_snapshot_id for request in self.state.requests.values()}
+        roster_ids.update(self.archive.get_network(item).record.roster_id for item in network_ids)
+        versions: dict[str, int] = {}
+        for roster in map(self.archive.get_roster, roster_ids):
+            versions[roster.dataset] = min(
+                roster.version, versions.get(roster.dataset, roster.version)
+            )
+        return versions
+
+    def apply(self, entry: commands.AnyEntry) -> None:
+        match entry:
+            case commands.Submission():
+                self._apply_submission(entry)
+            case commands.CloseAttempt():
+                for site, position in entry.positions.items():
+                    self.registry.record_position(site, position)
+                self.admission.close(entry)
+            case commands.RecordSiteEvent():
+                self.registry.record_event(entry.site, entry.event)
+                self._refresh_datasets()
+            case commands.Genesis() if not self.state.is_initialized:
+                self.state.is_initialized = True
+                for command in entry.commands:
+                    self.registry.apply(command)
+
+    def _apply_submission(self, entry: commands.Submission) -> None:
+        # A late duplicate of an admission would start a second attempt after the client was told
+        # that the first was refused, or on the next snapshot, and charge for it.
+        sessions = self.state.sessions
+        session = sessions[entry.origin] = sessions.pop(entry.origin, None) or Session()
+        if len(sessions) > MAX_SESSIONS:
+            del sessions[next(iter(sessions))]
+        if entry.floor > session.floor:
+            session.floor = entry.floor
+            session.outcomes = {
+                sequence: outcome
+                for sequence, outcome in session.outcomes.items()
+                if sequence >= entry.floor
+            }
+        if entry.sequence >= session.floor and entry.sequence not in session.outcomes:
+            self.state.time_ms = entry.time_ms
+            session.outcomes[entry.sequence] = self._apply_command(entry.command)
+
+    def _apply_command(self, command: commands.Command) -> Outcome:
+        try:
+            if isinstance(command, commands.Admit):
+                return Outcome(self.admission.admit(command))
+            self.registry.apply(command)
+        except Refused as error:
+            return Outcome(refusal=error.refusal)
+        except ValueError as error:
+            return Outcome(refusal=Refusal("invalid_request", str(error)[:1000]))
+        if isinstance(command, commands.SetQuota):
+            self.admission.retry_waiting()
+        elif isinstance(command, commands.CreateDataset | commands.ProposeRoster):
+            self._refresh_datasets()
+        return Outcome()
+
+    def _refresh_datasets(self) -> None:
+        for name in self.state.datasets:
+            if self.registry.refresh_dataset(name):
+                self.admission.supersede(name)
+        self.admission.retry_waiting()

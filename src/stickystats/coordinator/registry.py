@@ -1,0 +1,263 @@
+"""Analysts, sites, datasets and rosters in the coordinator's replicated state."""
+
+import re
+
+from stickystats.coordinator import commands
+from stickystats.coordinator.archive import Archive, NetworkRecord
+from stickystats.coordinator.state import Account, Analyst, CoordinatorState, Dataset, Refused, Site
+from stickystats.privacy.amounts import parse_amount
+from stickystats.protocol.messages import (
+    COORDINATOR_GROUP,
+    DatasetOffer,
+    DatasetView,
+    Position,
+    SiteEvent,
+)
+from stickystats.protocol.roster import Roster, check_roster
+from stickystats.query.identity import get_network_snapshot_id
+from stickystats.query.schema import check_schema_extension, decode_schema
+
+ANALYST_NAME_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,100}")
+SITE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,47}")
+
+
+class Registry:
+    """Commands raise `Refused` or `ValueError` before they change anything, or not at all."""
+
+    def __init__(self, state: CoordinatorState, archive: Archive) -> None:
+        self._state = state
+        self._archive = archive
+        self.analysts_by_token = {
+            analyst.token_hash: name
+            for name, analyst in state.analysts.items()
+            if analyst.token_hash is not None
+        }
+
+    def get_analyst(self, name: str) -> Analyst:
+        if name not in self._state.analysts:
+            raise Refused("not_found", f"there is no analyst {name!r}")
+        return self._state.analysts[name]
+
+    def get_dataset(self, name: str) -> Dataset:
+        if name not in self._state.datasets:
+            known = ", ".join(self._state.datasets) or "none"
+            raise Refused("not_found", f"there is no dataset {name[:100]!r}; datasets: {known}")
+        return self._state.datasets[name]
+
+    def get_view(self, site: str, dataset_name: str) -> DatasetView | None:
+        view = self._state.sites[site].datasets.get(dataset_name)
+        is_valid = view is not None and view.lineage == self._state.datasets[dataset_name].lineage
+        return view if is_valid else None
+
+    def resolve_network(self, dataset_name: str, pinned_id: bytes | None) -> bytes:
+        dataset = self.get_dataset(dataset_name)
+        if pinned_id is not None:
+            network = self._archive.find_network(pinned_id)
+            if network is None or network.record.dataset != dataset_name:
+                detail = f"dataset {dataset_name!r} has no snapshot {pinned_id.hex()}"
+                raise Refused("not_found", detail)
+            return pinned_id
+        if dataset.network_snapshot_id is None:
+            sites = tuple(
+                site
+                for site in self._archive.get_roster(dataset.roster_id).site_names
+                if self._get_current_snapshot(site, dataset_name) is None
+            )
+            detail = f"no snapshot of {dataset_name!r} is published yet by {', '.join(sites)}"
+            raise Refused("unavailable", detail, sites)
+        return dataset.network_snapshot_id
+
+    def check_roster_is_active(self, network_snapshot_id: bytes) -> None:
+        record = self._archive.get_network(network_snapshot_id).record
+        if record.roster_id != self._state.datasets[record.dataset].roster_id:
+            detail = "the roster changed after this snapshot; use the current snapshot"
+            raise Refused("snapshot_retired", detail)
+
+    def check_snapshots_are_live(self, network_snapshot_id: bytes) -> None:
+        record = self._archive.get_network(network_snapshot_id).record
+        if network_snapshot_id == self._state.datasets[record.dataset].network_snapshot_id:
+            return
+        retired = []
+        for site, name in zip(record.sites, record.snapshots, strict=True):
+            view = self.get_view(site, record.dataset)
+            if view is None or name not in view.snapshots or view.snapshots[name].is_retired:
+                retired.append(site)
+        if retired:
+            detail = f"the snapshot is retired at {', '.join(retired)}; use the current snapshot"
+            raise Refused("snapshot_retired", detail, tuple(retired))
+
+    def get_offers(self, site: str) -> dict[str, DatasetOffer]:
+        offers = {}
+        for name, dataset in self._state.datasets.items():
+            roster_ids = filter(None, (dataset.roster_id, dataset.proposed_roster_id))
+            rosters = tuple(map(self._archive.get_roster, roster_ids))
+            if any(site in roster.site_names for roster in rosters):
+                offers[name] = DatasetOffer(dataset.unit, tuple(dataset.schemas), rosters)
+        return offers
+
+    def apply(self, command: commands.Command) -> None:
+        match command:
+            case commands.CreateAnalyst():
+                return self._create_analyst(command)
+            case commands.SetQuota():
+                self.get_analyst(command.name).quota = self._parse_quota(command.quota)
+                return
+            case commands.SetToken():
+                return self._set_token(command.name, command.token_hash)
+            case commands.RegisterSite():
+                self._register_site(command)
+            case commands.CreateDataset():
+                self._create_dataset(command)
+            case commands.ProposeRoster():
+                self._propose_roster(command)
+            case commands.ExtendSchema():
+                schema = decode_schema(command.schema)
+                schemas = self.get_dataset(schema.dataset).schemas
+                if command.schema != schemas[-1]:
+                    check_schema_extension(decode_schema(schemas[-1]), schema)
+                    schemas.append(command.schema)
+        self._state.offer_version += 1
+
+    def record_position(self, site_name: str, position: Position) -> None:
+        site = self._state.sites[site_name]
+        if site.position is None or position.sequence > site.position.sequence:
+            site.position = position
+
+    def record_event(self, site_name: str, event: SiteEvent) -> None:
+        site = self._state.sites[site_name]
+        if event.number > site.event_number:
+            site.event_number, site.datasets = event.number, event.datasets
+            self.record_position(site_name, event.position)
+
+    def refresh_dataset(self, name: str) -> bool:
+        """Derive totals, roster and current snapshot from the sites' views.
+
+        Return whether the proposed roster became active.
+        """
+        dataset = self._state.datasets[name]
+        for site in self._state.sites:
+            if (view := self.get_view(site, name)) is not None:
+                dataset.totals[site] = parse_amount(view.total)
+                dataset.accounts.setdefault(site, Account())
+        proposed_id = dataset.proposed_roster_id
+        is_activated = proposed_id is not None and not self.get_unready_sites(name, proposed_id)
+        if proposed_id is not None and is_activated:
+            dataset.roster_id, dataset.proposed_roster_id = proposed_id, None
+            self._state.offer_version += 1
+        dataset.network_snapshot_id = self.create_network(name, {})
+        return is_activated
+
+    def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
+        """Return the members that have not pinned the roster, or have no snapshot."""
+        return [
+            site
+            for site in self._archive.get_roster(roster_id).site_names
+            if (view := self.get_view(site, dataset_name)) is None
+            or roster_id not in view.roster_ids
+            or self._get_current_snapshot(site, dataset_name) is None
+        ]
+
+    def create_network(self, dataset_name: str, preferred: dict[str, str]) -> bytes | None:
+        """Record the active roster's network snapshot: `preferred` ids, or else current ones."""
+        dataset = self._state.datasets[dataset_name]
+        sites = tuple(self._archive.get_roster(dataset.roster_id).site_names)
+        names, snapshots = [], []
+        for site in sites:
+            view = self.get_view(site, dataset_name)
+            name = self._get_current_snapshot(site, dataset_name)
+            if view is None or name is None:
+                return None
+            names.append(preferred[site] if preferred.get(site) in view.snapshots else name)
+            snapshots.append(view.snapshots[names[-1]])
+        # The newest schema in use, so that a negation covers every value that any site has.
+        schema_version = max(snapshot.schema_version for snapshot in snapshots)
+        network_id = get_network_snapshot_id(dataset.roster_id, dataset.lineage, names)
+        self._archive.put_network(
+            network_id,
+            NetworkRecord(
+                dataset_name,
+                dataset.roster_id,
+                min(max(schema_version, 1), len(dataset.schemas)),
+                sites,
+                tuple(names),
+                tuple(snapshot.as_of for snapshot in snapshots),
+            ),
+        )
+        return network_id
+
+    def _get_current_snapshot(self, site: str, dataset_name: str) -> str | None:
+        view = self.get_view(site, dataset_name)
+        if view is None or view.current_snapshot not in view.snapshots:
+            return None
+        return view.current_snapshot
+
+    def _create_analyst(self, command: commands.CreateAnalyst) -> None:
+        if not ANALYST_NAME_PATTERN.fullmatch(command.name):
+            raise ValueError("an analyst's name has 1 to 100 characters, and no control character")
+        if (existing := self._state.analysts.get(command.name)) is not None:
+            if existing.token_hash == command.token_hash:
+                return
+            raise ValueError(f"analyst {command.name!r} already exists")
+        quota = self._parse_quota(command.quota)
+        self._state.analysts[command.name] = Analyst(None, command.is_administrator, quota)
+        self._set_token(command.name, command.token_hash)
+
+    def _set_token(self, name: str, token_hash: bytes | None) -> None:
+        analyst = self.get_analyst(name)
+        if token_hash is None and not any(
+            other.is_administrator and other.token_hash is not None and other is not analyst
+            for other in self._state.analysts.values()
+        ):
+            raise ValueError(f"{name!r} is the only administrator; replace the token instead")
+        self.analysts_by_token.pop(analyst.token_hash or b"", None)
+        analyst.token_hash = token_hash
+        if token_hash is not None:
+            self.analysts_by_token[token_hash] = name
+
+    def _parse_quota(self, quota: dict[str, str]) -> dict[str, int]:
+        for name in quota:
+            if name not in self._state.datasets:
+                raise ValueError(f"the quota names the unknown dataset {name[:100]!r}")
+        return {name: parse_amount(amount) for name, amount in quota.items()}
+
+    def _register_site(self, command: commands.RegisterSite) -> None:
+        name = command.member.name
+        if not SITE_NAME_PATTERN.fullmatch(name) or name == COORDINATOR_GROUP:
+            raise ValueError(
+                f"site name {name[:100]!r} must be 1 to 48 lower-case letters, digits or hyphens, "
+                f"and not {COORDINATOR_GROUP!r}"
+            )
+        site = self._state.sites.get(name)
+        if site is not None and site.member != command.member:
+            raise ValueError(f"site {name} is already registered with other keys")
+        self._state.sites.setdefault(name, Site(command.member, b"")).authority = command.authority
+
+    def _create_dataset(self, command: commands.CreateDataset) -> None:
+        name = decode_schema(command.schema).dataset
+        if name in self._state.datasets:
+            raise ValueError(f"dataset {name!r} already exists")
+        roster_id = self._create_roster(name, command.lineage, 1, command.sites)
+        dataset = Dataset(command.lineage, command.unit, [command.schema], roster_id)
+        self._state.datasets[name] = dataset
+
+    def _propose_roster(self, command: commands.ProposeRoster) -> None:
+        """Proposing the active roster's sites withdraws a proposal."""
+        dataset = self.get_dataset(command.dataset)
+        active = self._archive.get_roster(dataset.roster_id)
+        dataset.proposed_roster_id = (
+            None
+            if sorted(command.sites) == active.site_names
+            else self._create_roster(
+                command.dataset, dataset.lineage, active.version + 1, command.sites
+            )
+        )
+
+    def _create_roster(
+        self, dataset: str, lineage: bytes, version: int, sites: tuple[str, ...]
+    ) -> bytes:
+        if unknown := [site for site in sites if site not in self._state.sites]:
+            raise ValueError(f"these sites have not joined the network: {', '.join(unknown)}")
+        members = tuple(self._state.sites[site].member for site in sorted(sites))
+        roster = Roster(dataset, lineage, version, members)
+        check_roster(roster)
+        return self._archive.put_roster(roster)

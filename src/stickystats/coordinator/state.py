@@ -1,0 +1,105 @@
+"""The bounded part of the coordinator's replicated state. History is in `archive`."""
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.messages import DatasetView, Position, Refusal
+from stickystats.protocol.roster import Member
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """The result of a command. An admitted or already saved release has a `release_id`."""
+
+    release_id: bytes = b""
+    refusal: Refusal | None = None
+
+
+class Account(msgspec.Struct):
+    charged: int = 0
+    reserved: int = 0
+
+
+class Analyst(msgspec.Struct):
+    token_hash: bytes | None
+    is_administrator: bool
+    quota: dict[str, int]
+    accounts: dict[str, Account] = {}  # By dataset.
+
+
+class Site(msgspec.Struct):
+    member: Member
+    authority: bytes
+    event_number: int = 0
+    position: Position | None = None
+    datasets: dict[str, DatasetView] = {}
+
+
+class Dataset(msgspec.Struct):
+    lineage: bytes
+    unit: Unit
+    schemas: list[bytes]  # Version 1 comes first.
+    roster_id: bytes
+    proposed_roster_id: bytes | None = None
+    network_snapshot_id: bytes | None = None  # `None` until every member has published.
+    totals: dict[str, int] = {}  # Budgets, by site.
+    accounts: dict[str, Account] = {}  # By site.
+
+
+class Requester(msgspec.Struct, frozen=True):
+    analyst: str
+    purpose: str
+
+
+class Request(msgspec.Struct):
+    """An accepted request. Its life:
+
+    waiting (attempt 0) -> reserved (attempt > 0) -> published
+    waiting -> refused      what is charged already rules it out
+    reserved -> refused     every site has acknowledged the abort
+    either -> superseded    a site that it needs left the roster
+
+    Only a reserved request holds budget and quota, and only it is sent to sites.
+    """
+
+    release_id: bytes
+    dataset: str
+    network_snapshot_id: bytes
+    definitions: tuple[bytes, ...]
+    costs: dict[bytes, int]  # By statistic id, in the unit of the budgets.
+    requesters: list[Requester]  # Once reserved, only the one whose quota is held.
+    idempotency_keys: list[bytes] = []
+    attempt: int = 0
+    reserved_quota: int = 0
+    supersedes: list[int] = []
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.definitions))
+
+
+class Session(msgspec.Struct):
+    """The outcomes that one API process may still ask for again."""
+
+    floor: int = 0
+    outcomes: dict[int, Outcome] = {}
+
+
+class CoordinatorState(msgspec.Struct):
+    is_initialized: bool = False
+    time_ms: int = 0
+    last_attempt: int = 0
+    catalogue_size: int = 0
+    offer_version: int = 1  # Counts changes to sites, rosters and schemas.
+    analysts: dict[str, Analyst] = {}
+    sites: dict[str, Site] = {}
+    datasets: dict[str, Dataset] = {}
+    requests: dict[bytes, Request] = {}  # By release id, in order of admission.
+    sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
+
+
+class Refused(Exception):
+    """Raised by a command before it changes anything."""
+
+    def __init__(self, code: str, detail: str, sites: tuple[str, ...] = ()) -> None:
+        super().__init__(detail)
+        self.refusal = Refusal(code, detail, sites)

@@ -1,0 +1,187 @@
+"""Messages between the coordinator and the sites.
+
+Each side treats the other's messages as untrusted. No message has a size or a content that depends
+on a site's records, except `Committed.sealed`, whose size is fixed by the request.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.roster import Roster
+
+Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Name = Annotated[str, msgspec.Meta(max_length=200)]
+Amount = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,30}(\.[0-9]{1,25})?\Z")]
+Text = Annotated[str, msgspec.Meta(max_length=8192)]
+
+COORDINATOR_GROUP = "coordinator"
+# The vote on an attempt that was aborted because of another site's refusal.
+ABORTED = "aborted"
+
+
+class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Base of all wire types. Fields are positional, so new ones go last, with a default."""
+
+
+class Refusal(Message, frozen=True):
+    code: Name
+    detail: Text
+    sites: tuple[Name, ...] = ()
+
+
+class Position(Message, frozen=True):
+    """A point in a site's hash-chained ledger. Only that site can make or check `signature`."""
+
+    sequence: Number
+    chain_hash: Digest
+    signature: Digest
+
+
+class NetworkSnapshot(Message, frozen=True):
+    """Every site's snapshot id, in roster order."""
+
+    roster_id: Digest
+    snapshots: tuple[str, ...]
+
+
+class Policy(Message, frozen=True):
+    """A steward's limits on one dataset. Amounts are in the unit of the budget."""
+
+    is_paused: bool = False
+    statistic_cap: Amount | None = None
+    period_cap: Amount | None = None
+    period_days: Annotated[int, msgspec.Meta(ge=1, le=366)] = 30
+    forbidden_columns: tuple[Name, ...] = ()
+
+
+class SnapshotView(Message, frozen=True):
+    as_of: Name | None
+    schema_version: Number
+    binding: Digest  # Keyed digest of the snapshot id and its fingerprint.
+    is_retired: bool
+
+
+class DatasetView(Message, frozen=True):
+    """What a site tells the coordinator about one dataset."""
+
+    lineage: bytes
+    total: Amount
+    policy: Policy
+    roster_ids: tuple[Digest, ...]
+    current_snapshot: Name | None
+    snapshots: dict[Name, SnapshotView]
+
+
+class DatasetOffer(Message, frozen=True):
+    """What the coordinator asks a site's steward to approve."""
+
+    unit: Unit
+    schemas: tuple[bytes, ...]
+    rosters: tuple[Roster, ...]  # The active roster, then the proposed one if there is one.
+
+
+class Call(Message, frozen=True):
+    dataset: Name
+    attempt: Number
+
+
+class Prepare(Call, frozen=True, tag=1):
+    floor: Number  # Every attempt of this dataset with a lower number is closed.
+    release_id: Digest
+    network_snapshot: (
+        bytes  # An encoded `NetworkSnapshot`: shared by many calls, so sites cache it.
+    )
+    definitions: tuple[bytes, ...]
+    analyst: Name
+    purpose: Text
+    supersedes: Annotated[tuple[Number, ...], msgspec.Meta(max_length=4096)] = ()
+
+
+class Commit(Call, frozen=True, tag=2):
+    pass
+
+
+class Abort(Call, frozen=True, tag=3):
+    pass
+
+
+class Reply(Message, frozen=True):
+    attempt: Number
+
+
+class Vote(Reply, frozen=True, tag=1):
+    refusal: Refusal | None
+
+
+class Committed(Reply, frozen=True, tag=2):
+    sealed: bytes
+
+
+class Aborted(Reply, frozen=True, tag=3):
+    # True only if the site had committed the attempt, which takes another site's rollback or a
+    # roster change in between. The site keeps its charge, and the coordinator records it.
+    is_charged: bool
+
+
+class NotPrepared(Reply, frozen=True, tag=4):
+    """The answer to a commit for which the site holds no yes vote."""
+
+
+class Failure(Reply, frozen=True, tag=5):
+    """A transient error: the call had no effect."""
+
+
+AnyCall = Prepare | Commit | Abort
+AnyReply = Vote | Committed | Aborted | NotPrepared | Failure
+
+
+class Calls(Message, frozen=True, tag=1):
+    position: Position | None  # The latest that the coordinator has seen from this site.
+    calls: list[AnyCall]
+
+
+class Acknowledgement(Message, frozen=True, tag=2):
+    """The coordinator leader's answer to a `Status`."""
+
+    position: Position | None
+    event_number: Number  # The latest event of this site in the coordinator's log.
+    oldest_roster_versions: dict[Name, Number]
+    offer_version: Number
+    offers: dict[Name, DatasetOffer] | None  # Omitted if the site has `offer_version`.
+
+
+class Replies(Message, frozen=True, tag=1):
+    position: Position
+    replies: list[AnyReply]
+
+
+class SiteEvent(Message, frozen=True):
+    """A site's whole view after the steward action with ledger sequence `number`."""
+
+    number: Number
+    position: Position
+    datasets: dict[Name, DatasetView]
+
+
+class Status(Message, frozen=True, tag=2):
+    """Sent periodically by a site's leader to every coordinator replica."""
+
+    term: Number
+    is_serving: bool
+    offer_version: Number
+    event: SiteEvent | None  # Present until it is acknowledged.
+
+
+CoordinatorMessage = Calls | Acknowledgement
+SiteMessage = Replies | Status
+
+encode = msgspec.msgpack.Encoder().encode
+decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+decode_site_message = msgspec.msgpack.Decoder(SiteMessage).decode
+decode_network_snapshot = msgspec.msgpack.Decoder(NetworkSnapshot).decode
+decode_roster = msgspec.msgpack.Decoder(Roster).decode
+# What the decoders raise on malformed input.
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)

@@ -1,0 +1,25 @@
+"""The versioned encoding of a group's bounded state.
+
+It is JSON because amounts are integers wider than the 64 bits that MessagePack holds.
+"""
+
+from typing import TypeVar
+
+import msgspec
+
+State = TypeVar("State")
+
+STATE_FORMAT = 1
+
+
+def encode_state(state: msgspec.Struct) -> bytes:
+    return bytes([STATE_FORMAT]) + msgspec.json.encode(state)
+
+
+def decode_state(encoded: bytes, state_type: type[State]) -> State:
+    if encoded[0] > STATE_FORMAT:
+        raise ValueError(
+            f"the stored state has format {encoded[0]}, but this version of stickystats reads "
+            f"formats up to {STATE_FORMAT}; upgrade stickystats"
+        )
+    return msgspec.json.decode(memoryview(encoded)[1:], type=state_type)

@@ -1,0 +1,167 @@
+"""The entries of a site's replicated log."""
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.messages import DatasetView, Message, Policy, Position, Refusal
+from stickystats.protocol.roster import Roster
+from stickystats.store.sources import SourceFile
+
+
+class CreateDataset(Message, frozen=True, tag=1):
+    """Join the dataset that `roster` names, with a budget of `total`."""
+
+    roster: Roster
+    schemas: tuple[bytes, ...]
+    unit: Unit
+    total: str
+
+
+class DatasetCommand(Message, frozen=True):
+    dataset: str
+
+
+class PinRoster(DatasetCommand, frozen=True, tag=2):
+    roster: Roster
+
+
+class ApproveSchemas(DatasetCommand, frozen=True, tag=3):
+    """Replace the list of schema versions by a longer one. Version 1 comes first."""
+
+    schemas: tuple[bytes, ...]
+
+
+class SetBudget(DatasetCommand, frozen=True, tag=4):
+    unit: Unit
+    total: str
+
+
+class SetPolicy(DatasetCommand, frozen=True, tag=5):
+    policy: Policy
+
+
+class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
+    """Bind `snapshot` to `fingerprint` and make it current. A majority already holds the store."""
+
+    snapshot: str
+    as_of: str | None
+    schema_version: int
+    fingerprint: bytes
+    sources: tuple[SourceFile, ...]
+    retire_previous: bool = False
+
+
+class RetireSnapshot(DatasetCommand, frozen=True, tag=7):
+    snapshot: str
+
+
+class RestoredCharge(Message, frozen=True):
+    snapshot: str
+    statistic_id: bytes
+    cost: str
+
+
+class RestoreCharges(DatasetCommand, frozen=True, tag=8):
+    """Record charges that a rollback lost. Those already in the ledger are skipped."""
+
+    charges: tuple[RestoredCharge, ...]
+
+
+class Resume(Message, frozen=True, tag=9):
+    """Serve again after a rollback, with the snapshot bindings that the coordinator holds."""
+
+    position: Position
+    datasets: dict[str, DatasetView]
+
+
+StewardCommand = (
+    CreateDataset
+    | PinRoster
+    | ApproveSchemas
+    | SetBudget
+    | SetPolicy
+    | PublishSnapshot
+    | RetireSnapshot
+    | RestoreCharges
+    | Resume
+)
+
+
+class Entry(Message, frozen=True):
+    time_ms: int  # Unix time on the proposing replica.
+
+
+class Genesis(Entry, frozen=True, tag=1):
+    key_check_value: bytes
+    commands: tuple[StewardCommand, ...]
+
+
+class StewardAction(Entry, frozen=True, tag=2):
+    ticket: tuple[int, int]  # The proposing leader's term and counter.
+    command: StewardCommand
+
+
+class RequestedDraw(Message, frozen=True):
+    draw_id: bytes
+    definition: bytes
+    cost: str  # In the unit of the budget.
+    columns: tuple[str, ...]
+    values: bytes | None = None  # Noisy values, unless the ledger already had them.
+
+
+class AttemptEntry(Entry, frozen=True):
+    dataset: str
+    attempt: int
+
+
+class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
+    floor: int
+    release_id: bytes
+    analyst: str
+    purpose: str
+    supersedes: tuple[int, ...]
+    roster_id: bytes = b""
+    snapshot: str = ""
+    draws: tuple[RequestedDraw, ...] = ()
+    refusal: Refusal | None = None  # A cause that the leader found before it proposed the entry.
+
+
+class CommitAttempt(AttemptEntry, frozen=True, tag=4):
+    pass
+
+
+class AbortAttempt(AttemptEntry, frozen=True, tag=5):
+    pass
+
+
+class RecordSourceCheck(Entry, frozen=True, tag=6):
+    dataset: str
+    source_version: int
+    host: str
+    is_drifted: bool
+
+
+class CheckPosition(Entry, frozen=True, tag=7):
+    position: Position
+
+
+class UnpinRosters(Entry, frozen=True, tag=8):
+    dataset: str
+    below_version: int
+
+
+AnyEntry = (
+    Genesis
+    | StewardAction
+    | PrepareAttempt
+    | CommitAttempt
+    | AbortAttempt
+    | RecordSourceCheck
+    | CheckPosition
+    | UnpinRosters
+)
+
+decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
+decode_steward_command = msgspec.msgpack.Decoder(StewardCommand).decode
+# A genesis file is `messages.encode` of a list of steward commands.
+decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode

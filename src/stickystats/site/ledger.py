@@ -1,0 +1,284 @@
+"""Votes, reservations, charges and refunds: the replicated half of a site's commit protocol.
+
+The life of a draw:
+
+    (none)   -> reserved   a yes vote saves its values
+    reserved -> charged    an attempt that holds it commits; final
+    reserved -> refunded   the last attempt that holds it aborts; the values stay
+    refunded -> reserved   a later yes vote
+
+Values leave the site only for a committed attempt, so only while their draw is charged.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from stickystats.consensus.interface import Records
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.messages import ABORTED, Refusal, encode
+from stickystats.site.audit import AuditEvent, AuditTrail
+from stickystats.site.commands import AbortAttempt, CommitAttempt, PrepareAttempt, RequestedDraw
+from stickystats.site.policy import (
+    DRIFT_REFUSAL,
+    UNPINNED_ROSTER_REFUSAL,
+    check_budget,
+    check_policy,
+)
+from stickystats.site.state import Attempt, Dataset, SiteState
+
+DRAW_PREFIX = b"d"
+VALUES_PREFIX = b"v"
+SPENDING_HISTORY_DAYS = 366
+ABORTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted")
+
+
+class Draw(msgspec.Struct, array_like=True, gc=False):
+    dataset: str
+    snapshot: str
+    cost: str
+    state: Literal["reserved", "charged", "refunded"]
+    day: int  # When it was last reserved, for the spending cap.
+    # Values are keyed by ledger sequence, so that they are appended and written once. Empty for a
+    # charge that was restored after a rollback, until the draw is computed again.
+    values_key: bytes
+
+
+_decode_draw = msgspec.msgpack.Decoder(Draw).decode
+
+
+class Ledger:
+    def __init__(self, state: SiteState, records: Records, audit: AuditTrail) -> None:
+        self._state = state
+        self._records = records
+        self._audit = audit
+        self._holder_counts = Counter(
+            draw_id
+            for dataset in state.datasets.values()
+            for attempt in dataset.attempts.values()
+            if attempt.state == "prepared"
+            for draw_id in set(attempt.draw_ids)
+        )
+
+    def get_draw(self, draw_id: bytes) -> Draw | None:
+        record = self._records.get(DRAW_PREFIX + draw_id)
+        return None if record is None else _decode_draw(record)
+
+    def has_values(self, draw_id: bytes) -> bool:
+        draw = self.get_draw(draw_id)
+        return draw is not None and bool(draw.values_key)
+
+    def scan_draws(self, start: bytes = b"") -> Iterator[tuple[bytes, Draw]]:
+        for key, record in self._records.scan(DRAW_PREFIX, start):
+            yield key[1:], _decode_draw(record)
+
+    def get_charged_values(self, draw_id: bytes) -> bytes:
+        draw = self.get_draw(draw_id)
+        assert draw is not None and draw.state == "charged"
+        values = self._records.get(draw.values_key)
+        assert values is not None
+        return values
+
+    def inherits_vote(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
+        """Return whether `entry` supersedes an attempt with a yes vote on the same draws.
+
+        Other sites may have committed that attempt, so a refusal now would leave them charged for
+        a release that nobody gets.
+        """
+        draw_ids = tuple(draw.draw_id for draw in entry.draws)
+        return entry.roster_id in dataset.roster_versions and any(
+            attempt.state != "aborted" and attempt.draw_ids == draw_ids
+            for attempt in map(dataset.attempts.get, entry.supersedes)
+            if attempt is not None
+        )
+
+    def check_request(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
+        """Check everything but drift, against the state as it is now."""
+        if entry.roster_id not in dataset.roster_versions:
+            return UNPINNED_ROSTER_REFUSAL
+        if dataset.snapshots[entry.snapshot].is_retired:
+            return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
+        added_cost = 0
+        for draw_id, cost in {draw.draw_id: draw.cost for draw in entry.draws}.items():
+            draw = self.get_draw(draw_id)
+            if draw is None or draw.state == "refunded":
+                added_cost += parse_amount(cost)
+        day = self._state.get_day()
+        return check_policy(dataset, entry.draws, added_cost, day) or check_budget(
+            dataset, added_cost
+        )
+
+    def prepare(self, dataset: Dataset, entry: PrepareAttempt) -> None:
+        # A vote is write-once. A no that became a yes would let one coordinator leader commit
+        # what an earlier one has aborted elsewhere.
+        if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
+            return
+        refusal = self._decide_vote(dataset, entry)
+        cost = 0
+        if refusal is None:
+            requested = {draw.draw_id: draw for draw in entry.draws}
+            for index, draw in enumerate(requested.values()):
+                cost += self._reserve(dataset, entry, draw, index)
+        dataset.attempts[entry.attempt] = Attempt(
+            "prepared" if refusal is None else "aborted",
+            entry.release_id,
+            entry.roster_id,
+            entry.snapshot,
+            tuple(draw.draw_id for draw in entry.draws),
+            refusal,
+        )
+        self._audit.append(
+            AuditEvent(
+                "prepare" if refusal is None else "refuse",
+                self._state.time_ms,
+                entry.dataset,
+                "" if refusal is None else f"{refusal.code}: {refusal.detail}",
+                entry.attempt,
+                entry.release_id,
+                format_amount(cost),
+                entry.analyst,
+                entry.purpose,
+                entry.snapshot,
+                tuple(draw.definition for draw in entry.draws),
+            )
+        )
+        for number in entry.supersedes:
+            if number < entry.attempt:
+                self._abort(entry.dataset, number, "superseded")
+        self._raise_floor(entry.dataset, min(entry.floor, entry.attempt))
+
+    def commit(self, dataset: Dataset, entry: CommitAttempt) -> None:
+        attempt = dataset.attempts.get(entry.attempt)
+        if attempt is None or not self._can_finish(attempt):
+            return
+        attempt.state = "committed"
+        cost = 0
+        for draw_id, draw in self._release_draws(attempt):
+            cost += self._charge(dataset, draw_id, draw)
+        self._append_outcome("commit", entry.dataset, entry.attempt, attempt, cost, "")
+
+    def abort(self, entry: AbortAttempt) -> None:
+        self._abort(entry.dataset, entry.attempt, "")
+
+    def restore_charge(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> int:
+        """Mark a draw as charged, whatever the total, and return the amount that this adds."""
+        dataset, day = self._state.datasets[dataset_name], self._state.get_day()
+        draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", day, b"")
+        if draw.state == "refunded":
+            self._mark_reserved(dataset, draw)
+        return self._charge(dataset, draw_id, draw)
+
+    def _decide_vote(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
+        if self.inherits_vote(dataset, entry):
+            return None
+        if entry.refusal is not None:
+            return entry.refusal
+        return DRIFT_REFUSAL if dataset.drifted_hosts else self.check_request(dataset, entry)
+
+    def _can_finish(self, attempt: Attempt) -> bool:
+        # Commit and abort exclude each other. Otherwise a cheating coordinator could abort for the
+        # refund and then commit for the values.
+        return attempt.state == "prepared"
+
+    def _abort(self, dataset_name: str, number: int, detail: str) -> None:
+        dataset = self._state.datasets[dataset_name]
+        attempt = dataset.attempts.get(number)
+        if attempt is None and number >= dataset.floor:
+            dataset.attempts[number] = Attempt("aborted", refusal=ABORTED_REFUSAL)
+        if attempt is None or not self._can_finish(attempt):
+            return
+        attempt.state, attempt.refusal = "aborted", ABORTED_REFUSAL
+        cost = 0
+        for draw_id, draw in self._release_draws(attempt):
+            if self._is_refundable(draw_id, draw):
+                cost += self._refund(dataset, draw_id, draw)
+        self._append_outcome("abort", dataset_name, number, attempt, cost, detail)
+
+    def _is_refundable(self, draw_id: bytes, draw: Draw) -> bool:
+        return draw.state == "reserved" and draw_id not in self._holder_counts
+
+    def _raise_floor(self, dataset_name: str, floor: int) -> None:
+        """Forget closed attempts. `dataset.floor` then stands for all of their tombstones."""
+        dataset = self._state.datasets[dataset_name]
+        if floor <= dataset.floor:
+            return
+        for number in [number for number in dataset.attempts if number < floor]:
+            # An attempt is still prepared here only if the coordinator lost it or this site missed
+            # a roster. Its values never left, so the refund is safe.
+            self._abort(dataset_name, number, "closed by the coordinator")
+            del dataset.attempts[number]
+        dataset.floor = floor
+
+    def _reserve(
+        self, dataset: Dataset, entry: PrepareAttempt, requested: RequestedDraw, index: int
+    ) -> int:
+        self._holder_counts[requested.draw_id] += 1
+        draw = self.get_draw(requested.draw_id)
+        if draw is None:
+            draw = Draw(entry.dataset, entry.snapshot, requested.cost, "refunded", 0, b"")
+        elif draw.state != "refunded" and draw.values_key:
+            return 0
+        if not draw.values_key:
+            assert requested.values is not None
+            draw.values_key = VALUES_PREFIX + self._state.sequence.to_bytes(8) + index.to_bytes(2)
+            self._records.put(draw.values_key, requested.values)
+        cost = self._mark_reserved(dataset, draw) if draw.state == "refunded" else 0
+        self._put_draw(requested.draw_id, draw)
+        return cost
+
+    def _mark_reserved(self, dataset: Dataset, draw: Draw) -> int:
+        cost, day = parse_amount(draw.cost), self._state.get_day()
+        draw.state, draw.day = "reserved", day
+        dataset.reserved += cost
+        if day not in dataset.spending_by_day:
+            dataset.spending_by_day = {
+                when: spent
+                for when, spent in dataset.spending_by_day.items()
+                if when > day - SPENDING_HISTORY_DAYS
+            } | {day: 0}
+        dataset.spending_by_day[day] += cost
+        return cost
+
+    def _charge(self, dataset: Dataset, draw_id: bytes, draw: Draw) -> int:
+        if draw.state != "reserved":
+            return 0
+        cost = parse_amount(draw.cost)
+        draw.state = "charged"
+        dataset.reserved -= cost
+        dataset.charged += cost
+        self._put_draw(draw_id, draw)
+        return cost
+
+    def _refund(self, dataset: Dataset, draw_id: bytes, draw: Draw) -> int:
+        cost = parse_amount(draw.cost)
+        draw.state = "refunded"
+        dataset.reserved -= cost
+        if draw.day in dataset.spending_by_day:
+            dataset.spending_by_day[draw.day] -= cost
+        self._put_draw(draw_id, draw)
+        return cost
+
+    def _release_draws(self, attempt: Attempt) -> list[tuple[bytes, Draw]]:
+        """End the attempt's hold on its draws, and return them."""
+        draws = []
+        for draw_id in dict.fromkeys(attempt.draw_ids):
+            self._holder_counts[draw_id] -= 1
+            if self._holder_counts[draw_id] <= 0:
+                del self._holder_counts[draw_id]
+            draw = self.get_draw(draw_id)
+            assert draw is not None
+            draws.append((draw_id, draw))
+        return draws
+
+    def _put_draw(self, draw_id: bytes, draw: Draw) -> None:
+        self._records.put(DRAW_PREFIX + draw_id, encode(draw))
+
+    def _append_outcome(
+        self, kind: str, dataset_name: str, number: int, attempt: Attempt, cost: int, detail: str
+    ) -> None:
+        time_ms, amount = self._state.time_ms, format_amount(cost)
+        self._audit.append(
+            AuditEvent(kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
+        )

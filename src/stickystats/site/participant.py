@@ -1,0 +1,320 @@
+"""A site's side of the atomic commit, without I/O.
+
+The leader turns each call into one log entry, and answers from the applied state only. So every
+vote and every sealed value is on a majority of replicas before it leaves, and a deposed leader can
+repeat old answers but never make up new ones.
+"""
+
+import math
+from collections.abc import Callable
+from functools import lru_cache
+from random import Random
+
+from msgspec.structs import replace
+
+from stickystats.consensus.interface import Group, Peer
+from stickystats.protocol import messages
+from stickystats.protocol.keys import SiteKeys
+from stickystats.protocol.messages import Refusal, encode
+from stickystats.protocol.roster import Roster
+from stickystats.protocol.seal import Sealer
+from stickystats.protocol.state_format import encode_state
+from stickystats.site import commands
+from stickystats.site.jobs import DrawJob, DrawResult
+from stickystats.site.machine import SiteMachine
+from stickystats.site.policy import DRIFT_REFUSAL, STORE_LOST_REFUSAL
+from stickystats.site.reporting import Reporter
+from stickystats.site.requests import RequestValidator
+from stickystats.site.state import Attempt, Dataset
+
+MAX_CALLS_IN_PROGRESS = 1024
+MAX_ATTEMPTS_PER_DATASET = 50_000
+CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
+REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
+UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
+
+CallKey = tuple[type[messages.Call], str, int]
+_CALL_TYPES: dict[type[commands.Entry], type[messages.Call]] = {
+    commands.PrepareAttempt: messages.Prepare,
+    commands.CommitAttempt: messages.Commit,
+    commands.AbortAttempt: messages.Abort,
+}
+
+
+class LeadershipLost(Exception):
+    """The replica does not lead, or stopped leading. The command may or may not take effect."""
+
+
+class Participant:
+    """The `Application` of a site replica.
+
+    `start_job` must not call back into the participant; it reports later, through `finish_job`.
+    `fault_rate` is the probability that a call fails, for tests and benchmarks.
+    """
+
+    def __init__(
+        self,
+        group: Group,
+        site_name: str,
+        host_name: str,
+        keys: SiteKeys,
+        genesis: tuple[commands.StewardCommand, ...],
+        start_job: Callable[[DrawJob], None],
+        get_time_ms: Callable[[], int],
+        fault_rate: float = 0.0,
+        random: Random | None = None,
+    ) -> None:
+        self._group = group
+        self._site_name = site_name
+        self._host_name = host_name
+        self._keys = keys
+        self._genesis = genesis
+        self._start_job = start_job
+        self._get_time_ms = get_time_ms
+        self._fault_rate = fault_rate
+        self._random = random or Random()
+        self._validator = RequestValidator(site_name, self._get_roster)
+        self._get_sealer = lru_cache(maxsize=16)(self._create_sealer)
+        self._now_ms = 0.0
+        self._coordinators: dict[Peer, None] = {}
+        self._calls: dict[CallKey, tuple[messages.AnyCall, Peer | None]] = {}
+        self._replies: dict[Peer, list[messages.AnyReply]] = {}
+        self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
+        self._ticket_count = 0
+        self._proposed_position: messages.Position | None = None
+        self.reporter: Reporter | None = None  # Present while this replica leads.
+        self.machine: SiteMachine
+
+    def restore(self, state: bytes | None) -> None:
+        self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
+
+    def serialize(self) -> bytes:
+        return encode_state(self.machine.state)
+
+    def apply(self, command: bytes) -> None:
+        entry = commands.decode_entry(command)
+        error = self.machine.apply(entry)
+        if self.reporter is None:
+            return
+        if isinstance(entry, commands.AttemptEntry):
+            key = (_CALL_TYPES[type(entry)], entry.dataset, entry.attempt)
+            call, peer = self._calls.pop(key, (None, None))
+            if call is not None and self.machine.is_serving:
+                self._send_reply(peer, self._get_answer(call))
+            return
+        self.reporter.request_status()
+        if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
+            self._steward_callbacks.pop(entry.ticket)(None if error is None else ValueError(error))
+
+    def set_leadership(self, is_leader: bool) -> None:
+        self.reporter = Reporter(self._group.term) if is_leader else None
+        self._calls.clear()
+        self._proposed_position = None
+        callbacks, self._steward_callbacks = self._steward_callbacks, {}
+        for callback in callbacks.values():
+            callback(LeadershipLost())
+        if is_leader and not self.machine.state.key_check_value:
+            check_value = self.machine.key_check_value
+            self._propose(commands.Genesis(self._get_time_ms(), check_value, self._genesis))
+
+    def set_connected(self, peer: Peer, is_connected: bool) -> None:
+        if not is_connected:
+            self._coordinators.pop(peer, None)
+            return
+        self._coordinators[peer] = None
+        if self.reporter is not None:
+            self.reporter.request_status()
+
+    def tick(self, now_ms: float) -> None:
+        self._now_ms = now_ms
+
+    def get_deadline_ms(self) -> float:
+        return math.inf if self.reporter is None else max(self._now_ms, self.reporter.deadline_ms)
+
+    def flush(self) -> list[tuple[Peer, bytes]]:
+        output = []
+        if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
+            status = encode(self.reporter.create_status(self.machine, self._now_ms))
+            output += [(peer, status) for peer in self._coordinators]
+        if self._replies:
+            position = self.machine.audit.get_position()
+            for peer, replies in self._replies.items():
+                output.append((peer, encode(messages.Replies(position, replies))))
+            self._replies = {}
+        return output
+
+    def receive(self, peer: Peer, payload: bytes) -> None:
+        if self.reporter is None or not self.machine.state.key_check_value:
+            return
+        try:
+            message = messages.decode_coordinator_message(payload)
+        except messages.DECODE_ERRORS:
+            return
+        is_current = self._check_position(message.position)
+        if isinstance(message, messages.Acknowledgement):
+            self.reporter.receive(self.machine, message)
+            self._unpin_rosters(message.oldest_roster_versions)
+        elif is_current and self.machine.is_serving:
+            for call in message.calls:
+                self._receive_call(peer, call)
+
+    def submit(
+        self, command: commands.StewardCommand, callback: Callable[[Exception | None], None]
+    ) -> None:
+        """Replicate a steward command; `callback` gets `None`, `ValueError` or `LeadershipLost`.
+
+        To wait for the coordinator too, then call `reporter.wait_for_event`.
+        """
+        if self.reporter is None:
+            return callback(LeadershipLost())
+        self._ticket_count += 1
+        ticket = (self._group.term, self._ticket_count)
+        self._steward_callbacks[ticket] = callback
+        self._propose(commands.StewardAction(self._get_time_ms(), ticket, command))
+
+    def report_source_check(self, name: str, source_version: int, is_drifted: bool | None) -> None:
+        """Replicate the result of a drift check, from any replica, if it is news."""
+        dataset = self.machine.state.datasets.get(name)
+        if is_drifted is None or dataset is None or dataset.source_version != source_version:
+            return
+        if is_drifted != (self._host_name in dataset.drifted_hosts):
+            time_ms, host = self._get_time_ms(), self._host_name
+            self._propose(
+                commands.RecordSourceCheck(time_ms, name, source_version, host, is_drifted)
+            )
+
+    def is_job_needed(self, job: DrawJob) -> bool:
+        return (messages.Prepare, job.entry.dataset, job.entry.attempt) in self._calls
+
+    def finish_job(self, job: DrawJob, result: DrawResult) -> None:
+        if not self.is_job_needed(job):
+            return
+        entry = job.entry
+        self.report_source_check(entry.dataset, job.source_version, result.is_drifted)
+        is_current = self.machine.state.datasets[entry.dataset].source_version == job.source_version
+        if result.is_drifted and is_current:
+            self._propose(replace(entry, refusal=DRIFT_REFUSAL))
+        elif result.values == "store_lost":
+            self._propose(replace(entry, refusal=STORE_LOST_REFUSAL))
+        elif isinstance(result.values, str) or result.is_drifted:
+            # The coordinator's next resend starts a new job.
+            del self._calls[messages.Prepare, entry.dataset, entry.attempt]
+        else:
+            values = dict(zip(job.draw_ids, result.values, strict=True))
+            draws = tuple(replace(draw, values=values.get(draw.draw_id)) for draw in entry.draws)
+            self._propose(replace(entry, draws=draws))
+
+    def _check_position(self, position: messages.Position | None) -> bool:
+        if position is None or not self.machine.audit.is_missing(position):
+            return True
+        if position != self._proposed_position:
+            self._proposed_position = position
+            self._propose(commands.CheckPosition(self._get_time_ms(), position))
+        return False
+
+    def _unpin_rosters(self, oldest_versions: dict[str, int]) -> None:
+        for name, dataset in self.machine.state.datasets.items():
+            versions, oldest = dataset.roster_versions.values(), oldest_versions.get(name, 0)
+            if min(versions) < oldest <= max(versions):
+                self._propose(commands.UnpinRosters(self._get_time_ms(), name, oldest))
+
+    def _receive_call(self, sender: Peer, call: messages.AnyCall) -> None:
+        peer: Peer | None = sender
+        if self._fault_rate and self._random.random() < self._fault_rate:
+            fault = self._random.choice(("error", "error", "lost request", "lost reply"))
+            if fault == "error":
+                self._send_reply(sender, messages.Failure(call.attempt))
+            if fault != "lost reply":
+                return
+            peer = None
+        key = (type(call), call.dataset, call.attempt)
+        if key in self._calls:
+            self._calls[key] = (call, peer or self._calls[key][1])
+            return
+        answer = self._get_answer(call)
+        if answer is not None:
+            return self._send_reply(peer, answer)
+        dataset = self.machine.state.datasets[call.dataset]
+        if self._is_overloaded(dataset, call):
+            return
+        self._calls[key] = (call, peer)
+        if isinstance(call, messages.Prepare):
+            self._start_prepare(dataset, call)
+        elif isinstance(call, messages.Commit):
+            self._propose(commands.CommitAttempt(self._get_time_ms(), call.dataset, call.attempt))
+        else:
+            self._propose(commands.AbortAttempt(self._get_time_ms(), call.dataset, call.attempt))
+
+    def _is_overloaded(self, dataset: Dataset, call: messages.AnyCall) -> bool:
+        if len(self._calls) >= MAX_CALLS_IN_PROGRESS:
+            return True
+        if len(dataset.attempts) < MAX_ATTEMPTS_PER_DATASET or call.attempt in dataset.attempts:
+            return False
+        # A prepare whose floor frees an attempt is always accepted, so the limit cannot deadlock.
+        return not isinstance(call, messages.Prepare) or call.floor <= min(dataset.attempts)
+
+    def _get_answer(self, call: messages.AnyCall) -> messages.AnyReply | None:
+        """Return the answer that the applied state gives, or `None` if it takes a log entry."""
+        dataset = self.machine.state.datasets.get(call.dataset)
+        attempt = None if dataset is None else dataset.attempts.get(call.attempt)
+        is_open = dataset is not None and call.attempt >= dataset.floor
+        if isinstance(call, messages.Commit):
+            if dataset is None or attempt is None or attempt.state == "aborted":
+                return messages.NotPrepared(call.attempt)
+            if attempt.state == "prepared":
+                return None
+            return messages.Committed(call.attempt, self._seal(dataset, attempt))
+        if attempt is None and is_open:
+            return None
+        if isinstance(call, messages.Abort):
+            state = "aborted" if attempt is None else attempt.state
+            if state == "prepared":
+                return None
+            return messages.Aborted(call.attempt, state == "committed")
+        if attempt is None:
+            refusal = UNKNOWN_DATASET_REFUSAL if dataset is None else CLOSED_REFUSAL
+            return messages.Vote(call.attempt, refusal)
+        if attempt.refusal is None and attempt.release_id != call.release_id:
+            return messages.Vote(call.attempt, REUSED_REFUSAL)
+        return messages.Vote(call.attempt, attempt.refusal)
+
+    def _start_prepare(self, dataset: Dataset, call: messages.Prepare) -> None:
+        ledger = self.machine.ledger
+        entry, statistics = self._validator.create_entry(dataset, call, self._get_time_ms())
+        if entry.refusal is None and ledger.inherits_vote(dataset, entry):
+            return self._propose(entry)
+        # Checked again when the entry is applied. Here it only saves a scan.
+        refusal = entry.refusal or ledger.check_request(dataset, entry)
+        if refusal is not None:
+            return self._propose(replace(entry, refusal=refusal))
+        missing = {
+            draw.draw_id: statistic
+            for draw, statistic in zip(entry.draws, statistics, strict=True)
+            if not ledger.has_values(draw.draw_id)
+        }
+        fingerprint = dataset.snapshots[entry.snapshot].fingerprint
+        if missing and not fingerprint:
+            return self._propose(replace(entry, refusal=STORE_LOST_REFUSAL))
+        sources, version = dataset.sources, dataset.source_version
+        self._start_job(
+            DrawJob(entry, sources, version, fingerprint, list(missing), list(missing.values()))
+        )
+
+    def _seal(self, dataset: Dataset, attempt: Attempt) -> bytes:
+        values = b"".join(map(self.machine.ledger.get_charged_values, attempt.draw_ids))
+        as_of = dataset.snapshots[attempt.snapshot].as_of
+        sealer = self._get_sealer(attempt.roster_id)
+        return sealer.seal(attempt.release_id, attempt.snapshot, as_of, values)
+
+    def _get_roster(self, roster_id: bytes) -> Roster:
+        return self.machine.get_roster(roster_id)
+
+    def _create_sealer(self, roster_id: bytes) -> Sealer:
+        return Sealer(self._get_roster(roster_id), self._site_name, self._keys)
+
+    def _send_reply(self, peer: Peer | None, reply: messages.AnyReply | None) -> None:
+        if peer is not None and reply is not None:
+            self._replies.setdefault(peer, []).append(reply)
+
+    def _propose(self, entry: commands.AnyEntry) -> None:
+        self._group.propose(encode(entry))

@@ -1,0 +1,62 @@
+"""A site leader's status and events, and the coordinator's acknowledgements of them."""
+
+import math
+from collections.abc import Callable
+
+from stickystats.protocol.messages import Acknowledgement, DatasetOffer, SiteEvent, Status
+from stickystats.site.machine import SiteMachine
+
+STATUS_INTERVAL_MS = 1000.0
+# Used until the coordinator has acknowledged this leader and its latest event.
+PENDING_STATUS_INTERVAL_MS = 200.0
+
+
+class Reporter:
+    """Lives for one term of leadership."""
+
+    def __init__(self, term: int) -> None:
+        self._term = term
+        self._event_waiters: list[tuple[int, Callable[[], None]]] = []
+        self._offer_version = 0
+        self.offers: dict[str, DatasetOffer] | None = None
+        self.acknowledgement: Acknowledgement | None = None
+        self.deadline_ms = -math.inf
+
+    def request_status(self) -> None:
+        self.deadline_ms = -math.inf
+
+    def wait_for_event(self, event_number: int, callback: Callable[[], None]) -> None:
+        self._event_waiters.append((event_number, callback))
+        self.request_status()
+
+    def create_status(self, machine: SiteMachine, now_ms: float) -> Status:
+        state, acknowledgement = machine.state, self.acknowledgement
+        is_pending = acknowledgement is None or acknowledgement.event_number < state.event_number
+        event = None
+        # An event waits for the rollback check. Otherwise a rolled-back site whose new chain has
+        # grown longer than the lost one would overwrite the evidence at the coordinator.
+        if is_pending and acknowledgement is not None and machine.is_serving:
+            position = acknowledgement.position
+            if position is None or not machine.audit.is_missing(position):
+                views = {name: dataset.get_view() for name, dataset in state.datasets.items()}
+                event = SiteEvent(state.event_number, machine.audit.get_position(), views)
+        self.deadline_ms = now_ms + (
+            PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
+        )
+        return Status(self._term, machine.is_serving, self._offer_version, event)
+
+    def receive(self, machine: SiteMachine, acknowledgement: Acknowledgement) -> None:
+        if self.acknowledgement is None:
+            self.request_status()
+        self.acknowledgement = acknowledgement
+        if acknowledgement.offers is not None:
+            self.offers, self._offer_version = acknowledgement.offers, acknowledgement.offer_version
+        position = acknowledgement.position
+        if position is not None and machine.audit.is_missing(position):
+            return  # `event_number` then counts events of the lost chain.
+        waiters, self._event_waiters = self._event_waiters, []
+        for event_number, callback in waiters:
+            if event_number <= acknowledgement.event_number:
+                callback()
+            else:
+                self._event_waiters.append((event_number, callback))

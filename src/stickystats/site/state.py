@@ -1,0 +1,89 @@
+"""The bounded part of a site's replicated state. Draws and the audit trail are records."""
+
+from typing import Literal
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.protocol.messages import DatasetView, Policy, Position, Refusal, SnapshotView
+from stickystats.store.sources import SourceFile
+
+MILLISECONDS_PER_DAY = 86_400_000
+
+
+class Snapshot(msgspec.Struct):
+    as_of: str | None
+    schema_version: int
+    fingerprint: bytes  # Empty if only the binding was restored after a rollback.
+    binding: bytes
+    is_retired: bool = False
+
+
+class Attempt(msgspec.Struct):
+    """One attempt at this site. The only transitions are:
+
+    (none) -> prepared -> committed
+    (none) -> prepared -> aborted
+    (none) -> aborted               by a no vote, or as a tombstone against a late prepare
+    """
+
+    state: Literal["prepared", "committed", "aborted"]
+    release_id: bytes = b""
+    roster_id: bytes = b""
+    snapshot: str = ""
+    draw_ids: tuple[bytes, ...] = ()
+    refusal: Refusal | None = None
+
+
+class Dataset(msgspec.Struct):
+    lineage: bytes
+    schemas: tuple[bytes, ...]
+    unit: Unit
+    total: int
+    charged: int = 0
+    reserved: int = 0
+    policy: Policy = Policy()
+    spending_by_day: dict[int, int] = {}
+    roster_versions: dict[bytes, int] = {}  # The pinned rosters, by id.
+    snapshots: dict[str, Snapshot] = {}
+    current_snapshot: str | None = None
+    sources: tuple[SourceFile, ...] = ()  # Of the current snapshot.
+    source_version: int = 0
+    drifted_hosts: list[str] = []
+    floor: int = 0
+    attempts: dict[int, Attempt] = {}
+
+    def get_budget(self) -> dict[str, str]:
+        return {
+            "unit": self.unit,
+            "total": format_amount(self.total),
+            "charged": format_amount(self.charged),
+            "reserved": format_amount(self.reserved),
+        }
+
+    def get_view(self) -> DatasetView:
+        return DatasetView(
+            self.lineage,
+            format_amount(self.total),
+            self.policy,
+            tuple(self.roster_versions),
+            self.current_snapshot,
+            {
+                name: SnapshotView(item.as_of, item.schema_version, item.binding, item.is_retired)
+                for name, item in self.snapshots.items()
+            },
+        )
+
+
+class SiteState(msgspec.Struct):
+    key_check_value: bytes = b""  # Empty until the genesis entry is applied.
+    time_ms: int = 0
+    sequence: int = 0
+    chain_hash: bytes = bytes(32)
+    event_number: int = 0  # The sequence of the latest change to any `DatasetView`.
+    missing_position: Position | None = None  # Set while a rollback stops the site.
+    restored_sequence: int = 0  # Positions up to this one were replaced by a restore.
+    datasets: dict[str, Dataset] = {}
+
+    def get_day(self) -> int:
+        return self.time_ms // MILLISECONDS_PER_DAY
