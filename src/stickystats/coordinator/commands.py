@@ -24,7 +24,8 @@ class CreateAnalyst(Message, frozen=True, tag=2):
     name: str
     token_hash: bytes
     is_administrator: bool = False
-    quota: dict[str, str] = {}  # By dataset, in the unit of its budgets. No entry, no limit.
+    # By dataset, in the unit of its budgets. No entry, no limit.
+    quota: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class SetQuota(Message, frozen=True, tag=3):

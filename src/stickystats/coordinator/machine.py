@@ -57,7 +57,7 @@ class CoordinatorMachine:
         # A late duplicate of an admission would start a second attempt after the client was told
         # that the first was refused, or on the next snapshot, and charge for it.
         sessions = self.state.sessions
-        session = sessions[entry.origin] = sessions.pop(entry.origin, None) or Session()
+        session = sessions[entry.origin] = sessions.pop(entry.origin, Session())
         if len(sessions) > MAX_SESSIONS:
             del sessions[next(iter(sessions))]
         if entry.floor > session.floor:

@@ -21,8 +21,8 @@ SNAPSHOT_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,63}")
 def check_snapshot_id(snapshot: str) -> None:
     if not SNAPSHOT_ID_PATTERN.fullmatch(snapshot):
         raise ValueError(
-            f"snapshot id {snapshot!r} must be 1 to 64 letters, digits or the characters . _ : + -, "
-            "and start with a letter or a digit"
+            f"snapshot id {snapshot!r} must be 1 to 64 letters, digits or the characters "
+            ". _ : + -, and start with a letter or a digit"
         )
 
 
@@ -140,7 +140,7 @@ class Administration:
             )
 
     def check_publish(self, dataset: Dataset, snapshot: str, fingerprint: bytes) -> bytes:
-        """Raise `ValueError` unless `snapshot` can be bound to `fingerprint`; return the binding."""
+        """Return the binding of `snapshot` to `fingerprint`, or raise `ValueError`."""
         check_snapshot_id(snapshot)
         if self._state.missing_position is not None:
             raise ValueError("this site's ledger was rolled back; restore it before publishing")
