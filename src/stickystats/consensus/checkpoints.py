@@ -1,0 +1,180 @@
+"""Everything that writes or copies the database: checkpoints and both ends of state transfer.
+
+A follower that is behind the leader's log pulls the records written since its own checkpoint, one
+chunk at a time, in revision order. The leader keeps no session and goes on checkpointing: a record
+that it overwrites moves to a later revision, so a later chunk has it. The last chunk carries the
+leader's checkpoint. Chunks stay invisible until that is installed, so a crash or a new leader only
+restarts the transfer.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+from typing import Any
+
+from stickystats.consensus.disk import Database, DiskJob, get_first_revision
+from stickystats.consensus.machine import Machine
+from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Row
+from stickystats.consensus.overlay import Overlay
+from stickystats.consensus.raft import Raft
+
+
+@dataclass(slots=True)
+class Download:
+    """A transfer from the leader of `term`. Another leader's checkpoint may be older."""
+
+    term: int
+    next_revision: int
+    request_id: bytes = b""
+    timeout_ms: float = 0
+    deadline_ms: float = inf
+    chunk: Chunk | None = None
+
+
+class Checkpoints:
+    def __init__(self, raft: Raft, machine: Machine, overlay: Overlay, database: Database) -> None:
+        self._raft = raft
+        self._machine = machine
+        self._overlay = overlay
+        self._database = database
+        self.index = machine.applied_index
+        self.is_installing = False  # nothing is applied meanwhile
+        self.install_count = 0
+        self._is_job_running = False
+        self._checkpoint_deadline_ms = inf
+        self._download: Download | None = None
+        self._request_count = 0
+        self._requests: dict[str, ChunkRequest] = {}
+
+    def get_deadline_ms(self) -> float:
+        if self._is_job_running:
+            return inf
+        return self._download.deadline_ms if self._download else self._checkpoint_deadline_ms
+
+    def receive(self, sender: str, message: ChunkRequest | Chunk) -> None:
+        if message.term != self._raft.term:
+            return
+        if isinstance(message, ChunkRequest):
+            self._requests[sender] = message
+        elif self._download and self._download.request_id == message.request_id:
+            self._download.chunk = message
+
+    def take_job(self) -> DiskJob | None:
+        if self._is_job_running:
+            return None
+        raft = self._raft
+        if raft.follower and raft.follower.needs_state_transfer:
+            return self._continue_download(raft.follower.leader_name)
+        self._download = None
+        if self._is_checkpoint_due():
+            return self._start_checkpoint()
+        if self._requests and self.index:
+            requester = next(iter(self._requests))
+            request = self._requests.pop(requester)
+            return self._create_job(
+                partial(
+                    self._database.read_chunk, request.first_revision, raft.settings.chunk_bytes
+                ),
+                partial(self._send_chunk, requester, request),
+            )
+        return None
+
+    def _create_job(self, run: Callable[[], Any], complete: Callable[[Any], None]) -> DiskJob:
+        def complete_job(result: Any) -> None:
+            self._is_job_running = False
+            complete(result)
+
+        self._is_job_running = True
+        return DiskJob("database", run, complete_job)
+
+    def _is_checkpoint_due(self) -> bool:
+        raft, applied_index = self._raft, self._machine.applied_index
+        if applied_index == self.index:
+            return False
+        if self._checkpoint_deadline_ms == inf:
+            self._checkpoint_deadline_ms = raft.now_ms + raft.settings.checkpoint_interval_ms
+        size_bytes = max(
+            self._overlay.size_bytes, raft.log.get_size_bytes(self.index, applied_index)
+        )
+        return (
+            size_bytes >= raft.settings.checkpoint_bytes
+            or raft.now_ms >= self._checkpoint_deadline_ms
+        )
+
+    def _start_checkpoint(self) -> DiskJob:
+        checkpoint = self._machine.create_checkpoint()
+        rows = self._overlay.freeze_rows()
+        self._checkpoint_deadline_ms = inf
+
+        def complete_checkpoint(_: None) -> None:
+            self._overlay.release_frozen_rows()
+            self.index = checkpoint.index
+            self._raft.log.compact(checkpoint.index, self._raft.settings.retained_log_bytes)
+
+        return self._create_job(
+            partial(self._database.write_checkpoint, checkpoint, rows), complete_checkpoint
+        )
+
+    def _send_chunk(
+        self, requester: str, request: ChunkRequest, result: tuple[list[Row], Checkpoint | None]
+    ) -> None:
+        self._raft.outbox.append((requester, Chunk(request.term, request.request_id, *result)))
+
+    def _continue_download(self, leader_name: str) -> DiskJob | None:
+        raft, download = self._raft, self._download
+        if download is None or download.term != raft.term:
+            download = self._download = Download(raft.term, get_first_revision(self.index + 1))
+            self._request_next_chunk(leader_name, download)
+        if (chunk := download.chunk) is None:
+            if raft.now_ms >= download.deadline_ms:
+                self._send_request(leader_name, download)
+            return None
+        stage_rows = partial(self._database.stage_rows, download.next_revision, chunk.rows)
+        if chunk.checkpoint is not None:
+            self._download = None
+            return self._start_install(stage_rows, chunk.checkpoint)
+        download.next_revision = chunk.rows[-1].revision + 1
+        self._request_next_chunk(leader_name, download)
+        return self._create_job(stage_rows, lambda _: None)
+
+    def _request_next_chunk(self, leader_name: str, download: Download) -> None:
+        self._request_count += 1
+        download.request_id = self._raft.boot.nonce + self._request_count.to_bytes(8)
+        download.timeout_ms = self._raft.settings.retry_timeout_ms
+        download.chunk = None
+        self._send_request(leader_name, download)
+
+    def _send_request(self, leader_name: str, download: Download) -> None:
+        raft = self._raft
+        request = ChunkRequest(download.term, download.request_id, download.next_revision)
+        raft.outbox.append((leader_name, request))
+        download.timeout_ms = min(2 * download.timeout_ms, 4 * raft.settings.election_timeout_ms)
+        download.deadline_ms = raft.now_ms + download.timeout_ms
+
+    def _start_install(
+        self, stage_rows: Callable[[], None], checkpoint: Checkpoint
+    ) -> DiskJob | None:
+        raft = self._raft
+        if checkpoint.index <= raft.commit_index:
+            assert raft.follower
+            raft.follower.needs_state_transfer = False
+            return None
+        self._machine.check_ancestry(checkpoint)
+        self.is_installing = True
+        self._database.set_pinned(True)
+
+        def install_checkpoint() -> None:
+            stage_rows()
+            self._database.install_checkpoint(checkpoint)
+
+        def complete_install(_: None) -> None:
+            self._database.set_pinned(False)
+            self.is_installing = False
+            self.install_count += 1
+            self.index = checkpoint.index
+            self._checkpoint_deadline_ms = inf
+            raft.install_checkpoint(checkpoint.index, checkpoint.term)
+            self._machine.restore_checkpoint(checkpoint)
+
+        return self._create_job(install_checkpoint, complete_install)

@@ -1,0 +1,97 @@
+"""The storage that a replica needs, and the jobs through which it uses that storage.
+
+After boot, a replica calls whatever syncs only from `DiskJob.run`. Point reads of the database and
+writes of the witness are fast, and happen on the host's thread.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple, Protocol
+
+from stickystats.consensus.messages import Checkpoint, Row
+
+ORDINAL_BITS = 24
+
+
+def get_first_revision(index: int) -> int:
+    """Return the revision of the first record that the entry at `index` writes."""
+    return index << ORDINAL_BITS
+
+
+class DiskJob(NamedTuple):
+    """The host calls `run` on any thread, then `complete(result)` on its own thread.
+
+    A replica has at most one job in flight per queue. An exception from `run` is fatal.
+    """
+
+    queue: Literal["log", "database"]
+    run: Callable[[], Any]
+    complete: Callable[[Any], None]
+
+
+class Segments(Protocol):
+    """Numbered append-only files. Every change is durable when its call returns."""
+
+    def list_numbers(self) -> list[int]:
+        """Return the segment numbers in ascending order."""
+
+    def read(self, number: int) -> bytes:
+        """Sync and return a segment. Zero bytes may follow what was written."""
+
+    def write(self, number: int, offset: int, data: bytes) -> None:
+        """Append `data` at `offset`. Offset 0 creates the segment."""
+
+    def truncate(self, number: int, size_bytes: int) -> None: ...
+
+    def delete(self, number: int) -> None: ...
+
+    def set_aside(self, number: int) -> None:
+        """Remove a segment from the log but keep its bytes for the operator."""
+
+
+class Witness(Protocol):
+    """A small file that survives a process restart, but neither a reboot nor a restore."""
+
+    def read(self) -> bytes | None: ...
+
+    def write(self, data: bytes) -> None: ...
+
+
+class Database(Protocol):
+    """The last checkpoint and its records. Any call raises `DamagedState` on corruption."""
+
+    def open(self) -> Checkpoint | None: ...
+
+    def mark_damaged(self) -> None:
+        """Make `open` raise `DamagedState` until `set_aside` is called."""
+
+    def set_aside(self) -> None:
+        """Keep the files for the operator. The next `open` creates an empty database."""
+
+    def get(self, key: bytes) -> bytes | None: ...
+
+    def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]: ...
+
+    def set_pinned(self, is_pinned: bool) -> None:
+        """While pinned, `get` and `scan` do not see `install_checkpoint`."""
+
+    def write_checkpoint(self, checkpoint: Checkpoint, rows: Sequence[Row]) -> None:
+        """Atomically store `checkpoint` and `rows`, and discard the staged rows."""
+
+    def read_chunk(
+        self, first_revision: int, max_bytes: int
+    ) -> tuple[list[Row], Checkpoint | None]:
+        """Return rows from `first_revision` on, and the checkpoint if no row follows them."""
+
+    def stage_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
+        """Replace the staged rows from `first_revision` on. Staged rows are invisible."""
+
+    def install_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Atomically store `checkpoint` and make the staged rows visible."""
+
+
+@dataclass(frozen=True, slots=True)
+class Disk:
+    segments: Segments
+    database: Database
+    witness: Witness

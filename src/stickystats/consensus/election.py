@@ -1,0 +1,171 @@
+"""Failure detection, pre-votes and votes."""
+
+from random import Random
+from typing import TYPE_CHECKING
+
+from stickystats.consensus.messages import (
+    Boot,
+    PreVoteReply,
+    PreVoteRequest,
+    VoteGrant,
+    VoteRequest,
+)
+
+if TYPE_CHECKING:
+    from stickystats.consensus.raft import Raft
+
+MAX_STALL_EXTENSIONS = 3
+
+
+class Election:
+    def __init__(self, raft: "Raft", random: Random) -> None:
+        self._raft = raft
+        self._random = random
+        self.deadline_ms = raft.now_ms
+        self.campaign_count = 0
+        self._lease_end_ms = raft.now_ms  # pre-votes are refused until then
+        self._retry_timeout_ms = raft.settings.retry_timeout_ms
+        self._stall_extension_count = 0
+        # Voter name -> trust, while a round is open. A candidate that times out keeps collecting
+        # votes during its next pre-vote, so that slow disks cannot starve elections.
+        self._pre_votes: dict[str, bool] | None = None
+        self._votes: dict[str, bool] | None = None
+
+    def cancel_campaign(self) -> None:
+        self._pre_votes = self._votes = None
+
+    def postpone(self) -> None:
+        timeout_ms = self._raft.settings.election_timeout_ms
+        self.deadline_ms = self._raft.now_ms + timeout_ms * (1 + self._random.random() / 4)
+
+    def record_leader_contact(self) -> None:
+        settings = self._raft.settings
+        self.cancel_campaign()
+        self.postpone()
+        self._lease_end_ms = (
+            self._raft.now_ms + settings.election_timeout_ms - settings.heartbeat_interval_ms
+        )
+        self._retry_timeout_ms = settings.retry_timeout_ms
+        self._stall_extension_count = 0
+
+    def record_leader_loss(self) -> None:
+        self.deadline_ms = self._lease_end_ms = self._raft.now_ms
+
+    def excuse_stall(self) -> None:
+        """Allow time to read the heartbeats that arrived, or fell due, during a local stall."""
+        raft = self._raft
+        if raft.leader_name is not None and self._stall_extension_count < MAX_STALL_EXTENSIONS:
+            self._stall_extension_count += 1
+            self._lease_end_ms = raft.now_ms + raft.settings.heartbeat_interval_ms
+            self.deadline_ms = self._lease_end_ms + raft.settings.heartbeat_interval_ms
+
+    def check_timeout(self) -> None:
+        raft = self._raft
+        if raft.now_ms < self.deadline_ms:
+            return
+        raft.leader_name = None
+        self._pre_votes = None
+        self._start_pre_vote()
+        self._retry_timeout_ms = min(2 * self._retry_timeout_ms, raft.settings.election_timeout_ms)
+
+    def _schedule_retry(self) -> None:
+        self.deadline_ms = self._raft.now_ms + self._retry_timeout_ms * (1 + self._random.random())
+
+    def _start_pre_vote(self) -> None:
+        raft = self._raft
+        self._schedule_retry()
+        if raft.log.last_index < raft.required_index:
+            return
+        self._pre_votes = (self._pre_votes or {}) | {raft.name: raft.is_trusted}
+        for name in raft.peer_names:
+            self.request_pre_vote(name)
+        self._count_pre_votes()
+
+    def request_pre_vote(self, name: str) -> None:
+        raft = self._raft
+        if self._pre_votes is not None:
+            raft.outbox.append((name, PreVoteRequest(raft.term, *raft.log.get_last_position())))
+
+    def _is_log_acceptable(self, request: PreVoteRequest | VoteRequest) -> bool:
+        raft = self._raft
+        return (
+            request.last_index >= raft.required_index
+            and (request.last_term, request.last_index) >= raft.log.get_last_position()
+        )
+
+    def receive_pre_vote_request(self, sender: str, request: PreVoteRequest) -> None:
+        raft = self._raft
+        has_leader = raft.leader is not None or (
+            raft.leader_name not in (None, sender) and raft.now_ms < self._lease_end_ms
+        )
+        is_granted = not has_leader and request.term >= raft.term
+        is_granted = is_granted and self._is_log_acceptable(request)
+        reply = PreVoteReply(raft.term, request.term, is_granted, raft.is_trusted)
+        raft.send_after_sync(sender, reply)
+        position, own_position = (
+            (request.last_term, request.last_index),
+            raft.log.get_last_position(),
+        )
+        if is_granted and (position, sender) > (own_position, raft.name):
+            # Followers notice a closed connection together; a tie-break avoids a split vote.
+            self._pre_votes = None
+        elif not has_leader and position < own_position:
+            self._start_pre_vote()
+
+    def receive_pre_vote_reply(self, sender: str, reply: PreVoteReply) -> None:
+        is_current = reply.candidate_term == self._raft.term
+        if self._pre_votes is not None and reply.is_granted and is_current:
+            self._pre_votes[sender] = reply.is_trusted
+            self._count_pre_votes()
+
+    def _count_pre_votes(self) -> None:
+        if self._pre_votes is not None and self._raft.quorum.is_reached(self._pre_votes):
+            # A lone candidate's election ends with its sync; a new term would only repeat that.
+            is_waiting_for_sync = self._votes is not None and not self._raft.is_vote_durable()
+            if not is_waiting_for_sync:
+                self.start_campaign()
+
+    def start_campaign(self) -> None:
+        raft = self._raft
+        raft.enter_term(raft.term + 1)
+        raft.vote = raft.boot
+        self.campaign_count += 1
+        self._votes = {raft.name: raft.is_trusted}
+        self._schedule_retry()
+        request = VoteRequest(raft.term, raft.boot.nonce, *raft.log.get_last_position())
+        raft.outbox.extend((name, request) for name in raft.peer_names)
+
+    def can_vote_for(self, candidate: Boot) -> bool:
+        """† A vote is cast for a (replica, boot nonce) pair, and stored so.
+
+        Counterexample: A wins term 2, restarts from an older disk and campaigns for term 2 again.
+        If its voters repeat their votes, A writes two different entries with one index and term.
+        """
+        return self._raft.vote in (None, candidate)
+
+    def is_own_vote(self, grant: VoteGrant) -> bool:
+        """† A vote echoes the nonce of its candidate.
+
+        Counterexample: as in `can_vote_for`, with delayed duplicates of the first boot's votes.
+        """
+        return grant.candidate_nonce == self._raft.boot.nonce
+
+    def receive_vote_request(self, sender: str, request: VoteRequest) -> None:
+        raft = self._raft
+        candidate = Boot(sender, request.nonce)
+        if self.can_vote_for(candidate) and self._is_log_acceptable(request):
+            raft.vote = candidate
+            self._pre_votes = None
+            self.postpone()
+            raft.send_after_sync(sender, VoteGrant(raft.term, request.nonce, raft.is_trusted))
+
+    def receive_vote_grant(self, sender: str, grant: VoteGrant) -> None:
+        if self._votes is not None and self.is_own_vote(grant):
+            self._votes[sender] = grant.is_trusted
+            self.count_votes()
+
+    def count_votes(self) -> None:
+        raft = self._raft
+        if self._votes and raft.is_vote_durable() and raft.quorum.is_reached(self._votes):
+            self.record_leader_contact()
+            raft.become_leader()

@@ -1,0 +1,21 @@
+"""Failures that consensus reports to its host."""
+
+
+class UnsupportedFormat(Exception):
+    """A file or a message has a format version that this release cannot read."""
+
+
+class DamagedState(Exception):
+    """The local state is corrupt or has diverged. The next boot sets it aside and recovers."""
+
+
+class UnrecoverableState(Exception):
+    """The local state is damaged and the group has no other replica to copy it from."""
+
+
+def check_format_version(subject: str, version: int, supported_version: int) -> None:
+    if version != supported_version:
+        raise UnsupportedFormat(
+            f"{subject} has format version {version}, but this release reads version "
+            f"{supported_version}; upgrade stickystats"
+        )

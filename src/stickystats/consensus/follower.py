@@ -1,0 +1,92 @@
+"""What a replica does while it follows the leader of one term: append and acknowledge."""
+
+from typing import TYPE_CHECKING
+
+from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.messages import Acknowledgement, Append, Rejection
+
+if TYPE_CHECKING:
+    from stickystats.consensus.raft import Raft
+
+
+class Follower:
+    def __init__(self, raft: "Raft", leader_name: str) -> None:
+        self._raft = raft
+        self.leader_name = leader_name
+        self.received_index = 0  # the log is known to equal the leader's through this index
+        self.needs_state_transfer = False
+        self._leader_commit_index = 0
+        self._round_number = 0
+        self._last_acknowledged = (0, 0, raft.is_trusted)
+
+    def receive_append(self, message: Append) -> None:
+        raft, log = self._raft, self._raft.log
+        self._round_number = max(self._round_number, message.round_number)
+        index = message.previous_index
+        if not self._has_entry(index, message.previous_term):
+            self._reject(message)
+            return
+        for entry in message.entries:
+            index += 1
+            if index <= log.last_index:
+                if self._has_entry(index, entry.term):
+                    continue
+                raft.truncate_log(index - 1)
+            log.append(entry)
+        if message.is_log_start or index > self.received_index:
+            self.needs_state_transfer = False
+        self.received_index = max(self.received_index, index)
+        self.learn_commit(message.commit_index)
+
+    def learn_commit(self, leader_commit_index: int) -> None:
+        self._leader_commit_index = max(self._leader_commit_index, leader_commit_index)
+        index = min(self._leader_commit_index, self.received_index)
+        self._raft.commit_index = max(self._raft.commit_index, index)
+
+    def _has_entry(self, index: int, term: int) -> bool:
+        log = self._raft.log
+        is_present = term <= log.base_term if index < log.base_index else log.contains(index, term)
+        if not is_present and index <= self._raft.commit_index:
+            # Possible only after a quorum override, or the loss of a majority of the disks.
+            raise DamagedState(f"committed entry {index} differs from the leader's (term {term})")
+        return is_present
+
+    def _reject(self, message: Append) -> None:
+        raft = self._raft
+        self.needs_state_transfer |= message.is_log_start
+        hint_index = raft.log.find_possible_match(message.previous_index, message.previous_term)
+        rejection = Rejection(
+            raft.term,
+            raft.boot.nonce,
+            raft.is_trusted,
+            self._round_number,
+            message.previous_index,
+            hint_index,
+            raft.log.get_term(hint_index),
+        )
+        raft.send_after_sync(self.leader_name, rejection)
+
+    def get_acknowledged_index(self) -> int:
+        """† An append counts only after its sync and its witness write.
+
+        Counterexample: B acknowledges x early and A commits it. B restarts from a disk without x,
+        which its witness accepts, and B and C elect a leader that lacks x.
+        """
+        return min(self.received_index, self._raft.durable_index)
+
+    def send_acknowledgement(self) -> None:
+        """Send one cumulative acknowledgement if it tells the leader something new."""
+        raft = self._raft
+        durable_index = self.get_acknowledged_index()
+        acknowledged = (self._round_number, durable_index, raft.is_trusted)
+        if acknowledged != self._last_acknowledged:
+            self._last_acknowledged = acknowledged
+            message = Acknowledgement(
+                raft.term,
+                raft.boot.nonce,
+                raft.is_trusted,
+                self._round_number,
+                self.received_index,
+                durable_index,
+            )
+            raft.send_after_sync(self.leader_name, message)

@@ -1,0 +1,248 @@
+"""What a replica does during one term of leadership: replicate, commit and confirm reads."""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple
+
+from stickystats.consensus.messages import (
+    Acknowledgement,
+    Append,
+    Boot,
+    Entry,
+    ReadReply,
+    Rejection,
+    TimeoutNow,
+)
+
+if TYPE_CHECKING:
+    from stickystats.consensus.raft import Raft
+
+
+@dataclass(slots=True)
+class Progress:
+    """What the leader knows about one boot of one follower."""
+
+    sent_index: int
+    nonce: bytes | None = None
+    is_probing: bool = False  # no entries are sent until the follower confirms `sent_index`
+    is_trusted: bool = False
+    is_nonce_proposed: bool = False
+    match_index: int = 0
+    trusted_match_index: int = 0
+    round_number: int = 0
+    trusted_round_number: int = 0
+    sent_round_number: int = 0
+    sent_commit_index: int = 0
+    awaited_index: int = 0  # the follower waits for this index to commit
+
+
+class PendingRead(NamedTuple):
+    request_id: bytes
+    round_number: int
+
+
+class Leader:
+    def __init__(self, raft: "Raft") -> None:
+        self._raft = raft
+        self.progress = {name: Progress(raft.log.last_index) for name in raft.peer_names}
+        # Entries of earlier terms commit only under an entry of this term.
+        raft.log.append(Entry(raft.term, raft.boot))
+        self.first_index = raft.log.last_index
+        self._round_number = 0
+        self._is_round_due = True
+        self._heartbeat_deadline_ms = raft.now_ms
+        self._checked_round_number = 1
+        self._quorum_deadline_ms = raft.now_ms + 2 * raft.settings.election_timeout_ms
+        self._reads: dict[str, PendingRead] = {}
+        self.successor: str | None = None
+        self._successor_deadline_ms = 0.0
+        self._is_successor_notified = False
+
+    def get_deadline_ms(self) -> float:
+        return self._heartbeat_deadline_ms
+
+    def request_round(self) -> None:
+        self._is_round_due = True
+
+    def receive_reply(self, sender: str, reply: Acknowledgement | Rejection) -> None:
+        progress = self.get_progress(sender, reply.nonce)
+        progress.is_trusted |= reply.is_trusted
+        progress.round_number = max(progress.round_number, reply.round_number)
+        if reply.is_trusted:
+            progress.trusted_round_number = max(progress.trusted_round_number, reply.round_number)
+        if not progress.is_trusted and not progress.is_nonce_proposed:
+            progress.is_nonce_proposed = True
+            self._raft.log.append(Entry(self._raft.term, Boot(sender, reply.nonce)))
+            progress.awaited_index = self._raft.log.last_index
+        if isinstance(reply, Acknowledgement):
+            self.record_match(progress, reply)
+            if reply.received_index >= progress.sent_index:
+                progress.sent_index = reply.received_index
+                progress.is_probing = False
+        elif reply.rejected_index > progress.match_index:
+            index = self._raft.log.find_possible_match(reply.hint_index, reply.hint_term)
+            index = max(index, progress.match_index)
+            if index < progress.sent_index or not progress.is_probing:
+                progress.sent_index = index
+                progress.is_probing = True
+                self._is_round_due = True
+
+    def get_progress(self, sender: str, nonce: bytes) -> Progress:
+        """Return the progress of one boot of `sender`: a new nonce resets it.
+
+        Otherwise the leader never resends the entries that an emptied follower had acknowledged.
+        """
+        progress = self.progress[sender]
+        if progress.nonce not in (None, nonce):
+            progress = self.progress[sender] = Progress(self._raft.log.last_index)
+            self._is_round_due = True
+        progress.nonce = nonce
+        return progress
+
+    def record_match(self, progress: Progress, reply: Acknowledgement) -> None:
+        """† Keep the trusted and the overall match index apart.
+
+        Counterexample: B votes for C in term 2, loses its disk, and acknowledges x from A, the
+        leader of term 1. If that index counts as trusted, A commits x, and C overwrites it.
+        """
+        progress.match_index = max(progress.match_index, reply.durable_index)
+        if reply.is_trusted:
+            progress.trusted_match_index = max(progress.trusted_match_index, reply.durable_index)
+
+    def get_own_match_index(self) -> int:
+        """† The leader's own append counts only after its sync and its witness write.
+
+        Counterexample: A counts x early and commits it with B. A restarts from a disk without x,
+        which its witness accepts, and A and C elect a leader that lacks x.
+        """
+        return self._raft.durable_index
+
+    def advance_commit(self) -> None:
+        raft = self._raft
+        if raft.commit_index == raft.log.last_index:
+            return
+        own_index = self.get_own_match_index()
+        indexes = [own_index]
+        trusted_indexes = [own_index if raft.is_trusted else 0]
+        for progress in self.progress.values():
+            indexes.append(progress.match_index)
+            trusted_indexes.append(progress.trusted_match_index)
+        index = raft.quorum.get_index(trusted_indexes, indexes)
+        if index >= self.first_index and index > raft.commit_index:
+            raft.commit_index = index
+
+    def add_read(self, requester: str, request_id: bytes) -> None:
+        read = self._reads.get(requester)
+        if read is None or read.request_id != request_id:
+            read = self._reads[requester] = PendingRead(request_id, self._round_number + 1)
+            self._is_round_due |= not self._is_round_confirmed(read.round_number, requester)
+
+    def take_confirmed_reads(self) -> list[tuple[str, ReadReply]]:
+        raft = self._raft
+        if not self._reads or raft.commit_index < self.first_index:
+            return []
+        return [
+            (requester, ReadReply(raft.term, self._reads.pop(requester)[0], raft.commit_index))
+            for requester, read in list(self._reads.items())
+            if self._is_round_confirmed(read.round_number, requester)
+        ]
+
+    def _is_round_confirmed(self, round_number: int, requester: str | None = None) -> bool:
+        voters = {self._raft.name: self._raft.is_trusted}
+        for name, progress in self.progress.items():
+            if progress.round_number >= round_number:
+                voters[name] = progress.trusted_round_number >= round_number
+        if requester is not None:
+            # A read request proves that its sender was trusted and in this term after the read
+            # began, so a follower's read in a group of three needs no round.
+            voters[requester] = True
+        return self._raft.quorum.is_reached(voters)
+
+    def check_quorum(self) -> bool:
+        """Return `False` if no quorum has answered for a whole check interval."""
+        raft = self._raft
+        if raft.now_ms < self._quorum_deadline_ms:
+            return True
+        if self._is_round_confirmed(self._checked_round_number):
+            self._checked_round_number = self._round_number + 1
+            self._quorum_deadline_ms = raft.now_ms + 2 * raft.settings.election_timeout_ms
+            return True
+        return False
+
+    def excuse_stall(self, stall_ms: float) -> None:
+        self._quorum_deadline_ms += stall_ms
+
+    def choose_successor(self) -> None:
+        raft = self._raft
+        candidates = [
+            (progress.trusted_match_index, progress.round_number, name)
+            for name, progress in self.progress.items()
+            if progress.is_trusted and name not in raft.disconnected_names
+        ]
+        if candidates and self.successor is None:
+            self.successor = max(candidates)[-1]
+            self._successor_deadline_ms = raft.now_ms + raft.settings.election_timeout_ms
+            self._is_successor_notified = False
+
+    def expire_successor(self) -> None:
+        if self._raft.now_ms >= self._successor_deadline_ms:
+            self.successor = None
+
+    def send_messages(self) -> None:
+        """Entries leave before the leader's own sync, which therefore overlaps the followers'."""
+        raft = self._raft
+        if self._is_round_due or raft.now_ms >= self._heartbeat_deadline_ms:
+            self._is_round_due = False
+            self._round_number += 1
+            self._heartbeat_deadline_ms = raft.now_ms + raft.settings.heartbeat_interval_ms
+        for name, progress in self.progress.items():
+            self._replicate(name, progress)
+        if (
+            self.successor is not None
+            and not self._is_successor_notified
+            and self.progress[self.successor].match_index == raft.log.last_index
+        ):
+            self._is_successor_notified = True
+            raft.outbox.append((self.successor, TimeoutNow(raft.term)))
+
+    def _replicate(self, name: str, progress: Progress) -> None:
+        raft = self._raft
+        log, settings = raft.log, raft.settings
+        if progress.sent_index < log.base_index:
+            progress.sent_index = log.base_index
+            progress.is_probing = True
+        while (
+            not progress.is_probing
+            and progress.sent_index < log.last_index
+            and self._get_in_flight_bytes(progress) < settings.max_in_flight_bytes
+        ):
+            entries = log.get_entries(progress.sent_index, settings.max_append_bytes)
+            self._send_append(name, progress, entries)
+        is_commit_due = (
+            progress.sent_commit_index < raft.commit_index
+            and not progress.is_probing
+            and (settings.broadcasts_commit or progress.sent_commit_index < progress.awaited_index)
+        )
+        if is_commit_due or progress.sent_round_number < self._round_number:
+            self._send_append(name, progress, [])
+
+    def _get_in_flight_bytes(self, progress: Progress) -> int:
+        # Until the first acknowledgement, the entries of earlier terms are assumed to be there.
+        after_index = progress.match_index if progress.nonce else self.first_index - 1
+        return self._raft.log.get_size_bytes(after_index, progress.sent_index)
+
+    def _send_append(self, name: str, progress: Progress, entries: list[Entry]) -> None:
+        raft = self._raft
+        index = progress.sent_index
+        message = Append(
+            raft.term,
+            index,
+            raft.log.get_term(index),
+            entries,
+            raft.commit_index,
+            self._round_number,
+            index == raft.log.base_index,
+        )
+        raft.outbox.append((name, message))
+        progress.sent_index += len(entries)
+        progress.sent_commit_index = raft.commit_index
+        progress.sent_round_number = self._round_number

@@ -1,0 +1,60 @@
+"""The applied state: the application, its records and the bookkeeping that a checkpoint carries."""
+
+from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.interface import Application
+from stickystats.consensus.messages import Checkpoint, Entry
+from stickystats.consensus.overlay import Overlay
+
+MAX_TERM_STARTS = 1024
+
+
+class Machine:
+    def __init__(self, application: Application, overlay: Overlay) -> None:
+        self._application = application
+        self._overlay = overlay
+        self.applied_index = 0
+        self.applied_term = 0
+        self.nonces: dict[str, bytes] = {}
+        self._term_starts: list[tuple[int, int]] = []
+
+    def apply_entry(self, entry: Entry) -> None:
+        self.applied_index += 1
+        if entry.term != self.applied_term:
+            self.applied_term = entry.term
+            self._term_starts.append((self.applied_index, entry.term))
+            del self._term_starts[:-MAX_TERM_STARTS]
+        if isinstance(entry.payload, bytes):
+            self._overlay.begin_entry(self.applied_index)
+            self._application.apply(entry.payload)
+            self._overlay.end_entry()
+        else:
+            self.nonces[entry.payload.replica] = entry.payload.nonce
+
+    def create_checkpoint(self) -> Checkpoint:
+        return Checkpoint(
+            self.applied_index,
+            self.applied_term,
+            self._application.serialize(),
+            dict(self.nonces),
+            list(self._term_starts),
+        )
+
+    def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self.applied_index, self.applied_term = checkpoint.index, checkpoint.term
+        self.nonces = dict(checkpoint.nonces)
+        self._term_starts = list(checkpoint.term_starts)
+        self._overlay.clear()
+        self._application.restore(checkpoint.state)
+
+    def check_ancestry(self, checkpoint: Checkpoint) -> None:
+        """Raise `DamagedState` unless the later `checkpoint` extends the applied state.
+
+        An incremental transfer keeps the local records, which is wrong if a quorum override has
+        discarded the entries that wrote them.
+        """
+        terms = [term for index, term in checkpoint.term_starts if index <= self.applied_index]
+        if self.applied_index and terms[-1:] != [self.applied_term]:
+            raise DamagedState(
+                f"applied entry {self.applied_index} (term {self.applied_term}) is not in the "
+                "leader's history"
+            )

@@ -1,0 +1,155 @@
+"""Log entries and the messages that the replicas of one group exchange."""
+
+import msgspec
+
+from stickystats.consensus.errors import check_format_version
+
+WIRE_VERSION = 1
+
+
+class Compact(msgspec.Struct, array_like=True, gc=False):
+    """A value that is encoded without field names and holds no reference cycle."""
+
+
+class Boot(Compact):
+    """One run of one replica's process."""
+
+    replica: str
+    nonce: bytes
+
+
+class Entry(Compact):
+    """An application command, or the boot that becomes trusted when the entry commits."""
+
+    term: int
+    payload: bytes | Boot
+
+
+class Row(Compact):
+    """A record with its revision, which orders records by the entry that last wrote them."""
+
+    revision: int
+    key: bytes
+    value: bytes
+
+
+class Checkpoint(Compact):
+    """The bounded state after the entry at `index`."""
+
+    index: int
+    term: int
+    state: bytes
+    nonces: dict[str, bytes]
+    term_starts: list[tuple[int, int]]  # (index of the term's first entry, term), oldest first
+
+
+class BaseMessage(Compact):
+    term: int  # the sender's
+
+
+class PreVoteRequest(BaseMessage, tag=1):
+    last_term: int
+    last_index: int
+
+
+class PreVoteReply(BaseMessage, tag=2):
+    candidate_term: int
+    is_granted: bool
+    is_trusted: bool
+
+
+class VoteRequest(BaseMessage, tag=3):
+    nonce: bytes
+    last_term: int
+    last_index: int
+
+
+class VoteGrant(BaseMessage, tag=4):
+    candidate_nonce: bytes
+    is_trusted: bool
+
+
+class Append(BaseMessage, tag=5):
+    previous_index: int
+    previous_term: int
+    entries: list[Entry]
+    commit_index: int
+    round_number: int  # a follower acknowledges each new round without waiting for a sync
+    is_log_start: bool  # the leader has compacted everything through `previous_index`
+
+
+class Acknowledgement(BaseMessage, tag=6):
+    nonce: bytes
+    is_trusted: bool
+    round_number: int
+    received_index: int
+    durable_index: int
+
+
+class Rejection(BaseMessage, tag=7):
+    nonce: bytes
+    is_trusted: bool
+    round_number: int
+    rejected_index: int
+    hint_index: int
+    hint_term: int
+
+
+class Proposal(BaseMessage, tag=8):
+    commands: list[bytes]
+
+
+class ReadRequest(BaseMessage, tag=9):
+    request_id: bytes
+
+
+class ReadReply(BaseMessage, tag=10):
+    request_id: bytes
+    commit_index: int
+
+
+class TimeoutNow(BaseMessage, tag=11):
+    """The leader's instruction to start an election without a pre-vote."""
+
+
+class ChunkRequest(BaseMessage, tag=12):
+    request_id: bytes
+    first_revision: int
+
+
+class Chunk(BaseMessage, tag=13):
+    request_id: bytes
+    rows: list[Row]
+    checkpoint: Checkpoint | None  # set in the last chunk
+
+
+Message = (
+    PreVoteRequest
+    | PreVoteReply
+    | VoteRequest
+    | VoteGrant
+    | Append
+    | Acknowledgement
+    | Rejection
+    | Proposal
+    | ReadRequest
+    | ReadReply
+    | TimeoutNow
+    | ChunkRequest
+    | Chunk
+)
+
+_VERSION_PREFIX = bytes([WIRE_VERSION])
+_encoder = msgspec.msgpack.Encoder()
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def encode_message(message: Message) -> bytes:
+    return _VERSION_PREFIX + _encoder.encode(message)
+
+
+def decode_message(payload: bytes) -> Message:
+    """Raise `UnsupportedFormat` for another version, `msgspec.DecodeError` for malformed bytes."""
+    if payload:
+        check_format_version("consensus message", payload[0], WIRE_VERSION)
+    return _decoder.decode(memoryview(payload)[1:])

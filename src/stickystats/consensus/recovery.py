@@ -1,0 +1,156 @@
+"""Boot: rebuild the log from the disk, repair damage, and decide whether the disk is trusted."""
+
+import logging
+
+from stickystats.consensus.disk import Disk
+from stickystats.consensus.errors import DamagedState, UnrecoverableState
+from stickystats.consensus.log import Log
+from stickystats.consensus.messages import Boot, Checkpoint
+from stickystats.consensus.segments import Batch, SegmentWriter, decode_batches
+from stickystats.consensus.settings import Settings
+from stickystats.consensus.witness import WitnessRecord, decode_witness, encode_witness
+
+logger = logging.getLogger(__name__)
+
+# An overridden replica may have forgotten terms, and two leaders must never share one.
+OVERRIDE_TERM_INCREMENT = 1_000_000
+
+
+class Recovery:
+    """Reads `disk` and leaves it synced, repaired and described by the witness.
+
+    Every step can be repeated after a crash. The attributes are the replica's initial state.
+    """
+
+    def __init__(
+        self, disk: Disk, settings: Settings, has_peers: bool, overrides_quorum: bool
+    ) -> None:
+        self._disk = disk
+        self.log = Log()
+        self.term = 0
+        self.vote: Boot | None = None
+        self.commit_index = 0
+        self.required_index = 0
+        self.checkpoint: Checkpoint | None = None
+        self.damage: str | None = None
+        self._is_database_damaged = False
+        self._start_indexes: dict[int, int] = {}
+        self._end_offset = 0
+
+        try:
+            self.checkpoint = disk.database.open()
+        except DamagedState as error:
+            self.damage = str(error)
+            self._is_database_damaged = True
+        numbers = disk.segments.list_numbers()
+        for number in numbers:
+            self._replay_segment(number, is_last=number == numbers[-1])
+        self._align_with_checkpoint()
+        if self.damage and not has_peers and not overrides_quorum:
+            raise UnrecoverableState(
+                f"{self.damage}; the group has no other replica to recover from. Restore a backup, "
+                "or override the quorum to continue without the damaged data"
+            )
+
+        witness = decode_witness(disk.witness.read())
+        self.is_trusted = not self.damage and self.is_disk_current(witness)
+        if overrides_quorum and not self.is_trusted:
+            logger.warning("quorum override: trusting a disk that may lack committed entries")
+            self.is_trusted = True
+            self.term += OVERRIDE_TERM_INCREMENT
+            self.vote = None
+            self.required_index = 0
+        self._write_initial_state(numbers, settings)
+
+    def is_disk_current(self, witness: WitnessRecord | None) -> bool:
+        """Return whether the disk holds every vote and entry that this replica has acknowledged.
+
+        Counterexample without this check: A and B commit x, and B restarts from an older disk.
+        B and C then form a majority that lacks x.
+        """
+        if witness is None or not witness.is_trusted:
+            return False
+        has_vote = self.term > witness.term or (
+            self.term == witness.term and witness.vote in (None, self.vote)
+        )
+        return has_vote and self.log.get_last_position() >= witness.last_position
+
+    def _replay_segment(self, number: int, is_last: bool) -> None:
+        data = self._disk.segments.read(number)
+        self._end_offset = 0
+        for start_offset, end_offset, batch in decode_batches(data, number):
+            if start_offset != self._end_offset:
+                self.damage = f"log segment {number} is corrupt at offset {self._end_offset}"
+            self._end_offset = end_offset
+            self._start_indexes.setdefault(number, batch.previous_index)
+            self._replay_batch(batch)
+        # A corrupt last record looks like a torn write. If it was acknowledged, the witness is
+        # ahead of the disk or missing, so the replica is not trusted.
+        if not is_last and data[self._end_offset :].strip(b"\0"):
+            self.damage = f"log segment {number} is corrupt at offset {self._end_offset}"
+
+    def _replay_batch(self, batch: Batch) -> None:
+        self.term, self.vote = batch.term, batch.vote
+        self.required_index = batch.required_index
+        self.commit_index = max(self.commit_index, batch.commit_index)
+        log = self.log
+        if log.contains(batch.previous_index, batch.previous_term):
+            log.truncate(batch.previous_index)
+        elif batch.previous_index <= (self.checkpoint.index if self.checkpoint else 0):
+            log.reset(batch.previous_index, batch.previous_term)
+        else:
+            self.damage = self.damage or f"the log lacks entry {batch.previous_index}"
+            return
+        for entry in batch.entries:
+            log.append(entry)
+
+    def _align_with_checkpoint(self) -> None:
+        if self.damage:
+            # The surviving entries may be ones that a lost batch replaced.
+            self.required_index = max(self.required_index, self.commit_index)
+            self.commit_index = 0
+        if self._is_database_damaged:
+            # A database that diverged after a quorum override has a log that diverged too.
+            self.log.reset(0, 0)
+        if (checkpoint := self.checkpoint) is None:
+            return
+        if self.log.contains(checkpoint.index, checkpoint.term):
+            self.log.compact(checkpoint.index, retained_bytes=0)
+        else:
+            self.log.reset(checkpoint.index, checkpoint.term)
+        self.commit_index = max(min(self.commit_index, self.log.last_index), checkpoint.index)
+        if checkpoint.term > self.term:
+            self.term, self.vote = checkpoint.term, None
+
+    def _write_initial_state(self, numbers: list[int], settings: Settings) -> None:
+        disk, log = self._disk, self.log
+        number = numbers[-1] if numbers else 1
+        after_index = log.last_index
+        if not self.is_trusted:
+            # Otherwise the next boot could trust a disk whose damage this boot has repaired.
+            disk.witness.write(b"")
+        if self.damage:
+            logger.error("%s; setting the damaged files aside and recovering", self.damage)
+            number, self._end_offset, self._start_indexes = number + 1, 0, {}
+            after_index = log.base_index
+        elif numbers:
+            disk.segments.truncate(number, self._end_offset)
+        self.writer = SegmentWriter(
+            disk.segments, settings.segment_bytes, self._start_indexes, number, self._end_offset
+        )
+        self.batch = Batch(
+            self.term,
+            self.vote,
+            self.commit_index,
+            self.required_index,
+            after_index,
+            log.get_term(after_index),
+            log.get_entries(after_index),
+        )
+        self.writer.write_batch(self.batch)
+        for damaged_number in numbers if self.damage else ():
+            disk.segments.set_aside(damaged_number)
+        if self._is_database_damaged:
+            disk.database.set_aside()
+            disk.database.open()
+        disk.witness.write(encode_witness(self.batch, self.is_trusted))

@@ -1,0 +1,30 @@
+"""Timeouts and size bounds of a replica."""
+
+from dataclasses import dataclass
+
+MIB = 1 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    heartbeat_interval_ms: float = 200
+    # A follower campaigns after 1 to 1.25 times this much silence from the leader.
+    election_timeout_ms: float = 850
+    # First retry of an election, a read or a chunk request. Elections and chunks back off.
+    retry_timeout_ms: float = 100
+    # A timer that fires this late shows that the local process was stalled.
+    stall_threshold_ms: float = 30
+    # True: followers learn each commit index at once, for one more message per follower and batch.
+    # False: they learn it with the next append, unless they wait on a read or on a proposal.
+    broadcasts_commit: bool = True
+    max_append_bytes: int = MIB
+    max_in_flight_bytes: int = 8 * MIB
+    max_pending_proposal_bytes: int = 64 * MIB
+    max_pending_reads: int = 100_000
+    max_entries_per_flush: int = 512
+    segment_bytes: int = 4 * MIB
+    checkpoint_interval_ms: float = 10_000
+    checkpoint_bytes: int = 8 * MIB
+    # Checkpointed entries kept in memory, so that a lagging follower needs no state transfer.
+    retained_log_bytes: int = 8 * MIB
+    chunk_bytes: int = MIB

@@ -1,0 +1,228 @@
+"""Runs a `Replica` on the event loop, with a real clock, disk and transport."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from math import inf
+from random import SystemRandom
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from stickystats.consensus.disk import DiskJob
+from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.interface import Application, Group, Peer
+from stickystats.consensus.replica import Replica, State
+from stickystats.consensus.settings import Settings
+from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.rpc import NotLeader, RpcError
+from stickystats.runtime.storage import DiskThread, open_disk
+from stickystats.runtime.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+A = TypeVar("A", bound=Application)
+
+HANDOVER_TIMEOUT_S = 0.5
+HANDOVER_POLL_S = 0.005
+TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
+
+
+def get_monotonic_ms() -> float:
+    return time.monotonic() * 1000
+
+
+class Host(Generic[A]):
+    def __init__(
+        self,
+        config: NodeConfig,
+        transport: Transport,
+        create_application: Callable[[Group], A],
+        *,
+        settings: Settings | None = None,
+        overrides_quorum: bool = False,
+    ) -> None:
+        """Lock the data directory and boot from it. Call this on the event loop's thread.
+
+        `overrides_quorum` makes the replica trusted even if its disk may be old. It lets a group
+        with too few trusted replicas resume, and can lose committed entries.
+        """
+        self._transport = transport
+        self._loop = asyncio.get_running_loop()
+        self._resources = ExitStack()
+        self._error: Exception | None = None
+        self._has_failed = asyncio.Event()
+        self._is_stopped = False
+        self._is_flush_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline_ms = inf
+        try:
+            self._disk = open_disk(config, self._resources, self._report_error)
+            self._replica = Replica(
+                config.name,
+                list(config.peers),
+                self._disk,
+                create_application,
+                # Only a coordinator's followers answer clients from their own applied state.
+                settings=settings or Settings(broadcasts_commit=config.role == "coordinator"),
+                random=SystemRandom(),
+                now_ms=get_monotonic_ms(),
+                overrides_quorum=overrides_quorum,
+            )
+        except BaseException:
+            self._resources.close()
+            raise
+        self._threads = {
+            queue: DiskThread(queue, self._report_result, self._report_error)
+            for queue in ("log", "database")
+        }
+        for thread in self._threads.values():
+            self._resources.callback(thread.close)
+        self.application = self._replica.application
+        self.group: Group = self._replica
+        transport.register_method("status", self._handle_status)
+        transport.register_method("transfer_leadership", self._handle_transfer_leadership)
+
+    async def run(self) -> None:
+        """Start the transport and serve until cancelled, then hand over leadership and close both.
+
+        Raises after a failed write or sync or an exception from the application. After
+        `DamagedState`, the process should start again: its next boot recovers from the group.
+        """
+        try:
+            await self._transport.start(self)
+            self.wake()
+            await self._has_failed.wait()
+            assert self._error is not None
+            raise self._error
+        except asyncio.CancelledError:
+            await self._hand_over_leadership()
+            raise
+        finally:
+            self._is_stopped = True
+            if self._timer:
+                self._timer.cancel()
+            self._transport.close()
+            self._resources.close()
+
+    def get_state(self) -> State:
+        return self._replica.get_state()
+
+    def get_status(self) -> dict[str, Any]:
+        replica, raft = self._replica, self._replica.raft
+        return {
+            "state": replica.get_state(),
+            "term": raft.term,
+            "leader": raft.leader_name,
+            "last_index": raft.log.last_index,
+            "durable_index": raft.durable_index,
+            "commit_index": raft.commit_index,
+            "applied_index": replica.machine.applied_index,
+            "checkpoint_index": replica.checkpoints.index,
+            "election_count": raft.election.campaign_count,
+            "state_transfer_count": replica.checkpoints.install_count,
+            "pid": os.getpid(),
+        }
+
+    def wake(self) -> None:
+        """Tick the clock and schedule one flush. Call this before calling into the application."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._call_replica, self._flush)
+            self._call_replica(self._replica.tick, get_monotonic_ms())
+
+    def on_replica_message(self, name: str, payload: bytes) -> None:
+        self._deliver_input(self._replica.receive, name, payload)
+
+    def on_replica_connection(self, name: str, is_connected: bool) -> None:
+        self._deliver_input(self._replica.set_connected, name, is_connected)
+
+    def on_peer_message(self, peer: Peer, payload: bytes) -> None:
+        self._deliver_input(self.application.receive, peer, payload)
+
+    def on_peer_connection(self, peer: Peer, is_connected: bool) -> None:
+        self._deliver_input(self.application.set_connected, peer, is_connected)
+
+    def _deliver_input(self, handle: Callable[..., None], *arguments: object) -> None:
+        self.wake()
+        self._call_replica(handle, *arguments)
+
+    def _call_replica(self, function: Callable[..., None], *arguments: object) -> None:
+        """After an exception the state may be half updated, so nothing more is run or sent."""
+        if not self._is_stopped:
+            try:
+                function(*arguments)
+            except Exception as error:
+                self._stop_with_error(error)
+
+    def _stop_with_error(self, error: Exception) -> None:
+        if not self._is_stopped:
+            self._is_stopped = True
+            self._error = error
+            self._has_failed.set()
+            if isinstance(error, DamagedState):
+                self._disk.database.mark_damaged()
+
+    def _report_error(self, error: Exception) -> None:
+        self._loop.call_soon_threadsafe(self._stop_with_error, error)
+
+    def _report_result(self, job: DiskJob, result: object) -> None:
+        self._loop.call_soon_threadsafe(self._deliver_input, job.complete, result)
+
+    def _flush(self) -> None:
+        # Cleared first: if the application wakes the host during the flush, another one follows.
+        self._is_flush_scheduled = False
+        output = self._replica.flush()
+        for job in output.jobs:
+            self._threads[job.queue].submit_job(job)
+        for name, payload in output.replica_messages:
+            self._transport.send_to_replica(name, payload)
+        for peer, payload in output.peer_messages:
+            self._transport.send_to_peer(peer, payload)
+        self._transport.flush()
+        self._set_timer(self._replica.get_deadline_ms())
+
+    def _set_timer(self, deadline_ms: float) -> None:
+        """A timer that is early is left to fire, which is cheaper than moving it every batch."""
+        delay_ms = deadline_ms - get_monotonic_ms()
+        if delay_ms <= 0:
+            self._loop.call_soon(self.wake)
+        elif deadline_ms < self._timer_deadline_ms:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_deadline_ms = deadline_ms
+            delay_s = (delay_ms + TIMER_RESOLUTION_MS) / 1000
+            self._timer = self._loop.call_later(delay_s, self._fire_timer)
+
+    def _fire_timer(self) -> None:
+        self._timer = None
+        self._timer_deadline_ms = inf
+        self.wake()
+
+    async def _hand_over_leadership(self) -> bool:
+        """Return whether another replica leads, or this one did not, within the timeout."""
+        raft = self._replica.raft
+        if raft.leader is None:
+            return True
+        self._deliver_input(self._replica.transfer_leadership)
+        if raft.leader.successor is None:
+            return False
+        deadline_s = self._loop.time() + HANDOVER_TIMEOUT_S
+        while raft.leader_name in (None, raft.name):
+            if self._is_stopped or self._loop.time() >= deadline_s:
+                return False
+            await asyncio.sleep(HANDOVER_POLL_S)
+        return True
+
+    async def _handle_status(self, _: bytes) -> bytes:
+        return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_transfer_leadership(self, payload: bytes) -> bytes:
+        if self.get_state() != "leader":
+            raise NotLeader(f"state is {self.get_state()}")
+        if not await self._hand_over_leadership():
+            raise RpcError(f"no trusted follower took over within {HANDOVER_TIMEOUT_S} s")
+        return await self._handle_status(payload)

@@ -1,0 +1,71 @@
+"""A replica's data directory: its lock, its files and the threads that sync them."""
+
+import fcntl
+import hashlib
+import os
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack
+from queue import SimpleQueue
+from typing import Any
+
+from stickystats.consensus.disk import Disk, DiskJob
+from stickystats.consensus.errors import DamagedState
+from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.log import SegmentFiles, create_directory
+from stickystats.runtime.records import RecordDatabase
+from stickystats.runtime.witness import WitnessFile
+
+
+def open_disk(
+    config: NodeConfig, resources: ExitStack, on_damage: Callable[[DamagedState], None]
+) -> Disk:
+    """Lock `config.data_directory` and open its files until `resources` is closed."""
+    directory = config.data_directory.resolve()
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    resources.callback(os.close, descriptor)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise OSError(f"data directory {directory} is in use by another process") from None
+
+    # The genesis file tells clusters at one path apart and, unlike a certificate, never changes.
+    identity = hashlib.sha256(bytes(directory) + b"\0" + config.genesis_file.read_bytes()).digest()
+    witness = WitnessFile(config.witness_path, identity)
+    resources.callback(witness.close)
+    segments = SegmentFiles(directory / "log", directory / "damaged")
+    resources.callback(segments.close)
+    database = RecordDatabase(directory, directory / "damaged", on_damage)
+    resources.callback(database.close)
+    return Disk(segments, database, witness)
+
+
+class DiskThread:
+    """Runs the jobs of one queue. The callbacks are called on this thread."""
+
+    def __init__(
+        self,
+        name: str,
+        on_result: Callable[[DiskJob, Any], None],
+        on_error: Callable[[Exception], None],
+    ) -> None:
+        self._on_result = on_result
+        self._on_error = on_error
+        self._jobs: SimpleQueue[DiskJob | None] = SimpleQueue()  # holds at most one job
+        self._thread = threading.Thread(target=self._run_jobs, name=name, daemon=True)
+        self._thread.start()
+
+    def submit_job(self, job: DiskJob) -> None:
+        self._jobs.put(job)
+
+    def close(self) -> None:
+        self._jobs.put(None)
+        self._thread.join()
+
+    def _run_jobs(self) -> None:
+        try:
+            while job := self._jobs.get():
+                self._on_result(job, job.run())
+        except Exception as error:
+            self._on_error(error)
