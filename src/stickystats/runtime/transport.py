@@ -14,6 +14,8 @@ from collections.abc import Callable, Collection, Coroutine, Mapping
 from functools import partial
 from typing import Protocol
 
+import msgspec
+
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP, ConfigError, NodeConfig
 from stickystats.runtime.connection import (
@@ -72,6 +74,7 @@ class Transport:
             else None
         )
         self._rpc_server = RpcServer()
+        self.register_method("connections", self._report_connections)
         self._rpc_client = RpcClient(config.group, config.peers, self._group_context)
         self._rpc_client.is_revoked = self._is_revoked
 
@@ -179,6 +182,9 @@ class Transport:
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
             self._recheck_connection(connection, self._check_revocation)
+
+    async def _report_connections(self, _: bytes) -> bytes:
+        return msgspec.msgpack.encode(self.get_connected_peers())
 
     def _create_context(self, *, is_server: bool) -> ssl.SSLContext:
         config = self._config

@@ -1,0 +1,125 @@
+"""`stickystats cluster`: create, start, stop and inspect a cluster."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from stickystats.cluster.status import NodeStatus
+
+app = typer.Typer(help="Create, start, stop and inspect a cluster.", no_args_is_help=True)
+
+Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one group's.")]
+NodeOption = Annotated[str | None, typer.Option(help="Only the replica with this name.")]
+HostOption = Annotated[str | None, typer.Option(help="Only the replicas on this host.")]
+
+_STATE_STYLES = {"leader": "bold green", "follower": "green", "recovering": "yellow", "down": "red"}
+
+
+@app.command("init")
+def create_cluster(
+    directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    sites: Annotated[int, typer.Option(help="The number of sites.")],
+    schema: Annotated[list[Path], typer.Option(help="A schema file; repeat for more datasets.")],
+    budget: Annotated[str, typer.Option(help="Per site and dataset: rho=1 or epsilon=10.")],
+    replicas: Annotated[int, typer.Option(help="Replicas per site.")] = 3,
+    coordinators: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
+    base_port: Annotated[
+        int | None, typer.Option(help="The first of consecutive ports. Default: free ports.")
+    ] = None,
+    hosts: Annotated[
+        str | None, typer.Option(help="H1,H2,... to spread replicas over. The API then uses TLS.")
+    ] = None,
+    fault_rate: Annotated[
+        float, typer.Option(help="For tests: the probability that a call to a site fails.")
+    ] = 0.0,
+) -> None:
+    """Create the keys, certificates and configuration of a cluster, and client.toml."""
+    from stickystats.cluster.layout import CLIENT_CONFIG_NAME, init_cluster
+    from stickystats.privacy.amounts import parse_cost
+
+    host_names = None if hosts is None else [host.strip() for host in hosts.split(",")]
+    init_cluster(
+        directory,
+        sites,
+        schema,
+        parse_cost(budget),
+        replica_count=replicas,
+        coordinator_count=coordinators,
+        base_port=base_port,
+        hosts=host_names,
+        fault_rate=fault_rate,
+    )
+    print(f"Created {sites * replicas + coordinators} replicas in {directory}.")
+    print(f"The administrator's token is in {directory / CLIENT_CONFIG_NAME}.")
+    print(f"Next: stickystats cluster up {directory}")
+
+
+@app.command("up")
+def start_replicas(
+    directory: Directory,
+    node: NodeOption = None,
+    host: HostOption = None,
+    timeout: Annotated[float | None, typer.Option(help="Seconds to wait for readiness.")] = None,
+) -> None:
+    """Start the replicas that are not running, detached.
+
+    Without --node or --host, wait until every group has a leader and every site is connected.
+    """
+    from stickystats.cluster.processes import start_cluster
+
+    print(f"Replicas started: {len(start_cluster(directory, node, host, timeout))}")
+
+
+@app.command("down")
+def stop_replicas(directory: Directory, node: NodeOption = None, host: HostOption = None) -> None:
+    """Stop the replicas that run on this machine."""
+    from stickystats.cluster.processes import stop_cluster
+
+    print(f"Replicas stopped: {len(stop_cluster(directory, node, host))}")
+
+
+@app.command("status")
+def show_status(
+    directory: Directory,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+) -> None:
+    """Show the state of every replica."""
+    import msgspec
+
+    from stickystats.cluster.status import get_cluster_status
+
+    statuses = get_cluster_status(directory)
+    if as_json:
+        print(msgspec.json.encode({"nodes": statuses}).decode())
+    else:
+        _print_status_table(statuses)
+
+
+def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
+    from rich.console import Console
+    from rich.table import Table
+    from rich.text import Text
+
+    table = Table("Replica", "State", "Pid", "Address", "Term", "Commit index", box=None)
+    for status in statuses:
+        is_unresponsive = status.state == "down" and status.pid is not None
+        state = "down (unresponsive)" if is_unresponsive else status.state
+        numbers = (str(status.details.get(key, "")) for key in ("term", "commit_index"))
+        table.add_row(
+            Text(status.name),
+            Text(state, _STATE_STYLES[status.state]),
+            str(status.pid or ""),
+            Text(status.address),
+            *numbers,
+        )
+    Console().print(table)
+    groups = dict.fromkeys(status.group for status in statuses)
+    led_groups = {status.group for status in statuses if status.state == "leader"}
+    up_count = sum(status.state != "down" for status in statuses)
+    print(f"\nReplicas up: {up_count} of {len(statuses)}.", end=" ")
+    print(f"Groups with a leader: {len(led_groups)} of {len(groups)}.")
+    if leaderless := [group for group in groups if group not in led_groups]:
+        print(f"No leader: {', '.join(leaderless)}")

@@ -1,0 +1,139 @@
+"""A small replicated network on synthetic data, and a tour of its guarantees."""
+
+import os
+import shlex
+import shutil
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from stickystats.cli.output import print_release
+from stickystats.client.client import CONFIG_VARIABLE, Client
+from stickystats.client.statistics import Count, Edges, Histogram, Mean, Statistic
+from stickystats.cluster.layout import CLIENT_CONFIG_NAME, get_site_names, init_cluster
+from stickystats.cluster.processes import (
+    ClusterError,
+    get_cluster_status,
+    remove_witnesses,
+    signal_node,
+    start_cluster,
+    stop_cluster,
+)
+from stickystats.cluster.status import list_nodes
+from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes, write_site
+from stickystats.privacy.amounts import parse_cost
+from stickystats.runtime.config import COORDINATOR_GROUP
+from stickystats.site.steward import get_budget, publish_snapshot
+
+DATASET = "patients"
+SNAPSHOT = "2027-01"
+BUDGET = "rho=1"
+SEED = 1
+MAX_PARALLEL_PUBLISHES = 4
+COHORT = "age >= 65 AND has_code(diagnoses, 'E11*')"
+REWORDED_COHORT = "NOT (age <= 64 OR NOT has_code(diagnoses, 'E11*', 'E11.9'))"
+
+
+def run_demo(
+    directory: Path, site_count: int, row_range: tuple[int, int], keep_running: bool
+) -> None:
+    """Run the tour in `directory`. If `keep_running`, serve until a signal raises an exception."""
+    row_counts = get_site_sizes(site_count, *row_range, SEED)
+    sites = get_site_names(site_count)
+    init_cluster(directory, site_count, SCHEMA_PATH, parse_cost(BUDGET))
+    try:
+        print(f"1. Starting {site_count} sites and a coordinator, each of 3 replica processes.")
+        start_cluster(directory)
+        print(f"2. Publishing {sum(row_counts):,} synthetic patients; each site has {BUDGET}.")
+        _publish_sites(directory, sites, row_counts)
+        with Client.from_config(directory / CLIENT_CONFIG_NAME, on_progress=None) as client:
+            _show_sticky_release(directory, client, sites)
+        _print_instructions(directory)
+        if keep_running:
+            print("\nThe network is running. Press Ctrl-C to stop it.")
+            while True:
+                signal.pause()
+    finally:
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, signal.SIG_IGN)  # An interrupted stop leaves replicas.
+        stop_cluster(directory)
+        remove_witnesses(directory)
+
+
+def _publish_sites(directory: Path, sites: list[str], row_counts: list[int]) -> None:
+    def publish_site(index: int) -> None:
+        source = directory / sites[index] / f"{DATASET}.parquet"
+        write_site(source, index, row_counts[index], SEED)
+        publish_snapshot(directory / sites[index], DATASET, SNAPSHOT, [source])
+
+    with ThreadPoolExecutor(min(MAX_PARALLEL_PUBLISHES, len(os.sched_getaffinity(0)))) as executor:
+        list(executor.map(publish_site, range(len(sites))))
+
+
+def _create_statistics(where: str, rho: str) -> list[Statistic]:
+    return [
+        Count(where=where, rho=rho),
+        Histogram([Edges("age", [65, 75, 85, 121]), "sex"], where=where, rho=rho),
+        Mean("hba1c", 4, 14, where=where, rho=rho),
+    ]
+
+
+def _get_charges(directory: Path, sites: list[str]) -> list[str]:
+    return [get_budget(directory / site, DATASET)["charged"] for site in sites]
+
+
+def _kill_leaders(directory: Path, groups: set[str]) -> list[str]:
+    names = [
+        status.name
+        for status in get_cluster_status(directory)
+        if status.state == "leader" and status.group in groups
+    ]
+    for node in list_nodes(directory):
+        if node.name in names:
+            signal_node(node, signal.SIGKILL)
+    return names
+
+
+def _show_sticky_release(directory: Path, client: Client, sites: list[str]) -> None:
+    print(f"3. Requesting a release for: {COHORT}\n")
+    start_s = time.monotonic()
+    release = client.release(DATASET, _create_statistics(COHORT, "0.01"))
+    elapsed_s = time.monotonic() - start_s
+    print_release(release)
+    charges = _get_charges(directory, sites)
+    print(f"It took {elapsed_s * 1000:.0f} ms. Each site has charged rho={charges[0]}.\n")
+
+    start_cluster(directory)  # Returns once every group has a leader to kill.
+    killed_names = _kill_leaders(directory, {COORDINATOR_GROUP, sites[0]})
+    print(f"4. Killed the leaders {' and '.join(killed_names)} with SIGKILL.")
+    print(f"   Retrying, reworded: {REWORDED_COHORT}")
+    retry = client.release(DATASET, _create_statistics(REWORDED_COHORT, "0.010"))
+    retry_charges = _get_charges(directory, sites)
+    if retry.document != release.document or retry_charges != charges:
+        raise ClusterError(
+            f"the retry returned release {retry.id} with charges {retry_charges}; "
+            f"expected the bytes of release {release.id} with charges {charges}"
+        )
+    print(f"   Same bytes: both documents are the same {len(retry.document):,} bytes.")
+    print(f"   No second charge: each site's ledger still shows rho={retry_charges[0]}.")
+    start_cluster(directory)
+    print("   Restarted the killed replicas.\n")
+
+
+def _print_instructions(directory: Path) -> None:
+    command = "stickystats"
+    executable = Path(sys.executable).with_name(command)
+    if executable.exists() and shutil.which(command) != str(executable):
+        command = shlex.quote(str(executable))
+    print("5. While the demo runs, query it from another terminal:\n")
+    for line in (
+        f"export {CONFIG_VARIABLE}={shlex.quote(str(directory / CLIENT_CONFIG_NAME))}",
+        f'{command} count {DATASET} --where "smoker AND bmi >= 30" --rho 0.001',
+        f"{command} histogram {DATASET} --by sex --by age=0,18,65,121 --rho 0.001",
+        f"{command} mean {DATASET} systolic_bp --by sex --rho 0.01",
+        f"{command} site budget {shlex.quote(str(directory / 'site-01'))} --dataset {DATASET}",
+        f"{command} cluster status {shlex.quote(str(directory))}",
+    ):
+        print(f"   {line}")

@@ -1,0 +1,73 @@
+"""The `stickystats` command. Only the modules that the command line needs are imported."""
+
+import os
+import sys
+from importlib import import_module
+from typing import Annotated
+
+import typer
+
+# Each module exports a Typer `app`. These become command groups, by name.
+COMMAND_MODULES = {
+    "cluster": "cluster",
+    "node": "node",
+    "site": "site",
+    "schema": "schema",
+    "analyst": "administration",
+}
+# The commands of these modules are at the top level.
+TOP_LEVEL_MODULES = ("demo", "analyst")
+
+
+def create_app(command: str | None = None) -> typer.Typer:
+    """Return the application, with the group `command` alone if there is such a group."""
+    app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    app.callback()(_handle_global_options)
+    if command not in COMMAND_MODULES:
+        for module_name in TOP_LEVEL_MODULES:
+            app.add_typer(import_module(f"stickystats.cli.{module_name}").app)
+    for name, module_name in COMMAND_MODULES.items():
+        if command == name or command not in COMMAND_MODULES:
+            app.add_typer(import_module(f"stickystats.cli.{module_name}").app, name=name)
+    return app
+
+
+def main() -> None:
+    """Run a command. An expected failure prints one line and exits with status 1."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS; skip its threads.
+    try:
+        create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="stickystats")
+    except Exception as error:
+        if not _is_expected(error) or os.environ.get("STICKYSTATS_TRACEBACK"):
+            raise
+        sys.exit(f"error: {_format_error(error)}")
+
+
+def _is_expected(error: Exception) -> bool:
+    is_own_error = type(error).__module__.startswith("stickystats.")
+    return is_own_error or isinstance(error, ValueError | OSError)
+
+
+def _format_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename is not None:
+        return f"{error.filename}: {error.strerror}"
+    return str(error) or type(error).__name__
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"stickystats {version('stickystats')}")
+        raise typer.Exit
+
+
+def _handle_global_options(
+    version: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
+    """Atomic, sticky, differentially private statistics across hospital sites."""

@@ -1,0 +1,187 @@
+"""Creates the directory of one group: its authority, keys, certificates and configuration.
+
+    site-01/
+        group.toml, admin.pem, admin.key     for steward and operator commands
+        authority.pem, authority.key         the group's certificate authority
+        site.keys, coordinator-authority.pem sites only
+        genesis                              the group's first commands
+        site-01-r1/                          one directory per replica
+            node.toml, certificate.pem, private.key, node.lock, node.log
+            data/                            all of the replica's state
+
+Nothing here needs another group's secrets, so each organisation can create its own directory.
+"""
+
+import os
+import secrets
+import tempfile
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from stickystats.protocol.keys import encode_site_keys, generate_site_keys, get_member
+from stickystats.protocol.messages import Message, encode
+from stickystats.protocol.roster import Member
+from stickystats.runtime.certificates import Credentials, create_authority, issue_certificate
+from stickystats.runtime.config import (
+    COORDINATOR_GROUP,
+    GROUP_CONFIG_NAME,
+    NODE_CONFIG_NAME,
+    GroupConfig,
+    NodeConfig,
+    Role,
+    encode_config,
+    parse_address,
+)
+from stickystats.runtime.connection import ADMIN_NAME
+
+MEMORY_DIRECTORY = Path("/dev/shm")
+AUTHORITY_NAME = "authority.pem"
+AUTHORITY_KEY_NAME = "authority.key"
+GENESIS_NAME = "genesis"
+
+
+class CoordinatorAddresses(NamedTuple):
+    """The three ports of a coordinator replica."""
+
+    group: str
+    site: str
+    api: str
+
+
+def get_replica_names(group: str, replica_count: int) -> list[str]:
+    return [f"{group}-r{index}" for index in range(1, replica_count + 1)]
+
+
+def create_site_directory(
+    directory: Path,
+    name: str,
+    peers: Mapping[str, str],
+    coordinators: Mapping[str, str],
+    coordinator_authority: bytes,
+    fault_rate: float = 0.0,
+    proxy: str | None = None,
+) -> tuple[Member, bytes]:
+    """Create a site with an empty genesis; return its public keys and its PEM authority."""
+    authority = _create_group(directory, name, "site", peers)
+    keys = generate_site_keys()
+    keys_file = write_private_file(directory / "site.keys", encode_site_keys(keys))
+    coordinator_authority_file = directory / "coordinator-authority.pem"
+    coordinator_authority_file.write_bytes(coordinator_authority)
+    for replica in peers:
+        create_replica_directory(
+            directory / replica,
+            authority,
+            group=name,
+            role="site",
+            peers=dict(peers),
+            coordinators=dict(coordinators),
+            coordinator_authority_file=coordinator_authority_file,
+            keys_file=keys_file,
+            fault_rate=fault_rate,
+            proxy=proxy,
+        )
+    return get_member(name, keys), authority.certificate
+
+
+def create_coordinator_directory(
+    directory: Path, replicas: Mapping[str, CoordinatorAddresses], has_api_tls: bool
+) -> bytes:
+    """Create the coordinator with an empty genesis; return its PEM authority."""
+    peers = {name: addresses.group for name, addresses in replicas.items()}
+    authority = _create_group(directory, COORDINATOR_GROUP, "coordinator", peers)
+    for name, addresses in replicas.items():
+        api_files = {}
+        if has_api_tls:
+            api_files = {
+                "api_certificate_file": directory / name / "api.pem",
+                "api_key_file": directory / name / "api.key",
+            }
+        create_replica_directory(
+            directory / name,
+            authority,
+            group=COORDINATOR_GROUP,
+            role="coordinator",
+            peers=peers,
+            site_address=addresses.site,
+            api_address=addresses.api,
+            **api_files,
+        )
+        if has_api_tls:
+            hosts = [parse_address(addresses.api)[0]]
+            api_credentials = issue_certificate(authority, COORDINATOR_GROUP, "api", hosts)
+            write_credentials(api_credentials, *api_files.values())
+    return authority.certificate
+
+
+def create_replica_directory(
+    directory: Path, authority: Credentials, **settings: Any
+) -> NodeConfig:
+    """Create the replica `directory.name`. `settings` are further fields of `NodeConfig`."""
+    name = directory.name
+    config = NodeConfig(
+        name=name,
+        data_directory=directory / "data",
+        # Random, so that a new replica never reads the witness of an earlier one with its name.
+        witness_path=MEMORY_DIRECTORY / f"stickystats-{name}-{secrets.token_hex(8)}.witness",
+        certificate_file=directory / "certificate.pem",
+        key_file=directory / "private.key",
+        authority_file=directory.parent / AUTHORITY_NAME,
+        genesis_file=directory.parent / GENESIS_NAME,
+        **settings,
+    )
+    directory.mkdir(mode=0o700)
+    config.data_directory.mkdir(mode=0o700)
+    credentials = issue_certificate(authority, config.group, name)
+    write_credentials(credentials, config.certificate_file, config.key_file)
+    write_private_file(directory / NODE_CONFIG_NAME, encode_config(config, directory).encode())
+    return config
+
+
+def read_authority(directory: Path) -> Credentials:
+    """Return the certificate authority of the group in `directory`."""
+    return Credentials(
+        (directory / AUTHORITY_NAME).read_bytes(), (directory / AUTHORITY_KEY_NAME).read_bytes()
+    )
+
+
+def write_genesis(directory: Path, commands: Sequence[Message]) -> None:
+    """Set the first commands of the group in `directory`, before its first start."""
+    write_private_file(directory / GENESIS_NAME, encode(tuple(commands)))
+
+
+def write_credentials(credentials: Credentials, certificate_file: Path, key_file: Path) -> None:
+    write_private_file(key_file, credentials.key)
+    write_private_file(certificate_file, credentials.certificate)
+
+
+def write_private_file(path: Path, content: bytes) -> Path:
+    """Atomically replace `path` by a synced file with mode 0600."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    with open(descriptor, "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(descriptor)
+    os.replace(temporary_path, path)
+    return path
+
+
+def _create_group(directory: Path, group: str, role: Role, peers: Mapping[str, str]) -> Credentials:
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if any(directory.iterdir()):
+        raise FileExistsError(f"directory {directory} is not empty")
+    config = GroupConfig(
+        group=group,
+        role=role,
+        peers=dict(peers),
+        certificate_file=directory / "admin.pem",
+        key_file=directory / "admin.key",
+        authority_file=directory / AUTHORITY_NAME,
+    )
+    authority = create_authority(group)
+    write_credentials(authority, config.authority_file, directory / AUTHORITY_KEY_NAME)
+    admin_credentials = issue_certificate(authority, group, ADMIN_NAME)
+    write_credentials(admin_credentials, config.certificate_file, config.key_file)
+    write_private_file(directory / GROUP_CONFIG_NAME, encode_config(config, directory).encode())
+    write_genesis(directory, [])
+    return authority

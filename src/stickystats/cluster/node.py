@@ -1,0 +1,104 @@
+"""Runs one replica in the foreground: `python -m stickystats.cluster.node CONFIG`.
+
+A running replica holds a POSIX lock on `node.lock` beside its configuration. The kernel reports
+the holder's pid and releases the lock on exit, so a zombie or a reused pid is never mistaken for
+a replica.
+"""
+
+import asyncio
+import fcntl
+import gc
+import logging
+import os
+import resource
+import signal
+import struct
+import sys
+from collections.abc import Coroutine
+from pathlib import Path
+
+import uvloop
+
+from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
+from stickystats.runtime.logs import configure_logging
+
+LOCK_NAME = "node.lock"
+MAX_OPEN_FILES = 65536
+
+_FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
+
+logger = logging.getLogger("stickystats.node")
+
+
+def get_node_pid(config_path: Path) -> int | None:
+    """Return the pid of the replica that runs from `config_path` on this machine, if any."""
+    try:
+        with open(config_path.with_name(LOCK_NAME), "rb") as lock_file:
+            query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            lock_type, _, _, _, pid = _FLOCK.unpack(fcntl.fcntl(lock_file, fcntl.F_GETLK, query))
+    except FileNotFoundError:
+        return None
+    # The pid is not positive if the holder is in another pid namespace or on another machine.
+    return int(pid) if lock_type != fcntl.F_UNLCK and pid > 0 else None
+
+
+def raise_open_file_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = max(soft_limit, min(hard_limit, MAX_OPEN_FILES))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+
+
+def run_node(config_path: Path) -> int:
+    """Run the replica until SIGTERM or SIGINT, and return the exit status."""
+    config = load_node_config(config_path)
+    os.umask(0o077)
+    _acquire_lock(config_path.resolve(), config.name)
+    raise_open_file_limit()
+    for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
+    configure_logging(config.name, config.log_level)
+    try:
+        service = _create_service(config)
+        gc.freeze()  # Keeps the imported modules out of every later collection.
+        uvloop.run(_run_until_signal(service))
+    except Exception as error:
+        logger.critical("replica failed: %s", error, exc_info=not isinstance(error, ConfigError))
+        return 1
+    logger.info("stopped")
+    return 0
+
+
+def _acquire_lock(config_path: Path, name: str) -> None:
+    descriptor = os.open(config_path.with_name(LOCK_NAME), os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        pid = get_node_pid(config_path)
+        raise ConfigError(f"replica {name} is already running, with pid {pid}") from None
+
+
+def _create_service(config: NodeConfig) -> Coroutine[None, None, None]:
+    if config.role == "site":
+        from stickystats.site.service import run_site
+
+        return run_site(config)
+    from stickystats.coordinator.service import run_coordinator
+
+    return run_coordinator(config)
+
+
+async def _run_until_signal(service: Coroutine[None, None, None]) -> None:
+    task = asyncio.create_task(service)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    logger.info("started", extra={"pid": os.getpid()})
+    await asyncio.wait([task])
+    if not task.cancelled():
+        task.result()
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(run_node(Path(sys.argv[1])))
+    except ConfigError as config_error:
+        sys.exit(f"error: {config_error}")

@@ -1,0 +1,164 @@
+"""Starts and stops the replicas of a cluster on this machine."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import uvloop
+
+from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.ports import can_bind
+from stickystats.cluster.status import (
+    Node,
+    NodeStatus,
+    StatusClient,
+    get_cluster_status,
+    is_paused,
+    list_nodes,
+)
+
+__all__ = ["NodeStatus", "get_cluster_status", "remove_witnesses", "start_cluster", "stop_cluster"]
+
+START_TIMEOUT_S = 120.0
+START_TIMEOUT_PER_NODE_S = 1.0
+STOP_TIMEOUT_S = 10.0
+POLL_INTERVAL_S = 0.05
+MAX_REPORTED_REASONS = 8
+
+# Replicas that this process started, kept so that a long-lived caller reaps them.
+_children: list[subprocess.Popen[bytes]] = []
+
+
+class ClusterError(RuntimeError):
+    """A replica failed to start or to stop, or the cluster did not become ready."""
+
+
+def start_cluster(
+    directory: Path,
+    node: str | None = None,
+    host: str | None = None,
+    timeout_s: float | None = None,
+) -> list[str]:
+    """Start, detached, the selected replicas that are not running; return their names.
+
+    With `node` or `host`, return once those replicas respond. Otherwise start this machine's
+    replicas, and return once every group has a leader and every site is connected.
+    """
+    nodes = list_nodes(directory)
+    is_whole_cluster = node is None and host is None
+    selected = _select_nodes(nodes, node, host)
+    if is_whole_cluster:
+        local_hosts = set(filter(can_bind, {item.host for item in nodes}))
+        selected = [item for item in nodes if item.host in local_hosts]
+    if timeout_s is None:
+        timeout_s = START_TIMEOUT_S + START_TIMEOUT_PER_NODE_S * len(selected)
+    return uvloop.run(_start_nodes(selected, nodes if is_whole_cluster else None, timeout_s))
+
+
+def stop_cluster(directory: Path, node: str | None = None, host: str | None = None) -> list[str]:
+    """Stop the selected replicas that run on this machine; return their names."""
+    nodes = _select_nodes(list_nodes(directory), node, host)
+    stopped_names = [item.name for item in nodes if get_node_pid(item.config_path)]
+    for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+        for item in nodes:
+            for signal_number in signals:
+                signal_node(item, signal_number)
+        deadline = time.monotonic() + STOP_TIMEOUT_S
+        while time.monotonic() < deadline:
+            nodes = [item for item in nodes if get_node_pid(item.config_path)]
+            if not nodes:
+                _reap_children()
+                return stopped_names
+            time.sleep(POLL_INTERVAL_S)
+    raise ClusterError(f"still running after SIGKILL: {', '.join(item.name for item in nodes)}")
+
+
+def signal_node(node: Node, signal_number: int) -> None:
+    """Signal the process that holds the lock of `node`, if there is one."""
+    if pid := get_node_pid(node.config_path):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+def remove_witnesses(directory: Path) -> None:
+    """Delete the witnesses of a stopped cluster, as a reboot would."""
+    for node in list_nodes(directory):
+        node.config.witness_path.unlink(missing_ok=True)
+
+
+def _select_nodes(nodes: Sequence[Node], name: str | None, host: str | None) -> list[Node]:
+    if name is not None and all(node.name != name for node in nodes):
+        examples = ", ".join(node.name for node in nodes[:6])
+        raise ValueError(f"there is no replica {name!r}; `cluster status` lists them: {examples}")
+    selected = [node for node in nodes if name in (None, node.name) and host in (None, node.host)]
+    if not selected:
+        hosts = ", ".join(sorted({node.host for node in nodes if name in (None, node.name)}))
+        raise ValueError(f"no selected replica is on host {host!r}; their hosts: {hosts}")
+    return selected
+
+
+async def _start_nodes(
+    selected: Sequence[Node], all_nodes: Sequence[Node] | None, timeout_s: float
+) -> list[str]:
+    deadline = time.monotonic() + timeout_s
+    started: dict[str, subprocess.Popen[bytes]] = {}
+    selected_names = {node.name for node in selected}
+    _reap_children()
+    async with StatusClient() as client:
+        while True:
+            # Repeated on every poll: a replica that was just killed may still have held its lock.
+            for node in selected:
+                if get_node_pid(node.config_path) is None:
+                    if node.name not in started:
+                        started[node.name] = _spawn_node(node)
+                    elif (exit_status := started[node.name].poll()) is not None:
+                        raise ClusterError(_describe_exit(node, exit_status))
+            statuses = await client.get_statuses(all_nodes or selected)
+            reasons = [
+                f"{status.name} does not respond"
+                for status in statuses
+                if status.state == "down" and status.name in selected_names
+                if not (status.pid and is_paused(status.pid))
+            ]
+            if all_nodes and not reasons:
+                reasons = await client.find_unready_reasons(all_nodes, statuses)
+            if not reasons:
+                return list(started)
+            if time.monotonic() > deadline:
+                summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
+                raise ClusterError(f"the cluster is not ready after {timeout_s:g} s: {summary}")
+            await asyncio.sleep(POLL_INTERVAL_S * (1 + len(statuses) / 20))
+
+
+def _spawn_node(node: Node) -> subprocess.Popen[bytes]:
+    log_descriptor = os.open(node.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+    with open(log_descriptor, "ab") as log_file:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "stickystats.cluster.node", str(node.config_path)],
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            start_new_session=True,
+        )
+    _children.append(process)
+    return process
+
+
+def _reap_children() -> None:
+    _children[:] = [child for child in _children if child.poll() is None]
+
+
+def _describe_exit(node: Node, exit_status: int) -> str:
+    with open(node.log_path, "rb") as log_file:
+        log_file.seek(max(0, node.log_path.stat().st_size - 65536))
+        last_line = log_file.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        last_line = json.loads(last_line)["message"]
+    return f"{node.name} exited with status {exit_status}: {last_line} (log: {node.log_path})"

@@ -1,0 +1,154 @@
+"""Finds the replicas under a directory and asks them for their state."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, Self
+
+import msgspec
+import uvloop
+
+from stickystats.cluster.node import get_node_pid, raise_open_file_limit
+from stickystats.runtime.config import (
+    COORDINATOR_GROUP,
+    NODE_CONFIG_NAME,
+    ConfigError,
+    NodeConfig,
+    load_group_config,
+    load_node_config,
+    parse_address,
+)
+from stickystats.runtime.rpc import GroupClient, RpcError
+
+STATUS_TIMEOUT_S = 5.0
+
+
+class Node(NamedTuple):
+    config_path: Path
+    config: NodeConfig
+
+    @property
+    def name(self) -> str:
+        return self.config.name
+
+    @property
+    def host(self) -> str:
+        return parse_address(self.config.peers[self.name])[0]
+
+    @property
+    def log_path(self) -> Path:
+        return self.config_path.with_name("node.log")
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """`state` is "down" with a `pid` if the process exists but does not respond."""
+
+    name: str
+    group: str
+    pid: int | None
+    state: Literal["leader", "follower", "recovering", "down"]
+    data_directory: str
+    address: str
+    config_file: str
+    details: dict[str, Any] = {}  # The replica's own report, or the "error" of the call.
+
+
+def list_nodes(directory: Path) -> list[Node]:
+    """Return the replicas of a cluster's or of one group's `directory`, coordinators first."""
+    directory = Path(directory).resolve()
+    paths = [*directory.glob(f"*/{NODE_CONFIG_NAME}"), *directory.glob(f"*/*/{NODE_CONFIG_NAME}")]
+    if not paths:
+        raise ConfigError(f"{directory} contains no replica; create it with `cluster init`")
+    nodes = [Node(path, load_node_config(path)) for path in paths]
+    return sorted(
+        nodes, key=lambda node: (node.config.role, len(node.config.group), node.config.name)
+    )
+
+
+def is_paused(pid: int) -> bool:
+    """Return whether the process `pid` is stopped by a signal."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def get_cluster_status(directory: Path) -> list[NodeStatus]:
+    async def query_nodes() -> list[NodeStatus]:
+        async with StatusClient() as client:
+            return await client.get_statuses(list_nodes(directory))
+
+    return uvloop.run(query_nodes())
+
+
+class StatusClient:
+    """Keeps its connections between polls."""
+
+    def __init__(self) -> None:
+        self._clients: dict[str, GroupClient] = {}
+
+    async def __aenter__(self) -> Self:
+        raise_open_file_limit()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        for client in self._clients.values():
+            client.close()
+
+    async def get_statuses(self, nodes: Sequence[Node]) -> list[NodeStatus]:
+        for node in nodes:  # Before any timeout runs: a TLS context takes milliseconds to build.
+            self._get_client(node)
+        return await asyncio.gather(*map(self._get_status, nodes))
+
+    async def find_unready_reasons(
+        self, nodes: Sequence[Node], statuses: Sequence[NodeStatus]
+    ) -> list[str]:
+        """Return why the cluster cannot serve yet, or nothing."""
+        leaders = {status.group: status.name for status in statuses if status.state == "leader"}
+        groups = dict.fromkeys(status.group for status in statuses)
+        reasons = [f"{group} has no leader" for group in groups if group not in leaders]
+        reasons += [f"{item.name} is recovering" for item in statuses if item.state == "recovering"]
+        coordinator = next((n for n in nodes if n.name == leaders.get(COORDINATOR_GROUP)), None)
+        if reasons or coordinator is None:
+            return reasons
+        try:
+            connected = {replica for _, replica in await self._call(coordinator, "connections")}
+        except RpcError as error:
+            return [str(error)]
+        return [
+            f"{group} is not connected to the coordinator"
+            for group, leader in leaders.items()
+            if group != COORDINATOR_GROUP and leader not in connected
+        ]
+
+    def _get_client(self, node: Node) -> GroupClient:
+        group = node.config.group
+        if group not in self._clients:
+            self._clients[group] = GroupClient(load_group_config(node.config_path.parents[1]))
+        return self._clients[group]
+
+    async def _call(self, node: Node, method: str) -> Any:
+        response = await self._get_client(node).call(node.name, method, b"", STATUS_TIMEOUT_S)
+        return msgspec.msgpack.decode(response)
+
+    async def _get_status(self, node: Node) -> NodeStatus:
+        pid = get_node_pid(node.config_path)
+        details: dict[str, Any]
+        if pid is not None and is_paused(pid):
+            details = {"error": "the process is paused"}
+        else:
+            try:
+                details = await self._call(node, "status")
+            except RpcError as error:
+                details, pid = {"error": str(error)}, get_node_pid(node.config_path)
+        config = node.config
+        return NodeStatus(
+            name=config.name,
+            group=config.group,
+            pid=details.pop("pid", pid),
+            state=details.pop("state", "down"),
+            data_directory=str(config.data_directory),
+            address=config.peers[config.name],
+            config_file=str(node.config_path),
+            details=details,
+        )
