@@ -29,7 +29,7 @@ def _print_credentials(credentials: Credentials, as_json: bool) -> None:
     if as_json:
         print_json(credentials)
     else:
-        print(f"token {credentials.token_id} of {credentials.name}; it is not shown again:")
+        print(f"token of {credentials.name}; it is not shown again:")
         print(credentials.token)
 
 
@@ -37,11 +37,11 @@ def _print_analysts(analysts: Sequence[Analyst]) -> None:
     rows: list[list[Value]] = []
     for analyst in analysts:
         role = "administrator" if analyst.is_administrator else "analyst"
-        identity = [analyst.name, role, ",".join(analyst.tokens) or "revoked"]
+        identity = [analyst.name, role, "revoked" if analyst.is_revoked else "active"]
         for dataset, quota in analyst.quota.items():
             total = "none" if quota.total is None else f"{quota.total:f}"
             rows.append([*identity, dataset, total, f"{quota.charged:f}", f"{quota.reserved:f}"])
-    header = ["name", "role", "tokens", "dataset", "quota", "charged", "reserved"]
+    header = ["name", "role", "token", "dataset", "quota", "charged", "reserved"]
     print_table(header, rows, text_count=4)
 
 
@@ -65,7 +65,7 @@ def create_analyst(
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Create an analyst and print the first token."""
+    """Create an analyst and print the token."""
     amounts = _parse_quota(quota or ())
     with open_client(config) as client:
         credentials = client.create_analyst(name, amounts, is_administrator=is_administrator)
@@ -74,7 +74,7 @@ def create_analyst(
 
 @app.command("list")
 def list_analysts(as_json: JsonOption = False, config: ConfigOption = None) -> None:
-    """List all analysts, with their quotas and token ids."""
+    """List all analysts, with their quotas."""
     with open_client(config) as client:
         analysts = client.list_analysts()
     if as_json:
@@ -89,7 +89,7 @@ def show_analyst(
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Show one analyst's quotas and token ids."""
+    """Show one analyst's quotas."""
     with open_client(config) as client:
         _print_analyst(client.get_analyst(name), as_json)
 
@@ -103,29 +103,24 @@ def set_quota(
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Set an analyst's quotas."""
-    amounts = {key: None if text == "none" else text for key, text in _parse_quota(quota).items()}
+    """Change an analyst's quotas. Those of other datasets stay as they are."""
+    changes = _parse_quota(quota)
     with open_client(config) as client:
+        current = client.get_analyst(name).quota
+        amounts = {key: f"{old.total:f}" for key, old in current.items() if old.total is not None}
+        amounts = {key: text for key, text in (amounts | changes).items() if text != "none"}
         _print_analyst(client.set_quota(name, amounts), as_json)
 
 
 @app.command("token")
-def create_token(name: Name, as_json: JsonOption = False, config: ConfigOption = None) -> None:
-    """Issue one more token to an analyst."""
+def replace_token(name: Name, as_json: JsonOption = False, config: ConfigOption = None) -> None:
+    """Issue a new token to an analyst, which revokes the previous one."""
     with open_client(config) as client:
-        _print_credentials(client.create_token(name), as_json)
+        _print_credentials(client.replace_token(name), as_json)
 
 
 @app.command("revoke")
-def revoke_tokens(
-    name: Name,
-    token_id: Annotated[str | None, typer.Option(help="Default: all of the tokens.")] = None,
-    as_json: JsonOption = False,
-    config: ConfigOption = None,
-) -> None:
-    """Revoke one or all of an analyst's tokens."""
+def revoke_token(name: Name, as_json: JsonOption = False, config: ConfigOption = None) -> None:
+    """Revoke an analyst's token."""
     with open_client(config) as client:
-        if token_id is None:
-            _print_analyst(client.revoke_analyst(name), as_json)
-        else:
-            _print_analyst(client.revoke_token(name, token_id), as_json)
+        _print_analyst(client.revoke_token(name), as_json)

@@ -190,33 +190,30 @@ class Client:
         return self._call("POST", "/v1/analysts", Credentials, fields)
 
     def get_analyst(self, name: str | None = None) -> Analyst:
-        """Return the analyst `name` (default: the caller) with quotas and token ids."""
+        """Return the analyst `name` (default: the caller) with its quotas."""
         path = "/v1/me" if name is None else _build_path("analysts", name)
         return self._call("GET", path, Analyst)
 
     def list_analysts(self) -> list[Analyst]:
         return self._call("GET", "/v1/analysts", dict[str, list[Analyst]])["analysts"]
 
-    def set_quota(self, name: str, quota: Mapping[str, Number | None]) -> Analyst:
-        """Set the quotas of the datasets in `quota`; `None` removes a dataset's limit."""
-        return self._call("PATCH", _build_path("analysts", name), Analyst, {"quota": dict(quota)})
+    def set_quota(self, name: str, quota: Mapping[str, Number]) -> Analyst:
+        """Replace all quotas of `name`. A dataset that is not in `quota` has no limit."""
+        return self._call("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
 
-    def create_token(self, name: str) -> Credentials:
-        return self._call("POST", _build_path("analysts", name, "tokens"), Credentials)
+    def replace_token(self, name: str) -> Credentials:
+        """Issue a new token to `name`, which revokes the previous one."""
+        return self._call("POST", _build_path("analysts", name, "token"), Credentials)
 
-    def revoke_token(self, name: str, token_id: str) -> Analyst:
-        return self._call("DELETE", _build_path("analysts", name, "tokens", token_id), Analyst)
-
-    def revoke_analyst(self, name: str) -> Analyst:
-        """Revoke all tokens of `name`. The name and its charges remain, for the audit trail."""
-        return self._call("DELETE", _build_path("analysts", name, "tokens"), Analyst)
+    def revoke_token(self, name: str) -> Analyst:
+        """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
+        return self._call("DELETE", _build_path("analysts", name, "token"), Analyst)
 
     def _call(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
         response = self._pool.send_request(
             method,
             path,
             None if fields is None else msgspec.json.encode(fields),
-            headers={"Idempotency-Key": os.urandom(16).hex()} if method == "POST" else None,
             deadline_s=time.monotonic() + self.retry_timeout_s,
         )
         return _decode_response(response, response_type)

@@ -58,10 +58,6 @@ class NotFound(ApiError):
     code = "not_found"
 
 
-class AlreadyExists(ApiError):
-    code = "already_exists"
-
-
 class TooLarge(ApiError):
     code = "too_large"
 

@@ -47,8 +47,8 @@ class Quota(msgspec.Struct, frozen=True):
 class Analyst(msgspec.Struct, frozen=True):
     name: str
     is_administrator: bool
+    is_revoked: bool
     quota: dict[str, Quota]
-    tokens: list[str]
 
 
 class Credentials(msgspec.Struct, frozen=True):
@@ -56,4 +56,3 @@ class Credentials(msgspec.Struct, frozen=True):
 
     name: str
     token: str
-    token_id: str

@@ -103,7 +103,7 @@ class Admission:
         record = self._archive.get_network(network_id).record
         if record.dataset == command.dataset and record.schema_version != command.schema_version:
             raise Refused(STALE_SCHEMA, "the schema changed during the request")
-        new_key = self._check_idempotency_key(command)
+        new_key = self.check_idempotency_key(command)
         request = self.create_request(command, network_id)
         release_id = request.release_id
         if not isinstance(self._archive.get_release(release_id), Saved):
@@ -193,7 +193,7 @@ class Admission:
             f"the analyst's quota has {format_amount(max(shortfalls))} left",
         )
 
-    def _check_idempotency_key(self, command: Admit) -> tuple[bytes, bytes] | None:
+    def check_idempotency_key(self, command: Admit) -> tuple[bytes, bytes] | None:
         """Return the id of a key that is used for the first time, and the request's digest."""
         if command.idempotency_key is None:
             return None

@@ -61,7 +61,7 @@ class Coordinator:
         self.driver: Driver | None = None  # Present while this replica leads.
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
-        self.on_registry_change: Callable[[], None] = lambda: None
+        self.on_registry_change: Callable[[], object] = lambda: None
 
     def submit(
         self, command: commands.Command, callback: Callable[[Outcome], None]

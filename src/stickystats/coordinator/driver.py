@@ -103,6 +103,10 @@ class Driver:
         attempt = self._active.get(request.attempt)
         return None if attempt is None else sorted(attempt.due_ms)
 
+    def get_round_age_ms(self, request: Request) -> float:
+        attempt = self._active.get(request.attempt)
+        return 0.0 if attempt is None else self.now_ms - attempt.started_ms
+
     def get_deadline_ms(self) -> float:
         return self._timers[0][0] if self._timers else math.inf
 

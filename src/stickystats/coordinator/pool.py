@@ -112,15 +112,16 @@ class WorkerPool:
         return None
 
     async def _wait_for_job(self) -> _Job | None:
-        """Return the next job, or `None` after the idle timeout."""
+        """Return the next job, or `None` if this worker is surplus after the idle timeout."""
         assignment: asyncio.Future[_Job] = asyncio.get_running_loop().create_future()
         self._idle_workers.append(assignment)
         self._dispatch_jobs()
-        await asyncio.wait([assignment], timeout=IDLE_TIMEOUT_S)
-        if assignment.done():
-            return assignment.result()
-        self._idle_workers.remove(assignment)
-        return None
+        while not assignment.done():
+            await asyncio.wait([assignment], timeout=IDLE_TIMEOUT_S)
+            if not assignment.done() and self._ready_count > MIN_WORKER_COUNT:
+                self._idle_workers.remove(assignment)
+                return None
+        return assignment.result()
 
     async def _run_worker(self) -> None:
         worker = _Worker()

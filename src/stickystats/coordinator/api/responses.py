@@ -8,6 +8,8 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from stickystats.protocol.messages import Refusal
+
 PROBLEM_CONTENT_TYPE = "application/problem+json"
 
 # Every other code is a refusal, with status 409.
@@ -34,6 +36,10 @@ class Problem(Exception):
         self.detail = detail
         self.sites = sites
         self.retry_after_s = retry_after_s
+
+
+def convert_refusal(refusal: Refusal) -> Problem:
+    return Problem(refusal.code, refusal.detail, sites=refusal.sites)
 
 
 def create_json_response(

@@ -83,7 +83,7 @@ async def serve_application(
             manager,
             loop=loop,
             logger=logger,
-            access_log=None,
+            access_log=None,  # type: ignore[arg-type]  # None is documented, and disables it.
             keepalive_timeout=KEEPALIVE_TIMEOUT_S,
             auto_decompress=False,
         )

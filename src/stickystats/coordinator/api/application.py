@@ -1,0 +1,66 @@
+"""The routes of the HTTP API, and the mapping from exceptions to problem documents."""
+
+import logging
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from stickystats.coordinator.api.analysts import AnalystHandlers
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.datasets import DatasetHandlers
+from stickystats.coordinator.api.releases import ReleaseHandlers
+from stickystats.coordinator.api.requests import Authenticator
+from stickystats.coordinator.api.responses import (
+    Problem,
+    convert_refusal,
+    create_json_response,
+    create_problem_response,
+)
+from stickystats.coordinator.api.waiting import WaitingSites
+from stickystats.coordinator.pool import WorkerError, WorkerPool
+from stickystats.coordinator.state import Refused
+from stickystats.query.errors import InvalidRequest, TooLarge
+from stickystats.query.limits import MAX_BODY_BYTES
+from stickystats.runtime.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+
+@web.middleware
+async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Problem as problem:
+        return create_problem_response(problem)
+    except Refused as error:
+        return create_problem_response(convert_refusal(error.refusal))
+    except InvalidRequest as error:
+        code = "too_large" if isinstance(error, TooLarge) else "invalid_request"
+        return create_problem_response(Problem(code, str(error)))
+    except WorkerError:
+        logger.exception("a worker job failed")
+        return create_problem_response(Problem("unavailable", "a worker process failed"))
+
+
+def create_application(backend: Backend, transport: Transport, pool: WorkerPool) -> web.Application:
+    async def get_liveness(request: web.Request) -> web.Response:
+        return create_json_response({"status": "ok"})
+
+    async def get_readiness(request: web.Request) -> web.Response:
+        await backend.wait_for_read_barrier()
+        return create_json_response({"status": "ready"})
+
+    authenticator = Authenticator(backend)
+    waiting_sites = WaitingSites(backend, transport)
+    # Older aiohttp versions treat the size as exclusive; `decode_request` has the exact limit.
+    application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES + 1)
+    application.add_routes(
+        [
+            *ReleaseHandlers(backend, authenticator, waiting_sites, pool).get_routes(),
+            *DatasetHandlers(backend, authenticator).get_routes(),
+            *AnalystHandlers(backend, authenticator).get_routes(),
+            web.get("/healthz", get_liveness),
+            web.get("/readyz", get_readiness),
+        ]
+    )
+    return application

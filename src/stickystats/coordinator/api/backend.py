@@ -1,0 +1,126 @@
+"""Awaitable access to the sans-IO coordinator: read barriers, submissions and long-polls."""
+
+import asyncio
+from typing import Any
+
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.commands import Command
+from stickystats.coordinator.coordinator import Coordinator
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.state import Outcome
+from stickystats.runtime.host import Host
+
+# Longer than an election, so that a failover delays a call instead of failing it.
+QUORUM_TIMEOUT_S = 3.0
+SUBMISSION_TIMEOUT_S = 5.0
+RECOVERY_TIMEOUT_S = 0.5
+RECOVERY_POLL_INTERVAL_S = 0.02
+MAX_OUTSTANDING_BARRIERS = 4096
+MAX_LONG_POLLS = 20_000
+
+
+def resolve_future(future: asyncio.Future[Any], value: object) -> None:
+    if not future.done():
+        future.set_result(value)
+
+
+class Backend:
+    def __init__(self, name: str, host: Host[Coordinator]) -> None:
+        self.name = name
+        self.host = host
+        self._loop = asyncio.get_running_loop()
+        self._next_readers: list[asyncio.Future[bool]] = []
+        self._outstanding_barrier_count = 0
+        self._long_polls: set[asyncio.Future[bool]] = set()
+
+    @property
+    def machine(self) -> CoordinatorMachine:
+        """A state transfer replaces the machine, so do not keep it across an `await`."""
+        return self.host.application.machine
+
+    async def wait_for_read_barrier(self) -> None:
+        """Return once the local state holds everything that was committed before this call."""
+        if not self._is_serving():
+            await self._wait_for_recovery()
+        reader: asyncio.Future[bool] = self._loop.create_future()
+        if not self._next_readers:
+            self._loop.call_soon(self._start_barrier)
+        self._next_readers.append(reader)
+        if not await reader:
+            raise Problem("unavailable", f"{self.name} cannot reach a quorum of coordinators")
+
+    async def submit_command(self, command: Command) -> Outcome:
+        """Replicate `command`, and return its outcome once it is applied on this replica."""
+        future: asyncio.Future[Outcome] = self._loop.create_future()
+        self.host.wake()
+        cancel = self.host.application.submit(command, lambda value: resolve_future(future, value))
+        try:
+            async with asyncio.timeout(SUBMISSION_TIMEOUT_S):
+                return await future
+        except TimeoutError:
+            raise Problem(
+                "unavailable",
+                f"no quorum of coordinators saved the request within {SUBMISSION_TIMEOUT_S:g} s; "
+                "it may still take effect",
+            ) from None
+        finally:
+            cancel()
+
+    async def wait_for_release_change(self, release_id: bytes, deadline_s: float) -> bool:
+        """Return whether the open release may have ended; `False` ends the long-poll."""
+        timeout_s = deadline_s - self._loop.time()
+        if timeout_s <= 0 or len(self._long_polls) >= MAX_LONG_POLLS:
+            return False
+        future: asyncio.Future[bool] = self._loop.create_future()
+        cancel = self.host.application.watch_release(
+            release_id, lambda: resolve_future(future, True)
+        )
+        timer = self._loop.call_later(timeout_s, resolve_future, future, False)
+        self._long_polls.add(future)
+        try:
+            return await future
+        finally:
+            self._long_polls.discard(future)
+            timer.cancel()
+            cancel()
+
+    async def check_long_polls(self) -> None:
+        """End all long-polls if this replica has lost the quorum: it would never wake them."""
+        if not self._long_polls:
+            return
+        try:
+            await self.wait_for_read_barrier()
+        except Problem:
+            for future in self._long_polls:
+                resolve_future(future, False)
+
+    def _is_serving(self) -> bool:
+        return self.host.get_state() != "recovering" and self.machine.state.is_initialized
+
+    async def _wait_for_recovery(self) -> None:
+        deadline_s = self._loop.time() + RECOVERY_TIMEOUT_S
+        while not self._is_serving():
+            if self._loop.time() >= deadline_s:
+                raise Problem("unavailable", f"{self.name} is recovering")
+            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+
+    def _start_barrier(self) -> None:
+        """The readers of one loop iteration share one read request and one timer."""
+        readers, self._next_readers = self._next_readers, []
+
+        def resolve_readers(is_current: bool) -> None:
+            for reader in readers:
+                resolve_future(reader, is_current)
+            readers.clear()
+
+        def finish_barrier() -> None:
+            self._outstanding_barrier_count -= 1
+            timer.cancel()
+            resolve_readers(True)
+
+        if self._outstanding_barrier_count >= MAX_OUTSTANDING_BARRIERS:
+            return resolve_readers(False)
+        timer = self._loop.call_later(QUORUM_TIMEOUT_S, resolve_readers, False)
+        self._outstanding_barrier_count += 1
+        self.host.wake()
+        self.host.group.request_read(finish_barrier)

@@ -1,0 +1,87 @@
+"""`/v1/datasets` and `/v1/rosters`."""
+
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from stickystats.coordinator.api.analysts import describe_account
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.requests import Authenticator, parse_id
+from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.query.errors import quote_input
+
+ROSTER_FORMAT = 1
+
+
+class DatasetHandlers:
+    def __init__(self, backend: Backend, authenticator: Authenticator) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/datasets", self.list_datasets),
+            web.get("/v1/datasets/{name}", self.get_dataset),
+            web.get("/v1/rosters/{id}", self.get_roster),
+        ]
+
+    async def list_datasets(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_caller(request)
+        names = sorted(self._backend.machine.state.datasets)
+        return create_json_response({"datasets": list(map(self._describe_dataset, names))})
+
+    async def get_dataset(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_caller(request)
+        return create_json_response(self._describe_dataset(request.match_info["name"]))
+
+    async def get_roster(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_caller(request)
+        text = request.match_info["id"]
+        try:
+            roster = self._backend.machine.archive.get_roster(parse_id(text) or b"")
+        except KeyError:
+            raise Problem("not_found", f"there is no roster {quote_input(text)}") from None
+        members = [
+            {
+                "name": member.name,
+                "signing_key": member.signing_key.hex(),
+                "exchange_key": member.exchange_key.hex(),
+            }
+            for member in roster.members
+        ]
+        return create_json_response(
+            {
+                "format": ROSTER_FORMAT,
+                "id": text.lower(),
+                "dataset": roster.dataset,
+                "lineage": roster.lineage.hex(),
+                "version": roster.version,
+                "members": members,
+            }
+        )
+
+    def _describe_dataset(self, name: str) -> dict[str, Any]:
+        machine = self._backend.machine
+        dataset = machine.registry.get_dataset(name)
+        network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
+        if network_id is not None:
+            schema_version = machine.archive.get_network(network_id).record.schema_version
+        site_names = machine.archive.get_roster(dataset.roster_id).site_names
+        return {
+            "name": name,
+            "schema": msgspec.Raw(dataset.schemas[schema_version - 1]),
+            "snapshot": None if network_id is None else network_id.hex(),
+            "roster": dataset.roster_id.hex(),
+            "sites": [self._describe_site(site, name) for site in site_names],
+        }
+
+    def _describe_site(self, site: str, dataset_name: str) -> dict[str, Any]:
+        registry = self._backend.machine.registry
+        dataset, view = registry.get_dataset(dataset_name), registry.get_view(site, dataset_name)
+        account = describe_account(dataset.totals.get(site, 0), dataset.accounts.get(site))
+        return {
+            "name": site,
+            "snapshot": None if view is None else view.current_snapshot,
+            "budget": {"unit": dataset.unit, **account},
+        }

@@ -1,0 +1,223 @@
+"""`POST /v1/releases` and `GET /v1/releases/ID`."""
+
+import asyncio
+from hashlib import sha256
+
+import msgspec
+from aiohttp import web
+
+from stickystats.coordinator.admission import STALE_SCHEMA
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.limits import SizedCache
+from stickystats.coordinator.api.requests import (
+    Authenticator,
+    get_idempotency_key,
+    get_wait_s,
+    parse_id,
+    read_body,
+)
+from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
+from stickystats.coordinator.api.waiting import WaitingSites
+from stickystats.coordinator.archive import Redirect, RefusedRelease, Saved
+from stickystats.coordinator.commands import Admit
+from stickystats.coordinator.pool import WorkerPool
+from stickystats.coordinator.state import Refused, Request
+from stickystats.coordinator.worker import CanonicalRequest, run_canonicalization
+from stickystats.protocol.document import expand_document
+from stickystats.query.errors import quote_input
+from stickystats.query.identity import get_release_id
+from stickystats.query.request import decode_request
+
+REQUEST_CACHE_BYTES = 8 << 20
+DOCUMENT_CACHE_BYTES = 16 << 20
+MAX_CANONICALIZING_BYTES = 32 << 20
+MAX_INLINE_EXPANSION_BYTES = 64 << 10
+MAX_SCHEMA_RETRIES = 3
+
+_DOCUMENT_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
+
+
+class _Target(msgspec.Struct):
+    """The fields of a request that select its schema. The decoder skips the others quickly."""
+
+    dataset: str
+    snapshot: str | None = None
+
+
+_decode_target = msgspec.json.Decoder(_Target).decode
+
+
+def _read_target(body: bytes) -> tuple[str, bytes | None]:
+    """Return the dataset's name and the pinned network snapshot id."""
+    try:
+        target = _decode_target(body)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        request = decode_request(body)  # Raises the error that describes the cause.
+        target = _Target(request.dataset, request.snapshot)
+    pinned_id = None if target.snapshot is None else parse_id(target.snapshot)
+    if target.snapshot is not None and pinned_id is None:
+        raise Problem(
+            "invalid_request",
+            "`snapshot` must be the 64-digit network snapshot id of a document, "
+            f"got {quote_input(target.snapshot)}",
+        )
+    return target.dataset, pinned_id
+
+
+def _get_location(release_id: bytes) -> str:
+    return f"/v1/releases/{release_id.hex()}"
+
+
+class ReleaseHandlers:
+    def __init__(
+        self,
+        backend: Backend,
+        authenticator: Authenticator,
+        waiting_sites: WaitingSites,
+        pool: WorkerPool,
+    ) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+        self._waiting_sites = waiting_sites
+        self._pool = pool
+        self._requests: SizedCache[tuple[bytes, int], CanonicalRequest]
+        self._requests = SizedCache(REQUEST_CACHE_BYTES)
+        self._documents: SizedCache[bytes, bytes] = SizedCache(DOCUMENT_CACHE_BYTES)
+        self._canonicalizing_bytes = 0
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/releases", self.create_release),
+            web.get("/v1/releases/{id}", self.get_release),
+        ]
+
+    async def create_release(self, request: web.Request) -> web.Response:
+        start_s = asyncio.get_running_loop().time()
+        caller = await self._authenticator.authenticate_caller(request)
+        deadline_s = start_s + get_wait_s(request)
+        idempotency_key = get_idempotency_key(request)
+        release_id = await self._admit_request(
+            caller.name, await read_body(request), idempotency_key
+        )
+        while isinstance(result := await self._wait_for_response(release_id, deadline_s), Redirect):
+            release_id = result.release_id
+        return result
+
+    async def get_release(self, request: web.Request) -> web.Response:
+        start_s = asyncio.get_running_loop().time()
+        await self._authenticator.authenticate_caller(request)
+        deadline_s = start_s + get_wait_s(request)
+        release_id = parse_id(request.match_info["id"])
+        if release_id is None:
+            raise Problem("not_found", "a release id has 64 hexadecimal digits")
+        result = await self._wait_for_response(release_id, deadline_s)
+        if not isinstance(result, Redirect):
+            return result
+        new_id = self._backend.machine.admission.resolve_release_id(result.release_id)
+        wait_s = max(0.0, deadline_s - asyncio.get_running_loop().time())
+        return create_json_response(
+            {"id": new_id.hex(), "status": "superseded", "waiting_for": []},
+            308,
+            {"Location": f"{_get_location(new_id)}?wait={wait_s:.3f}"},
+        )
+
+    async def build_command(
+        self, analyst: str, body: bytes, idempotency_key: str | None = None
+    ) -> tuple[Admit, CanonicalRequest]:
+        """Canonicalize `body` under the schema of the network snapshot that it resolves to."""
+        dataset_name, pinned_id = _read_target(body)
+        machine = self._backend.machine
+        schemas = machine.registry.get_dataset(dataset_name).schemas
+        command = Admit(analyst, dataset_name, pinned_id, 0, (), (), "", idempotency_key)
+        try:
+            record = machine.archive.get_network(machine.admission.resolve_network(command)).record
+        except Refused:
+            # An invalid request gets its own error, not one that invites a retry.
+            await self._canonicalize_body(body, schemas, len(schemas))
+            raise
+        version = record.schema_version if record.dataset == dataset_name else len(schemas)
+        canonical = await self._canonicalize_body(body, schemas, version)
+        command = msgspec.structs.replace(
+            command,
+            schema_version=version,
+            definitions=canonical.definitions,
+            costs=canonical.costs,
+            purpose=canonical.purpose,
+        )
+        return command, canonical
+
+    async def _canonicalize_body(
+        self, body: bytes, schemas: list[bytes], version: int
+    ) -> CanonicalRequest:
+        cache_key = (sha256(body).digest(), version)
+        if (canonical := self._requests.get(cache_key)) is not None:
+            return canonical
+        if self._canonicalizing_bytes + len(body) > MAX_CANONICALIZING_BYTES:
+            raise Problem("unavailable", "too many large requests are being parsed")
+        self._canonicalizing_bytes += len(body)
+        try:
+            canonical = await run_canonicalization(self._pool, body, schemas[version - 1])
+        finally:
+            self._canonicalizing_bytes -= len(body)
+        size_bytes = len(canonical.purpose) + sum(len(item) + 200 for item in canonical.definitions)
+        self._requests.put(cache_key, canonical, size_bytes)
+        return canonical
+
+    async def _admit_request(self, analyst: str, body: bytes, idempotency_key: str | None) -> bytes:
+        """Return the id of the release, which is saved or durably open."""
+        for _ in range(MAX_SCHEMA_RETRIES):
+            command, canonical = await self.build_command(analyst, body, idempotency_key)
+            if (release_id := self._find_saved_release(command, canonical)) is not None:
+                return release_id
+            outcome = await self._backend.submit_command(command)
+            if outcome.refusal is None:
+                return outcome.release_id
+            if outcome.refusal.code != STALE_SCHEMA:
+                raise convert_refusal(outcome.refusal)
+        raise Problem("unavailable", "the dataset's schema changed during the request")
+
+    def _find_saved_release(self, command: Admit, canonical: CanonicalRequest) -> bytes | None:
+        """Return the id if `command` is a repeat that would change nothing, so needs no entry."""
+        machine = self._backend.machine
+        network_id = machine.admission.resolve_network(command)
+        if machine.archive.get_network(network_id).record.schema_version != command.schema_version:
+            return None
+        if machine.admission.check_idempotency_key(command) is not None:
+            return None  # A new key is bound to its snapshot in the log.
+        release_id = get_release_id(network_id, canonical.statistic_ids)
+        is_saved = self._documents.get(release_id) or isinstance(
+            machine.archive.get_release(release_id), Saved
+        )
+        return release_id if is_saved else None
+
+    async def _wait_for_response(
+        self, release_id: bytes, deadline_s: float
+    ) -> web.Response | Redirect:
+        if (document := self._documents.get(release_id)) is not None:
+            return web.Response(body=document, headers=_DOCUMENT_HEADERS)
+        waiting_for: list[str] | None = None
+        while isinstance(release := self._backend.machine.get_release(release_id), Request):
+            if waiting_for is not None:
+                fields = {"id": release_id.hex(), "status": "pending", "waiting_for": waiting_for}
+                return create_json_response(fields, 202, {"Location": _get_location(release_id)})
+            if not await self._backend.wait_for_release_change(release_id, deadline_s):
+                waiting_for = await self._waiting_sites.fetch_sites(release_id)
+        if release is None:
+            raise Problem("not_found", f"there is no release {release_id.hex()}")
+        if isinstance(release, RefusedRelease):
+            raise convert_refusal(release.refusal)
+        if isinstance(release, Redirect):
+            return release
+        document = await self._load_document(release_id, release)
+        return web.Response(body=document, headers=_DOCUMENT_HEADERS)
+
+    async def _load_document(self, release_id: bytes, saved: Saved) -> bytes:
+        if (document := self._documents.get(release_id)) is not None:
+            return document
+        stored = self._backend.machine.archive.get_document(saved)
+        if len(stored) <= MAX_INLINE_EXPANSION_BYTES:
+            document = expand_document(stored)
+        else:
+            document = await asyncio.to_thread(expand_document, stored)
+        self._documents.put(release_id, document, len(document))
+        return document

@@ -1,0 +1,127 @@
+"""Reads the untrusted parts of an HTTP request: credentials, parameters and the body."""
+
+import asyncio
+import re
+from decimal import Decimal
+from hashlib import sha256
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.limits import RateLimiter
+from stickystats.coordinator.api.responses import Problem
+from stickystats.query.errors import check_limit, quote_input
+from stickystats.query.limits import MAX_BODY_BYTES
+
+T = TypeVar("T")
+
+DEFAULT_WAIT_S = 30.0
+MAX_WAIT_S = 300.0
+BODY_TIMEOUT_S = 60.0
+MAX_IDEMPOTENCY_KEY_LENGTH = 255
+# Per analyst and replica. A body costs one more token per BYTES_PER_TOKEN.
+REQUESTS_PER_S = 100
+REQUEST_BURST = 1000
+BYTES_PER_TOKEN = 8192
+
+_WAIT_PATTERN = re.compile(r"[0-9]{1,9}(\.[0-9]{1,20})?")
+_ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
+
+
+class Caller(NamedTuple):
+    name: str
+    is_administrator: bool
+
+
+def hash_token(token: str) -> bytes:
+    """A token has 256 random bits, so it needs neither a salt nor a slow hash."""
+    return sha256(token.encode(errors="surrogateescape")).digest()
+
+
+class Authenticator:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._limiter = RateLimiter(REQUESTS_PER_S, REQUEST_BURST)
+
+    async def authenticate_caller(self, request: web.Request) -> Caller:
+        """Take the read barrier for `request`, check its token and apply the rate limit."""
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not token.strip():
+            raise Problem("unauthenticated", "the header `Authorization: Bearer TOKEN` is missing")
+        await self._backend.wait_for_read_barrier()
+        machine = self._backend.machine
+        name = machine.registry.analysts_by_token.get(hash_token(token.strip()))
+        if name is None:
+            raise Problem("unauthenticated", "the bearer token is unknown or revoked")
+        caller = Caller(name, machine.state.analysts[name].is_administrator)
+        if not caller.is_administrator:
+            self._apply_rate_limit(name, request)
+        return caller
+
+    async def authenticate_administrator(self, request: web.Request) -> Caller:
+        caller = await self.authenticate_caller(request)
+        if not caller.is_administrator:
+            raise Problem("forbidden", f"analyst {caller.name!r} is not an administrator")
+        return caller
+
+    def _apply_rate_limit(self, name: str, request: web.Request) -> None:
+        size_bytes = request.content_length
+        if size_bytes is None:  # A chunked body is charged for what has arrived.
+            size_bytes = request.content.total_bytes if request.content.is_eof() else MAX_BODY_BYTES
+        token_count = 1 + min(size_bytes, MAX_BODY_BYTES) // BYTES_PER_TOKEN
+        delay_s = self._limiter.acquire_tokens(name, token_count, asyncio.get_running_loop().time())
+        if delay_s:
+            detail = (
+                f"analyst {name!r} exceeded {REQUESTS_PER_S} requests a second, in bursts of "
+                f"{REQUEST_BURST}; each {BYTES_PER_TOKEN} bytes of a body count as one more"
+            )
+            raise Problem("rate_limited", detail, retry_after_s=delay_s)
+
+
+def parse_id(text: str) -> bytes | None:
+    return bytes.fromhex(text) if _ID_PATTERN.fullmatch(text) else None
+
+
+def get_wait_s(request: web.Request) -> float:
+    text = request.query.get("wait") if request.query_string else None
+    if text is None:
+        return DEFAULT_WAIT_S
+    if not _WAIT_PATTERN.fullmatch(text) or float(text) > MAX_WAIT_S:
+        detail = f"`wait` must be from 0 to {MAX_WAIT_S:g} seconds, got {quote_input(text)}"
+        raise Problem("invalid_request", detail)
+    return float(text)
+
+
+def get_idempotency_key(request: web.Request) -> str | None:
+    key = request.headers.get("Idempotency-Key")
+    if key is None or (0 < len(key) <= MAX_IDEMPOTENCY_KEY_LENGTH and key.isprintable()):
+        return key
+    detail = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
+    raise Problem("invalid_request", detail)
+
+
+async def read_body(request: web.Request) -> bytes:
+    check_limit("the request's size in bytes", request.content_length or 0, MAX_BODY_BYTES)
+    if (encoding := request.headers.get("Content-Encoding", "identity")) != "identity":
+        raise Problem("invalid_request", f"Content-Encoding {quote_input(encoding)} is unsupported")
+    try:
+        if request.content.is_eof():
+            return await request.read()
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await request.read()
+    except web.HTTPRequestEntityTooLarge:
+        raise Problem("too_large", f"the body exceeds {MAX_BODY_BYTES:,} bytes") from None
+    except TimeoutError:
+        raise Problem("invalid_request", f"the body took over {BODY_TIMEOUT_S:g} s") from None
+    except web.RequestPayloadError as error:
+        raise Problem("invalid_request", f"the body is malformed: {error}") from None
+
+
+async def read_json(request: web.Request, body_type: type[T]) -> T:
+    body = await read_body(request)
+    try:
+        return msgspec.json.Decoder(body_type, float_hook=Decimal).decode(body)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, ArithmeticError) as error:
+        raise Problem("invalid_request", f"invalid JSON body: {str(error)[:300]}") from None

@@ -1,0 +1,113 @@
+"""One coordinator replica as a process: consensus host, transport, workers and HTTP API."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+from stickystats.consensus.interface import Group
+from stickystats.coordinator.api.application import create_application
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.server import serve_application
+from stickystats.coordinator.commands import decode_genesis
+from stickystats.coordinator.coordinator import Coordinator
+from stickystats.coordinator.pool import WorkerError, WorkerPool
+from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
+from stickystats.protocol.document import AssemblyJob
+from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.host import Host
+from stickystats.runtime.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+MAINTENANCE_INTERVAL_S = 0.5
+ORIGIN_SIZE_BYTES = 16
+
+
+class CoordinatorService:
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._pool = WorkerPool(WORKER_MODULE)
+        self._transport = Transport(config)
+        self._host = Host(config, self._transport, self._create_coordinator)
+        self._backend = Backend(config.name, self._host)
+
+    async def run(self) -> None:
+        """Serve until cancelled. The first exception of any task ends the replica."""
+        application = create_application(self._backend, self._transport, self._pool)
+        self._start_task(self._host.run())
+        self._start_task(self._run_maintenance())
+        try:
+            # The API stops first, because its handlers read the host's records.
+            async with serve_application(application, self._config):
+                await self._failure
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            await self._pool.aclose()
+
+    def _create_coordinator(self, group: Group) -> Coordinator:
+        def update_site_authorities() -> None:
+            sites = coordinator.machine.state.sites
+            self._transport.set_site_authorities(
+                {name: site.authority for name, site in sites.items()}
+            )
+
+        coordinator = Coordinator(
+            group,
+            os.urandom(ORIGIN_SIZE_BYTES),
+            decode_genesis(self._config.genesis_file.read_bytes()),
+            lambda attempt, job: self._start_task(self._assemble_document(attempt, job)),
+            lambda: time.time_ns() // 1_000_000,
+        )
+        # Deferred, because closing a connection calls back into the coordinator.
+        loop = asyncio.get_running_loop()
+        coordinator.on_registry_change = lambda: loop.call_soon(update_site_authorities)
+        return coordinator
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) and not self._failure.done():
+            self._failure.set_exception(error)
+
+    async def _assemble_document(self, attempt: int, job: AssemblyJob) -> None:
+        try:
+            document = await run_assembly(self._pool, job)
+        except WorkerError as error:
+            extra = {"release": job.release_id.hex(), "reason": str(error)}
+            logger.error("document assembly failed", extra=extra)
+            self._host.wake()
+            self._host.application.fail_assembly(attempt)
+        else:
+            self._host.wake()
+            self._host.application.finish_assembly(attempt, document)
+
+    async def _run_maintenance(self) -> None:
+        previous_attempt: int | None = None
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await self._backend.check_long_polls()
+            if self._host.get_state() == "recovering":
+                continue
+            # Starting a worker takes far longer than a release. So the leader starts its workers
+            # once a release is possible, and a follower once it sees one, ready for a failover.
+            state = self._backend.machine.state
+            has_snapshot = any(dataset.network_snapshot_id for dataset in state.datasets.values())
+            is_active = previous_attempt not in (None, state.last_attempt)
+            if is_active or (has_snapshot and self._host.application.driver is not None):
+                self._pool.start_workers()
+            previous_attempt = state.last_attempt
+
+
+async def run_coordinator(config: NodeConfig) -> None:
+    await CoordinatorService(config).run()
