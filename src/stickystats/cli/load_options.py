@@ -1,0 +1,128 @@
+"""The options and progress bars shared by the commands that read a hospital's source files."""
+
+import functools
+import inspect
+import signal
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from stickystats.store.options import LoadOptions, Progress
+
+_DEFAULTS = LoadOptions()
+_STAGE_LABELS = {"read": "Validating", "fingerprint": "Fingerprinting", "write": "Building"}
+
+
+class InvalidAction(StrEnum):
+    ERROR = "error"
+    NULL = "null"
+
+
+def _create_option(flag: str, metavar: str | None, help_text: str) -> Any:
+    return typer.Option(flag, metavar=metavar, help=help_text, rich_help_panel="Source files")
+
+
+def _create_load_options(
+    null_tokens: Annotated[
+        list[str] | None,
+        _create_option("--null", "TOKEN", "Text that means null, such as NA. Repeatable."),
+    ] = None,
+    invalid: Annotated[
+        InvalidAction,
+        _create_option("--invalid", None, "What a value outside its declared domain becomes."),
+    ] = InvalidAction.ERROR,
+    sql_file: Annotated[
+        Path | None,
+        _create_option("--sql", "FILE", "A DuckDB query over the PATHs that yields the rows."),
+    ] = None,
+    delimiter: Annotated[
+        str | None, _create_option("--delimiter", "CHARACTER", "CSV field separator, or 'tab'.")
+    ] = None,
+    decimal_separator: Annotated[
+        str | None, _create_option("--decimal-separator", ".|,", "Needed only if ambiguous.")
+    ] = None,
+    date_order: Annotated[
+        str | None, _create_option("--date-order", "dmy|mdy|ymd", "Needed only if ambiguous.")
+    ] = None,
+    encoding: Annotated[
+        str, _create_option("--encoding", "NAME", "CSV text encoding, such as cp1252.")
+    ] = _DEFAULTS.encoding,
+    thread_count: Annotated[
+        int, _create_option("--threads", "COUNT", "Worker threads.")
+    ] = _DEFAULTS.threads,
+    memory_limit_mib: Annotated[
+        int, _create_option("--memory-limit", "MIB", "Sorts beyond this spill to disk.")
+    ] = _DEFAULTS.memory_limit_bytes >> 20,
+) -> LoadOptions:
+    fields: dict[str, Any] = {  # LoadOptions validates these.
+        "invalid": invalid.value,
+        "decimal_separator": decimal_separator,
+        "date_order": date_order,
+    }
+    return LoadOptions(
+        null_tokens=tuple(null_tokens or ()),
+        sql_file=sql_file,
+        delimiter="\t" if delimiter in ("tab", "\\t") else delimiter,
+        encoding=encoding,
+        threads=thread_count,
+        memory_limit_bytes=memory_limit_mib << 20,
+        **fields,
+    )
+
+
+def add_load_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the `options: LoadOptions` parameter of a command by one flag per field."""
+    flags = inspect.signature(_create_load_options).parameters
+    own_parameters = inspect.signature(command).parameters
+    parameters = [
+        parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)
+        for parameter in (*own_parameters.values(), *flags.values())
+        if parameter.name != "options"
+    ]
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        options = _create_load_options(**{name: arguments.pop(name) for name in flags})
+        # Unwinding on SIGTERM erases the temporary directories, which hold patient rows.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        command(options=options, **arguments)
+
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
+
+
+class ProgressBars:
+    """One bar per load stage and per replica."""
+
+    def __init__(self, update_bar: Callable[[str, int, int | None], None]) -> None:
+        self._update_bar = update_bar
+
+    def update_load(self, progress: Progress) -> None:
+        self._update_bar(_STAGE_LABELS[progress.stage], progress.completed, progress.total)
+
+    def update_upload(self, replica: str, sent_bytes: int, total_bytes: int) -> None:
+        self._update_bar(f"Uploading to {replica}", sent_bytes, total_bytes)
+
+
+@contextmanager
+def show_progress() -> Iterator[ProgressBars]:
+    """Draw progress bars on stderr if it is a terminal."""
+    if not sys.stderr.isatty():
+        yield ProgressBars(lambda *_: None)
+        return
+    import rich.console
+    import rich.progress
+
+    with rich.progress.Progress(console=rich.console.Console(stderr=True), transient=True) as bars:
+        get_task_id = functools.cache(lambda label: bars.add_task(label, total=None))
+        yield ProgressBars(
+            lambda label, completed, total: bars.update(
+                get_task_id(label), completed=completed, total=total
+            )
+        )

@@ -1,0 +1,221 @@
+"""`stickystats site`: a steward's commands."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from stickystats.cli.client_options import JsonOption, print_json
+from stickystats.cli.load_options import add_load_options, show_progress
+from stickystats.cli.output import print_table
+from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
+from stickystats.query.schema import load_schema
+from stickystats.site import steward
+from stickystats.store.options import LoadOptions
+
+if TYPE_CHECKING:
+    from stickystats.store.ingest import LoadReport
+
+app = typer.Typer(help="Load data into a site and manage its budget.", no_args_is_help=True)
+
+SiteDirectory = Annotated[
+    Path, typer.Argument(metavar="SITE_DIRECTORY", help="The directory that holds group.toml.")
+]
+DatasetOption = Annotated[str, typer.Option(metavar="NAME", help="The dataset.")]
+SnapshotOption = Annotated[str, typer.Option(metavar="ID", help="A snapshot id, such as 2027-01.")]
+TimeoutOption = Annotated[
+    float,
+    typer.Option(
+        "--timeout",
+        metavar="SECONDS",
+        min=0.1,
+        help="How long to wait for the site's leader, and for the coordinator.",
+    ),
+]
+
+
+@app.command("publish")
+@add_load_options
+def publish_snapshot(
+    site_directory: SiteDirectory,
+    sources: Annotated[
+        list[Path], typer.Argument(metavar="PATH", help="Parquet or CSV files, or directories.")
+    ],
+    dataset: DatasetOption,
+    snapshot: SnapshotOption,
+    options: LoadOptions,
+    as_of: Annotated[
+        str | None, typer.Option(metavar="YYYY-MM-DD", help="The date of the data; public.")
+    ] = None,
+    retire_previous: Annotated[
+        bool,
+        typer.Option("--retire-previous", help="Retire and erase every other snapshot, for good."),
+    ] = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Validate the rows, store them on the replicas, and make them the current snapshot."""
+    with show_progress() as progress:
+        publication = steward.publish_snapshot(
+            site_directory,
+            dataset,
+            snapshot,
+            sources,
+            as_of,
+            options,
+            retire_previous=retire_previous,
+            timeout_s=timeout_s,
+            on_load_progress=progress.update_load,
+            on_upload_progress=progress.update_upload,
+        )
+    for column, count in publication.report.invalid_counts.items():
+        _print_warning(f"column {column}: {count:,} invalid values were loaded as null")
+    for replica, reason in publication.replicas_without_store.items():
+        _print_warning(f"{replica} will fetch the store from a peer later: {reason}")
+    _warn_of_pending_erasures(publication.replicas_not_erased)
+    verb = "Rebound" if publication.is_rebinding else "Published"
+    print(f"{verb} snapshot {snapshot} of {dataset}: {publication.report.row_count:,} rows.")
+
+
+@app.command("validate")
+@add_load_options
+def validate_sources(
+    paths: Annotated[
+        list[Path],
+        typer.Argument(metavar="[SITE_DIRECTORY] PATH", help="Parquet or CSV files."),
+    ],
+    options: LoadOptions,
+    dataset: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Use this dataset's schema, from SITE_DIRECTORY."),
+    ] = None,
+    schema_file: Annotated[
+        Path | None,
+        typer.Option("--schema", metavar="FILE", help="Use this schema; needs no running site."),
+    ] = None,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Run every check of `site publish`, and store nothing."""
+    from stickystats.store import ingest
+
+    if schema_file is not None and dataset is None:
+        schema, temporary_directory = load_schema(schema_file), None
+    elif schema_file is None and dataset is not None and len(paths) > 1:
+        temporary_directory, *paths = paths
+        schema = steward.get_schema(temporary_directory, dataset, timeout_s)
+    else:
+        raise typer.BadParameter(
+            "expected either `SITE_DIRECTORY --dataset NAME PATH...` or `--schema FILE PATH...`"
+        )
+    with show_progress() as progress:
+        report = ingest.validate_sources(
+            schema, paths, options, progress.update_load, temporary_directory
+        )
+    _print_load_report(report)
+
+
+@app.command("retire")
+def retire_snapshot(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    snapshot: SnapshotOption,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Refuse new releases on an old snapshot and erase its rows. Saved releases stay readable."""
+    with _tolerate_coordinator_timeout():
+        _warn_of_pending_erasures(
+            steward.retire_snapshot(site_directory, dataset, snapshot, timeout_s)
+        )
+    print(f"Retired snapshot {snapshot} of {dataset}.")
+
+
+@app.command("snapshots")
+def list_snapshots(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """List the snapshots, and show whether the sources of the current one have drifted."""
+    status = steward.get_dataset_status(site_directory, dataset, timeout_s)
+    header = ["snapshot", "state", "as_of", "schema_version"]
+    rows: list[list[str | int | None]] = []
+    for name, snapshot in status.snapshots.items():
+        state = "retired" if snapshot.is_retired else "previous"
+        if name == status.current_snapshot:
+            state = "drifted" if status.drifted_hosts else "current"
+        rows.append([name, state, snapshot.as_of, snapshot.schema_version])
+    if as_json:
+        print_json({"snapshots": [dict(zip(header, row, strict=True)) for row in rows]})
+    else:
+        print_table(header, rows, text_count=3)
+
+
+@app.command("budget")
+def show_budget(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    total: Annotated[
+        str | None,
+        typer.Option("--set", metavar="UNIT=AMOUNT", help="The new total, such as epsilon=20."),
+    ] = None,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show the budget from the site's own ledger, or change its total."""
+    if total is not None:
+        with _tolerate_coordinator_timeout():
+            steward.set_budget(site_directory, dataset, parse_cost(total), timeout_s)
+    budget = steward.get_budget(site_directory, dataset, timeout_s)
+    if as_json:
+        print_json(budget)
+        return
+    spent = parse_amount(budget["charged"]) + parse_amount(budget["reserved"])
+    remaining = format_amount(parse_amount(budget["total"]) - spent)
+    header, row = ["dataset", *budget, "remaining"], [dataset, *budget.values(), remaining]
+    print_table(header, [row], text_count=2)
+
+
+@app.command("ledger")
+def show_ledger(
+    site_directory: SiteDirectory,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one object per line.")] = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """List every draw with its cost and state."""
+    entries = steward.read_ledger(site_directory, timeout_s)
+    if as_json:
+        for entry in entries:
+            print_json(entry)
+    else:
+        rows = ([it.draw, it.dataset, it.snapshot, it.state, it.cost] for it in entries)
+        print_table(["draw", "dataset", "snapshot", "state", "cost"], rows, text_count=4)
+
+
+@contextmanager
+def _tolerate_coordinator_timeout() -> Iterator[None]:
+    """For changes that the site enforces, which take effect without the coordinator."""
+    try:
+        yield
+    except steward.CoordinatorTimeout as error:
+        _print_warning(str(error))
+
+
+def _warn_of_pending_erasures(reasons: Mapping[str, str]) -> None:
+    for replica, reason in reasons.items():
+        _print_warning(f"{replica} may hold the retired rows until it rejoins the site: {reason}")
+
+
+def _print_warning(message: str) -> None:
+    print(f"warning: {message}", file=sys.stderr)
+
+
+def _print_load_report(report: "LoadReport") -> None:
+    rows: list[list[str | int]] = [
+        [column, null_count, report.invalid_counts.get(column, 0)]
+        for column, null_count in report.null_counts.items()
+    ]
+    print_table(["column", "null or empty", "invalid, loaded as null"], rows, text_count=1)
+    print(f"\nValid: {report.row_count:,} rows.")

@@ -1,0 +1,143 @@
+"""The RPC methods of a site replica. A request's type names its method and its response type."""
+
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, Generic, Literal, TypeVar, get_args
+
+import msgspec
+
+from stickystats.protocol.messages import encode
+from stickystats.runtime.rpc import RpcError
+from stickystats.runtime.transport import Transport
+from stickystats.site.commands import StewardCommand
+from stickystats.site.state import Snapshot
+from stickystats.site.stores import FileName, StoreKey
+
+CHUNK_SIZE_BYTES = 1 << 20
+LEDGER_PAGE_SIZE = 1000
+
+ResponseT = TypeVar("ResponseT")
+Offset = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+UploadId = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+# Sends (method, payload, timeout_s) to one replica or to the leader, and returns the response.
+Channel = Callable[[str, bytes, float], Awaitable[bytes]]
+
+
+class Request(msgspec.Struct, Generic[ResponseT], frozen=True):
+    """Base of the requests. `ResponseT` is the type of the response."""
+
+
+RequestT = TypeVar("RequestT", bound=Request[Any])
+
+
+class DatasetStatus(msgspec.Struct):
+    budget: dict[str, str]
+    schemas: tuple[bytes, ...]
+    snapshots: dict[str, Snapshot]
+    current_snapshot: str | None
+    drifted_hosts: list[str]
+
+
+class LedgerEntry(msgspec.Struct, gc=False):
+    draw: str  # The draw identity in hex.
+    dataset: str
+    snapshot: str
+    cost: str  # In the unit of the dataset's budget.
+    state: Literal["reserved", "charged", "refunded"]
+
+
+# Served by the leader.
+
+
+class GetDataset(Request[DatasetStatus], frozen=True):
+    dataset: str
+
+
+class CheckPublish(Request[None], frozen=True):
+    """Fail unless the snapshot id can be bound to the fingerprint."""
+
+    key: StoreKey
+
+
+class ReadLedger(Request[list[LedgerEntry]], frozen=True):
+    """Return up to LEDGER_PAGE_SIZE entries with a draw identity >= `start`, in that order."""
+
+    start: bytes
+
+
+class SubmitCommand(Request[int], frozen=True):
+    """Replicate and apply `command`; return the event number to pass to `WaitForEvent`."""
+
+    command: StewardCommand
+
+
+class WaitForEvent(Request[bool], frozen=True):
+    """Long-poll: return whether the coordinator has logged the event."""
+
+    event_number: int
+
+
+# Served by every replica.
+
+
+class RenewStore(Request[bool], frozen=True):
+    """Return whether the replica has an intact store, and postpone its erasure if unbound."""
+
+    key: StoreKey
+
+
+class ListStoreFiles(Request[dict[FileName, Offset]], frozen=True):
+    """Return the size in bytes of each file; empty if the store is missing or damaged."""
+
+    key: StoreKey
+
+
+class ReadChunk(Request[bytes], frozen=True):
+    key: StoreKey
+    file_name: FileName
+    offset: Offset
+
+
+class WriteChunk(Request[None], frozen=True):
+    upload_id: UploadId
+    file_name: FileName
+    offset: Offset
+    content: bytes
+
+
+class InstallStore(Request[None], frozen=True):
+    """Return once the upload is synced, verified and installed."""
+
+    upload_id: UploadId
+    key: StoreKey
+
+
+class DiscardUpload(Request[None], frozen=True):
+    upload_id: UploadId
+
+
+class EraseRetiredStores(Request[None], frozen=True):
+    """Return once every store whose retirement was committed before this call is erased."""
+
+
+async def call_method(channel: Channel, request: Request[ResponseT], timeout_s: float) -> ResponseT:
+    request_type: Any = type(request)
+    payload = await channel(request_type.__name__, encode(request), timeout_s)
+    (response_type,) = get_args(request_type.__orig_bases__[0])
+    response: ResponseT = msgspec.msgpack.decode(payload, type=response_type)
+    return response
+
+
+def register_method(
+    transport: Transport,
+    request_type: type[RequestT],
+    handler: Callable[[RequestT], Awaitable[object]],
+) -> None:
+    """Serve `request_type`. A ValueError or OSError of `handler` reaches the caller as RpcError."""
+
+    async def handle_payload(payload: bytes) -> bytes:
+        try:
+            return encode(await handler(msgspec.msgpack.decode(payload, type=request_type)))
+        except (ValueError, OSError) as error:
+            raise RpcError(str(error)) from error
+
+    transport.register_method(request_type.__name__, handle_payload)

@@ -1,0 +1,55 @@
+"""The handle through which a site's services reach its replicated state."""
+
+import asyncio
+from collections.abc import Callable
+
+from stickystats.runtime.host import Host
+from stickystats.runtime.rpc import NotLeader
+from stickystats.site.machine import SiteMachine
+from stickystats.site.participant import Participant
+
+READ_TIMEOUT_S = 2.0
+
+
+class SiteReplica:
+    """Valid on the event loop thread only."""
+
+    def __init__(self, host: Host[Participant]) -> None:
+        self._host = host
+
+    @property
+    def machine(self) -> SiteMachine:
+        """The applied state. A state transfer replaces it, so do not keep it across an await."""
+        return self._host.application.machine
+
+    @property
+    def is_leader(self) -> bool:
+        return self._host.application.reporter is not None
+
+    def wake_participant(self) -> Participant:
+        """Return the participant for calls that propose or send, with a flush scheduled."""
+        self._host.wake()
+        return self._host.application
+
+    def transfer_leadership(self) -> None:
+        self._host.wake()
+        self._host.group.transfer_leadership()
+
+    async def wait_for_read_index(self) -> None:
+        """Return once every entry committed before this call is applied; else raise NotLeader."""
+        self._host.wake()
+        if not await wait_for_callback(self._host.group.request_read, READ_TIMEOUT_S):
+            raise NotLeader(f"no quorum confirmed a read within {READ_TIMEOUT_S:g} s")
+
+
+async def wait_for_callback(
+    register_callback: Callable[[Callable[[], None]], None], timeout_s: float
+) -> bool:
+    """Return whether the callback passed to `register_callback` runs within `timeout_s`."""
+    event = asyncio.Event()
+    register_callback(event.set)
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await event.wait()
+    except TimeoutError:
+        return False

@@ -1,0 +1,92 @@
+"""A site replica's process: the consensus host, the draw workers and the background tasks."""
+
+import asyncio
+import os
+import time
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
+
+from stickystats.consensus.interface import Group
+from stickystats.protocol.keys import SiteKeys, decode_site_keys
+from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
+from stickystats.runtime.host import Host
+from stickystats.runtime.transport import Transport
+from stickystats.site.commands import decode_genesis
+from stickystats.site.drift import DriftMonitor
+from stickystats.site.jobs import DrawJob
+from stickystats.site.participant import Participant
+from stickystats.site.reconciler import StoreReconciler
+from stickystats.site.replica import SiteReplica
+from stickystats.site.steward_server import StewardServer
+from stickystats.site.stores import StoreDirectory
+from stickystats.site.workers import DrawWorkers
+
+# At least two, so that one heavy scan does not delay every light one. Threads start on demand.
+DRAW_THREAD_COUNT = max(2, min(8, os.cpu_count() or 1))
+
+
+async def run_site(config: NodeConfig) -> None:
+    """Run one site replica until cancelled. An exception in any of its tasks ends it."""
+    transport = Transport(config)
+    executor = ThreadPoolExecutor(DRAW_THREAD_COUNT, "draw")
+    try:
+        async with asyncio.TaskGroup() as task_group:
+            # A cancellation reaches the host first, so jobs run while it hands over leadership.
+            await _start_services(config, transport, executor, task_group).run()
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from errors.exceptions[0].__cause__
+    finally:
+        transport.close()
+        executor.shutdown(wait=False, cancel_futures=True)
+
+
+def _start_services(
+    config: NodeConfig, transport: Transport, executor: Executor, task_group: asyncio.TaskGroup
+) -> Host[Participant]:
+    keys = _load_keys(config)
+    genesis = decode_genesis(config.genesis_file.read_bytes())
+    host_name, _ = parse_address(config.peers[config.name])
+
+    def start_job(job: DrawJob) -> None:
+        task_group.create_task(workers.run_job(job, host.application.is_job_needed))
+
+    def create_participant(group: Group) -> Participant:
+        return Participant(
+            group,
+            config.group,
+            host_name,
+            keys,
+            genesis,
+            start_job,
+            _get_time_ms,
+            config.fault_rate,
+        )
+
+    host = Host(config, transport, create_participant)
+    replica = SiteReplica(host)
+    stores = StoreDirectory(config.data_directory)
+    stores.discard_idle_uploads(idle_timeout_s=0)
+    peers = {
+        name: partial(transport.call_replica, name) for name in config.peers if name != config.name
+    }
+    reconciler = StoreReconciler(replica, stores, peers, task_group)
+    drift_monitor = DriftMonitor(replica)
+    workers = DrawWorkers(replica, stores, reconciler, drift_monitor, executor, keys.noise_key)
+    reconciler.register_methods(transport)
+    StewardServer(replica, reconciler).register_methods(transport)
+    task_group.create_task(reconciler.run())
+    task_group.create_task(drift_monitor.run())
+    return host
+
+
+def _load_keys(config: NodeConfig) -> SiteKeys:
+    if config.keys_file is None:
+        raise ConfigError(f"the configuration of site replica {config.name} has no keys_file")
+    try:
+        return decode_site_keys(config.keys_file.read_bytes())
+    except ValueError as error:
+        raise ConfigError(f"invalid keys_file {config.keys_file}: {error}") from error
+
+
+def _get_time_ms() -> int:
+    return time.time_ns() // 1_000_000

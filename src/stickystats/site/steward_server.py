@@ -1,0 +1,76 @@
+"""The leader's side of steward commands. Reads are linearizable."""
+
+import asyncio
+from functools import partial
+from itertools import islice
+
+from stickystats.runtime.rpc import NotLeader
+from stickystats.runtime.transport import Transport
+from stickystats.site import methods
+from stickystats.site.machine import SiteMachine
+from stickystats.site.methods import DatasetStatus, LedgerEntry, register_method
+from stickystats.site.participant import LeadershipLost
+from stickystats.site.reconciler import StoreReconciler
+from stickystats.site.replica import SiteReplica, wait_for_callback
+
+EVENT_POLL_TIMEOUT_S = 1.0
+
+
+class StewardServer:
+    def __init__(self, replica: SiteReplica, reconciler: StoreReconciler) -> None:
+        self._replica = replica
+        self._reconciler = reconciler
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, methods.GetDataset, self._get_dataset)
+        register_method(transport, methods.CheckPublish, self._check_publish)
+        register_method(transport, methods.ReadLedger, self._read_ledger)
+        register_method(transport, methods.SubmitCommand, self._submit_command)
+        register_method(transport, methods.WaitForEvent, self._wait_for_event)
+
+    async def _read_machine(self) -> SiteMachine:
+        """Return a state that includes every entry committed before this call."""
+        if not self._replica.is_leader or not self._replica.machine.state.key_check_value:
+            raise NotLeader
+        await self._replica.wait_for_read_index()
+        return self._replica.machine
+
+    async def _get_dataset(self, request: methods.GetDataset) -> DatasetStatus:
+        dataset = (await self._read_machine()).administration.get_dataset(request.dataset)
+        return DatasetStatus(
+            dataset.get_budget(),
+            dataset.schemas,
+            dataset.snapshots,
+            dataset.current_snapshot,
+            dataset.drifted_hosts,
+        )
+
+    async def _check_publish(self, request: methods.CheckPublish) -> None:
+        administration, key = (await self._read_machine()).administration, request.key
+        dataset = administration.get_dataset(key.dataset)
+        administration.check_publish(dataset, key.snapshot, key.fingerprint)
+
+    async def _read_ledger(self, request: methods.ReadLedger) -> list[LedgerEntry]:
+        draws = (await self._read_machine()).ledger.scan_draws(request.start)
+        return [
+            LedgerEntry(draw_id.hex(), draw.dataset, draw.snapshot, draw.cost, draw.state)
+            for draw_id, draw in islice(draws, methods.LEDGER_PAGE_SIZE)
+        ]
+
+    async def _submit_command(self, request: methods.SubmitCommand) -> int:
+        errors: asyncio.Queue[Exception | None] = asyncio.Queue(maxsize=1)
+        self._replica.wake_participant().submit(request.command, errors.put_nowait)
+        error = await errors.get()
+        if isinstance(error, LeadershipLost):
+            raise NotLeader
+        if error is not None:
+            raise error
+        self._reconciler.request_reconciliation()
+        return self._replica.machine.state.event_number
+
+    async def _wait_for_event(self, request: methods.WaitForEvent) -> bool:
+        reporter = self._replica.wake_participant().reporter
+        if reporter is None:
+            raise NotLeader
+        register_callback = partial(reporter.wait_for_event, request.event_number)
+        return await wait_for_callback(register_callback, EVENT_POLL_TIMEOUT_S)
