@@ -98,7 +98,8 @@ def build_null_test(operand: Operand) -> Condition:
 def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
     if column.type != "codes":
         raise InvalidRequest(
-            f"has_code needs a codes column, and {column.name!r} has type {column.type}; use = or IN"
+            f"has_code needs a codes column, and {column.name!r} has type {column.type}; "
+            "use = or IN"
         )
     normalized = [normalize_code(column, pattern) for pattern in patterns]
     check_limit("a code pattern's length", max(map(len, normalized)), limits.MAX_CODE_LENGTH)

@@ -24,4 +24,4 @@ MAX_PREDICATE_DEPTH = 48
 
 # Bounds the CPU time and memory of canonicalizing one request. A step visits one condition,
 # range or code pattern, or copies one character of a category value.
-MAX_CANONICALIZATION_STEPS = 3_000_000
+MAX_CANONICALIZATION_STEPS = 4_000_000

@@ -58,8 +58,9 @@ _HINTS = {
     "LIKE": "use IN for categories, and has_code(column, 'PREFIX*') for codes",
     **dict.fromkeys("+-*/%", "arithmetic and comments are not supported"),
 }
-# The cost of parsing one comparison, in the steps of limits.MAX_CANONICALIZATION_STEPS.
+# Costs of parsing, in the steps of limits.MAX_CANONICALIZATION_STEPS.
 _STEPS_PER_COMPARISON = 12
+_STEPS_PER_LIST_VALUE = 4
 
 
 def parse_where(text: str, simplifier: Simplifier) -> Predicate:
@@ -179,7 +180,7 @@ class _Parser:
         self._expect_token(")", "',' or ')'")
         values = [operand for operand in operands if isinstance(operand, Value)]
         if isinstance(subject, Column) and len(values) == len(operands):
-            self._simplifier.add_steps(_STEPS_PER_COMPARISON * len(values))
+            self._simplifier.add_steps(_STEPS_PER_LIST_VALUE * len(values))
             return build_membership_test(subject, values)
         return _disjoin_conditions([self._compare_operands(subject, "=", x) for x in operands])
 

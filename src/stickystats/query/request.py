@@ -120,7 +120,7 @@ class _Canonicalizer:
         self._predicates_by_text: dict[str, Predicate] = {}
 
     def build_statistic(self, value: dict[str, Any]) -> Statistic:
-        kind = value.get("kind")
+        kind: Any = value.get("kind")
         if kind not in _KINDS:
             problem = "`kind` is missing" if kind is None else f"unknown kind {quote_input(kind)}"
             raise InvalidRequest(f"{problem}; {suggest_name(quote_input(kind), _KINDS)}")

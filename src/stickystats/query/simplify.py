@@ -121,7 +121,7 @@ class Simplifier:
         identity = Constant(operator is And)
         flat_terms = [inner for term in terms for inner in _get_operands(operator, term)]
         self.add_steps(_STEPS_PER_NODE * len(flat_terms))
-        merged = {term for term in flat_terms if not isinstance(term, Leaf)}
+        merged: set[Predicate] = {term for term in flat_terms if not isinstance(term, Leaf)}
         for name, leaves in _group_leaves(flat_terms).items():
             merged.update(self._merge_leaves(operator, name, leaves) if leaves[1:] else leaves)
         merged.discard(identity)
@@ -251,7 +251,7 @@ def _group_leaves(terms: Iterable[Predicate]) -> dict[str, list[Leaf]]:
 
 
 def _has_opposing_leaves(leaves_by_column: dict[str, list[Leaf]]) -> bool:
-    """A predicate is constant only if no one value of some column satisfies, or fails, all leaves."""
+    """A predicate can be constant only if some column has two leaves that can disagree."""
     return any(
         len({leaf.negated if isinstance(leaf, HasCode) else leaf for leaf in leaves}) > 1
         for leaves in leaves_by_column.values()

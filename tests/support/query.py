@@ -1,0 +1,17 @@
+"""Shortcuts for canonicalizing statistics on the demo schema."""
+
+from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.query.schema import load_schema
+from stickystats.query.statistic import encode_statistic
+from tests.support.strategies import canonicalize_statistic
+
+PATIENTS = load_schema(SCHEMA_PATH)
+
+
+def build_statistic(schema=PATIENTS, **fields):
+    """Return a canonical statistic; by default a count with epsilon 0.1."""
+    return canonicalize_statistic({"kind": "count", "epsilon": "0.1", **fields}, schema)
+
+
+def build_definition(schema=PATIENTS, **fields):
+    return encode_statistic(build_statistic(schema, **fields))
