@@ -21,6 +21,7 @@ SMALL_SETTINGS = Settings(
     segment_bytes=500,
     checkpoint_interval_ms=2000,
     checkpoint_bytes=3000,
+    max_overlay_bytes=5000,
     retained_log_bytes=600,
     chunk_bytes=60,
 )
@@ -106,7 +107,7 @@ class RaftCluster:
         self.loss_rate = self.duplication_rate = 0.0
         self.blocked_links = set()
         self.filter_message = None  # (sender, recipient, message) -> whether to deliver it
-        self.restarts_after_failure = True
+        self.allows_divergence = False
         self.history = []  # (command, digest) in applied order
         self.read_count = 0
         self._leaders = {}  # term -> boot
@@ -159,6 +160,16 @@ class RaftCluster:
             self.nodes[name].replica = None
             if closes_connections:
                 self._announce_connection(name, False)
+
+    def restart(self, name, files=None):
+        """Restart the process, optionally with other `files` in its data directory."""
+        self.crash(name)
+        if files is not None:
+            self.nodes[name].disk.restore(files)
+        self.start(name)
+
+    def campaign(self, name):
+        self.call(name, lambda replica: replica.raft.election.start_campaign())
 
     def _announce_connection(self, name, is_connected):
         for other in self.nodes:
@@ -231,14 +242,11 @@ class RaftCluster:
 
     def _handle_failure(self, node, error):
         if isinstance(error, DamagedState):
-            self.check_damage(node, error)
+            is_expected = node.disk.files.corrupt_keys or self.allows_divergence
+            require(is_expected, f"{node.name} diverged: {error}")
             node.disk.open().database.mark_damaged()
         self.crash(node.name)
-        if self.restarts_after_failure:
-            self.schedule(self.random.uniform(1, 500), lambda: self.start(node.name))
-
-    def check_damage(self, node, error):
-        require(node.disk.files.corrupt_keys, f"{node.name} diverged: {error}")
+        self.schedule(self.random.uniform(1, 500), lambda: self.start(node.name))
 
     def _send(self, sender, recipient, payload):
         if (sender, recipient) in self.blocked_links or self.random.random() < self.loss_rate:
@@ -309,3 +317,13 @@ class RaftCluster:
 
     def has_applied(self, command):
         return any(applied == command for applied, _ in reversed(self.history))
+
+
+def start_group(replica_count=3, **arguments):
+    """Return a group of trusted, caught-up replicas whose leader is "a"."""
+    cluster = RaftCluster(replica_count, **arguments)
+    cluster.settle()
+    cluster.campaign("a")
+    cluster.settle()
+    assert cluster.get_leader() == "a"
+    return cluster

@@ -39,7 +39,7 @@ class Checkpoints:
         self._overlay = overlay
         self._database = database
         self.index = machine.applied_index
-        self.is_installing = False  # nothing is applied meanwhile
+        self._is_installing = False
         self.install_count = 0
         self._is_job_running = False
         self._checkpoint_deadline_ms = inf
@@ -51,6 +51,10 @@ class Checkpoints:
         if self._is_job_running:
             return inf
         return self._download.deadline_ms if self._download else self._checkpoint_deadline_ms
+
+    def is_apply_paused(self) -> bool:
+        is_overlay_full = self._overlay.size_bytes >= self._raft.settings.max_overlay_bytes
+        return self._is_installing or (self._is_job_running and is_overlay_full)
 
     def receive(self, sender: str, message: ChunkRequest | Chunk) -> None:
         if message.term != self._raft.term:
@@ -93,7 +97,9 @@ class Checkpoints:
         if applied_index == self.index:
             return False
         if self._checkpoint_deadline_ms == inf:
-            self._checkpoint_deadline_ms = raft.now_ms + raft.settings.checkpoint_interval_ms
+            # Randomized, since one release reaches every replica of every site at once.
+            delay_ms = raft.settings.checkpoint_interval_ms * raft.random.uniform(0.5, 1.5)
+            self._checkpoint_deadline_ms = raft.now_ms + delay_ms
         size_bytes = max(
             self._overlay.size_bytes, raft.log.get_size_bytes(self.index, applied_index)
         )
@@ -161,7 +167,7 @@ class Checkpoints:
             raft.follower.needs_state_transfer = False
             return None
         self._machine.check_ancestry(checkpoint)
-        self.is_installing = True
+        self._is_installing = True
         self._database.set_pinned(True)
 
         def install_checkpoint() -> None:
@@ -170,7 +176,7 @@ class Checkpoints:
 
         def complete_install(_: None) -> None:
             self._database.set_pinned(False)
-            self.is_installing = False
+            self._is_installing = False
             self.install_count += 1
             self.index = checkpoint.index
             self._checkpoint_deadline_ms = inf

@@ -1,6 +1,5 @@
 """Failure detection, pre-votes and votes."""
 
-from random import Random
 from typing import TYPE_CHECKING
 
 from stickystats.consensus.messages import (
@@ -18,9 +17,9 @@ MAX_STALL_EXTENSIONS = 3
 
 
 class Election:
-    def __init__(self, raft: "Raft", random: Random) -> None:
+    def __init__(self, raft: "Raft") -> None:
         self._raft = raft
-        self._random = random
+        self._random = raft.random
         self.deadline_ms = raft.now_ms
         self.campaign_count = 0
         self._lease_end_ms = raft.now_ms  # pre-votes are refused until then
@@ -51,13 +50,14 @@ class Election:
     def record_leader_loss(self) -> None:
         self.deadline_ms = self._lease_end_ms = self._raft.now_ms
 
-    def excuse_stall(self) -> None:
+    def excuse_stall(self, stall_ms: float) -> None:
         """Allow time to read the heartbeats that arrived, or fell due, during a local stall."""
         raft = self._raft
         if raft.leader_name is not None and self._stall_extension_count < MAX_STALL_EXTENSIONS:
             self._stall_extension_count += 1
-            self._lease_end_ms = raft.now_ms + raft.settings.heartbeat_interval_ms
-            self.deadline_ms = self._lease_end_ms + raft.settings.heartbeat_interval_ms
+            extension_ms = min(stall_ms, raft.settings.heartbeat_interval_ms)
+            self._lease_end_ms = raft.now_ms + extension_ms
+            self.deadline_ms = self._lease_end_ms + extension_ms
 
     def check_timeout(self) -> None:
         raft = self._raft

@@ -27,6 +27,8 @@ class Overlay:
             raise RuntimeError(
                 f"put is valid only inside apply, at most {1 << ORDINAL_BITS} times per entry"
             )
+        if not (isinstance(key, bytes) and isinstance(value, bytes)):
+            raise TypeError(f"key and value must be bytes, got {type(key)} and {type(value)}")
         self._active[key] = Row(self._revision, key, value)
         self._revision += 1
         self.size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES

@@ -51,6 +51,7 @@ class Raft:
         self.name = boot.replica
         self.peer_names = peer_names
         self.settings = settings
+        self.random = random
         self.quorum = Quorum(len(peer_names) + 1)
         self.now_ms = now_ms
         self.outbox: list[tuple[str, Message]] = []
@@ -74,7 +75,7 @@ class Raft:
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
-        self.election = Election(self, random)
+        self.election = Election(self)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
 
@@ -88,7 +89,7 @@ class Raft:
             if self.leader:
                 self.leader.excuse_stall(stall_ms)
             else:
-                self.election.excuse_stall()
+                self.election.excuse_stall(stall_ms)
 
     def set_connected(self, name: str, is_connected: bool) -> None:
         if is_connected:

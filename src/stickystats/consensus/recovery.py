@@ -36,6 +36,7 @@ class Recovery:
         self._is_database_damaged = False
         self._start_indexes: dict[int, int] = {}
         self._end_offset = 0
+        self._has_torn_tail = False
 
         try:
             self.checkpoint = disk.database.open()
@@ -45,20 +46,23 @@ class Recovery:
         numbers = disk.segments.list_numbers()
         for number in numbers:
             self._replay_segment(number, is_last=number == numbers[-1])
+        witness = decode_witness(disk.witness.read())
         self._align_with_checkpoint()
+        self.is_trusted = not self.damage and self.is_disk_current(witness)
+        if self._has_torn_tail and witness and witness.is_trusted and not self.is_trusted:
+            self.damage = self.damage or "the last log record was acknowledged and is corrupt"
         if self.damage and not has_peers and not overrides_quorum:
             raise UnrecoverableState(
                 f"{self.damage}; the group has no other replica to recover from. Restore a backup, "
                 "or override the quorum to continue without the damaged data"
             )
 
-        witness = decode_witness(disk.witness.read())
-        self.is_trusted = not self.damage and self.is_disk_current(witness)
         if overrides_quorum and not self.is_trusted:
             logger.warning("quorum override: trusting a disk that may lack committed entries")
             self.is_trusted = True
             self.term += OVERRIDE_TERM_INCREMENT
             self.vote = None
+        if self.is_trusted:
             self.required_index = 0
         self._write_initial_state(numbers, settings)
 
@@ -86,7 +90,8 @@ class Recovery:
             self._replay_batch(batch)
         # A corrupt last record looks like a torn write. If it was acknowledged, the witness is
         # ahead of the disk or missing, so the replica is not trusted.
-        if not is_last and data[self._end_offset :].strip(b"\0"):
+        self._has_torn_tail = data.count(0, self._end_offset) < len(data) - self._end_offset
+        if self._has_torn_tail and not is_last:
             self.damage = f"log segment {number} is corrupt at offset {self._end_offset}"
 
     def _replay_batch(self, batch: Batch) -> None:
@@ -131,6 +136,9 @@ class Recovery:
             disk.witness.write(b"")
         if self.damage:
             logger.error("%s; setting the damaged files aside and recovering", self.damage)
+        # Only the witness can prove that a torn tail was never acknowledged.
+        keeps_old_segments = self.damage or (self._has_torn_tail and not self.is_trusted)
+        if keeps_old_segments:
             number, self._end_offset, self._start_indexes = number + 1, 0, {}
             after_index = log.base_index
         elif numbers:
@@ -148,8 +156,8 @@ class Recovery:
             log.get_entries(after_index),
         )
         self.writer.write_batch(self.batch)
-        for damaged_number in numbers if self.damage else ():
-            disk.segments.set_aside(damaged_number)
+        for old_number in numbers if keeps_old_segments else ():
+            disk.segments.set_aside(old_number)
         if self._is_database_damaged:
             disk.database.set_aside()
             disk.database.open()

@@ -117,7 +117,9 @@ class Replica(Generic[A]):
 
     def get_deadline_ms(self) -> float:
         applied_index = self.machine.applied_index
-        can_apply = applied_index < self.raft.commit_index and not self.checkpoints.is_installing
+        can_apply = (
+            applied_index < self.raft.commit_index and not self.checkpoints.is_apply_paused()
+        )
         if can_apply or self._reads.is_callback_due(applied_index):
             return self.raft.now_ms
         return min(
@@ -173,7 +175,7 @@ class Replica(Generic[A]):
 
     def _apply_entries(self) -> None:
         raft, machine = self.raft, self.machine
-        if self.checkpoints.is_installing:
+        if self.checkpoints.is_apply_paused():
             return
         limit = min(raft.commit_index, machine.applied_index + raft.settings.max_entries_per_flush)
         while machine.applied_index < limit:

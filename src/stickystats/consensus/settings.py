@@ -25,6 +25,8 @@ class Settings:
     segment_bytes: int = 4 * MIB
     checkpoint_interval_ms: float = 10_000
     checkpoint_bytes: int = 8 * MIB
+    # Applying pauses while this much waits behind a checkpoint that is being written.
+    max_overlay_bytes: int = 64 * MIB
     # Checkpointed entries kept in memory, so that a lagging follower needs no state transfer.
     retained_log_bytes: int = 8 * MIB
     chunk_bytes: int = MIB

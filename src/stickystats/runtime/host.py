@@ -57,6 +57,7 @@ class Host(Generic[A]):
         self._has_failed = asyncio.Event()
         self._is_stopped = False
         self._is_flush_scheduled = False
+        self._has_unflushed_input = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_ms = inf
         try:
@@ -129,6 +130,7 @@ class Host(Generic[A]):
 
     def wake(self) -> None:
         """Tick the clock and schedule one flush. Call this before calling into the application."""
+        self._has_unflushed_input = True
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._call_replica, self._flush)
@@ -173,9 +175,10 @@ class Host(Generic[A]):
         self._loop.call_soon_threadsafe(self._deliver_input, job.complete, result)
 
     def _flush(self) -> None:
-        # Cleared first: if the application wakes the host during the flush, another one follows.
-        self._is_flush_scheduled = False
+        # A callback that calls `wake` during the flush gets another flush, but no nested tick.
+        self._has_unflushed_input = False
         output = self._replica.flush()
+        self._is_flush_scheduled = False
         for job in output.jobs:
             self._threads[job.queue].submit_job(job)
         for name, payload in output.replica_messages:
@@ -188,7 +191,7 @@ class Host(Generic[A]):
     def _set_timer(self, deadline_ms: float) -> None:
         """A timer that is early is left to fire, which is cheaper than moving it every batch."""
         delay_ms = deadline_ms - get_monotonic_ms()
-        if delay_ms <= 0:
+        if delay_ms <= 0 or self._has_unflushed_input:
             self._loop.call_soon(self.wake)
         elif deadline_ms < self._timer_deadline_ms:
             if self._timer:

@@ -22,7 +22,7 @@ from stickystats.runtime.log import set_aside_file, sync_directory
 
 DATABASE_VERSION = 1
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
-ROWS_PER_STATEMENT = 256
+ROWS_PER_STATEMENT = 128
 SCAN_PAGE_ROWS = 128
 ROW_OVERHEAD_BYTES = 64
 

@@ -1,0 +1,143 @@
+"""Booting from torn, corrupt and overridden disks."""
+
+import pytest
+
+from stickystats.consensus import segments
+from stickystats.consensus.errors import UnrecoverableState, UnsupportedFormat
+from tests.support.memory_disk import Files
+from tests.support.raft_cluster import start_group
+
+
+def start_loaded_group(replica_count=3, command_count=25):
+    cluster = start_group(replica_count)
+    for number in range(command_count):
+        cluster.commit(b"%d" % number)
+    cluster.settle()
+    return cluster
+
+
+def flip_bit(files, number, offset):
+    data = bytearray(files.segments[number])
+    data[offset] ^= 1
+    files.segments[number] = bytes(data)
+
+
+@pytest.mark.parametrize("tail", [bytes(50), b"\xffSL\xfe\xff\x00\x00\x00torn write"])
+def test_torn_tail_is_not_damage(tail):
+    cluster = start_loaded_group()
+    files = cluster.nodes["b"].disk.copy_files()
+    files.segments[max(files.segments)] += tail
+    cluster.restart("b", files)
+    assert cluster.nodes["b"].replica.is_trusted
+    assert cluster.nodes["b"].disk.set_aside_count == 0
+
+
+def test_no_corrupt_log_byte_leaves_a_trusted_replica_without_its_entries():
+    cluster = start_loaded_group()
+    node = cluster.nodes["b"]
+    files, witness, last_index = node.disk.copy_files(), node.disk.witness, node.raft.log.last_index
+    recovering_count = 0
+    for number, data in files.segments.items():
+        for offset in range(len(data)):
+            corrupt_files = files.copy()
+            flip_bit(corrupt_files, number, offset)
+            node.disk.witness = witness
+            cluster.restart("b", corrupt_files)
+            assert not node.replica.is_trusted or node.raft.log.last_index == last_index
+            recovering_count += not node.replica.is_trusted
+    assert recovering_count > 100
+
+
+@pytest.mark.parametrize("damaged_part", ["log", "database"])
+def test_damage_is_set_aside_and_repaired_from_peers(damaged_part):
+    cluster = start_loaded_group()
+    node = cluster.nodes["a"]
+    files = node.disk.copy_files()
+    if damaged_part == "log":
+        cluster.commit(b"last")
+        files = node.disk.copy_files()
+        flip_bit(files, min(files.segments), 20)
+    else:
+        files.is_marked_damaged = True
+    cluster.restart("a", files)
+    assert node.replica.get_state() == "recovering"
+    assert node.disk.set_aside_count > 0
+    cluster.restart("a")
+    assert node.replica.get_state() == "recovering"
+    cluster.settle()
+    assert node.replica.application.get_commands() == [command for command, _ in cluster.history]
+
+
+def test_group_with_every_copy_damaged_halts():
+    cluster = start_loaded_group()
+    for name, node in cluster.nodes.items():
+        node.disk.files.is_marked_damaged = True
+        cluster.restart(name)
+    assert not cluster.run_until(cluster.get_leader)
+
+
+def test_damaged_single_replica_refuses_to_boot_and_changes_nothing():
+    cluster = start_loaded_group(1)
+    disk = cluster.nodes["a"].disk
+    disk.files.is_marked_damaged = True
+    files = disk.copy_files()
+    with pytest.raises(UnrecoverableState, match="no other replica"):
+        cluster.restart("a")
+    assert disk.files == files
+
+
+def test_single_replica_refuses_to_drop_an_acknowledged_last_record():
+    cluster = start_loaded_group(1)
+    files = cluster.nodes["a"].disk.copy_files()
+    flip_bit(files, max(files.segments), -1)
+    with pytest.raises(UnrecoverableState, match="acknowledged and is corrupt"):
+        cluster.restart("a", files)
+
+
+def test_newer_log_format_is_refused(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(segments, "LOG_VERSION", 2)
+        cluster = start_loaded_group()
+    with pytest.raises(UnsupportedFormat, match="format version 2"):
+        cluster.restart("a")
+
+
+def test_override_resumes_group_with_one_dead_and_one_rebooted_replica():
+    cluster = start_loaded_group()
+    cluster.crash("a")
+    cluster.crash("b")
+    cluster.nodes["b"].disk.lose_power()
+    cluster.start("b")
+    assert not cluster.run_until(cluster.get_leader)
+    cluster.crash("b")
+    cluster.start("b", overrides_quorum=True)
+    cluster.commit(b"x")
+    cluster.start("a")
+    cluster.settle()
+
+
+@pytest.mark.parametrize("lost_count", [1, 60])
+@pytest.mark.parametrize("new_count", [1, 30, 200])
+def test_replica_with_entries_that_an_override_lost_starts_over(lost_count, new_count):
+    cluster = start_loaded_group()
+    kept_count = len(cluster.history)
+    cluster.partition("ab", "c")
+    for number in range(lost_count):
+        cluster.commit(b"lost%d" % number)
+    cluster.run_for(5000)
+    cluster.crash("a")
+    cluster.crash("b")
+    cluster.heal()
+    cluster.nodes["b"].disk.restore(Files())
+    del cluster.history[kept_count:]
+    cluster.allows_divergence = True
+    cluster.start("b", overrides_quorum=True)
+    for number in range(new_count):
+        cluster.commit(b"new%d" % number)
+    cluster.start("a")
+    cluster.run_for(2000)
+    cluster.settle()
+    assert cluster.nodes["a"].disk.set_aside_count > 0
+    assert cluster.nodes["a"].replica.application.get_commands() == [
+        command for command, _ in cluster.history
+    ]

@@ -1,0 +1,203 @@
+"""Hosts of one group on one event loop, with real files and real TLS connections."""
+
+import asyncio
+import errno
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+import uvloop
+
+from stickystats.cluster.groups import create_site_directory
+from stickystats.cluster.ports import allocate_ports
+from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.settings import Settings
+from stickystats.runtime.certificates import create_authority
+from stickystats.runtime.config import load_group_config, load_node_config
+from stickystats.runtime.host import Host
+from stickystats.runtime.rpc import GroupClient
+from stickystats.runtime.transport import Transport
+from tests.support.raft_cluster import HashChain
+
+SETTINGS = Settings(checkpoint_bytes=20_000, retained_log_bytes=2000, segment_bytes=10_000)
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.002)
+
+
+class HostGroup:
+    def __init__(self, directory):
+        self.directory = directory / "site"
+        ports = allocate_ports(3)
+        peers = {name: f"127.0.0.1:{port}" for name, port in zip("abc", ports, strict=True)}
+        authority = create_authority("coordinator").certificate
+        create_site_directory(self.directory, "site", peers, {}, authority)
+        self.configs = {
+            name: msgspec.structs.replace(
+                load_node_config(self.directory / name / "node.toml"),
+                witness_path=directory / f"{name}.witness",
+            )
+            for name in peers
+        }
+        self.hosts, self.tasks = {}, {}
+        self.commands = []
+
+    def start(self, name):
+        config = self.configs[name]
+        self.hosts[name] = Host(config, Transport(config), HashChain, settings=SETTINGS)
+        self.tasks[name] = asyncio.create_task(self.hosts[name].run())
+
+    async def stop(self, name):
+        del self.hosts[name]
+        task = self.tasks.pop(name)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled() or task.result()
+
+    async def wait_for_failure(self, name):
+        del self.hosts[name]
+        await asyncio.wait_for(self.tasks.pop(name), 60)
+
+    async def get_leader(self):
+        await wait_until(lambda: any(h.get_state() == "leader" for h in self.hosts.values()))
+        return next(name for name, host in self.hosts.items() if host.get_state() == "leader")
+
+    async def commit(self, commands):
+        leader = self.hosts[await self.get_leader()]
+        leader.wake()
+        for command in commands:
+            leader.group.propose(command)
+        self.commands += commands
+        await wait_until(
+            lambda: all(
+                host.group.is_trusted and host.application.command_count == len(self.commands)
+                for host in self.hosts.values()
+            )
+        )
+        assert all(host.application.get_commands() == self.commands for host in self.hosts.values())
+
+
+def use_group(scenario):
+    """Turn `scenario(group)` into a test on a running group that has checkpointed."""
+
+    async def run_scenario(directory):
+        group = HostGroup(directory)
+        try:
+            for name in group.configs:
+                group.start(name)
+            await group.commit([b"command %d" % number for number in range(300)])
+            await wait_until(
+                lambda: all(host.get_status()["checkpoint_index"] for host in group.hosts.values())
+            )
+            await scenario(group)
+        finally:
+            for name in list(group.tasks):
+                await group.stop(name)
+
+    def test(tmp_path):
+        uvloop.run(run_scenario(tmp_path))
+
+    return test
+
+
+@use_group
+async def test_restart_is_trusted_only_with_its_own_witness_and_a_current_disk(group):
+    config = group.configs["a"]
+    backup_directory = group.directory / "backup"
+    await group.stop("a")
+    shutil.copytree(config.data_directory, backup_directory)
+    group.start("a")
+    assert group.hosts["a"].get_state() == "follower"
+    await group.commit([b"after the backup"])
+
+    await group.stop("a")
+    shutil.rmtree(config.data_directory)
+    backup_directory.rename(config.data_directory)
+    group.start("a")
+    assert group.hosts["a"].get_state() == "recovering"
+    await group.commit([b"after the restore"])
+
+    await group.stop("a")
+    shutil.copytree(config.data_directory, backup_directory)
+    group.configs["a"] = msgspec.structs.replace(config, data_directory=backup_directory)
+    group.start("a")
+    assert group.hosts["a"].get_state() == "recovering"
+    await group.commit([b"in the copy"])
+
+
+@use_group
+async def test_emptied_replica_catches_up_with_large_entries(group):
+    await group.commit([os.urandom(6 << 20), b"small", os.urandom(3 << 20)])
+    await group.stop("b")
+    shutil.rmtree(group.configs["b"].data_directory)
+    group.start("b")
+    await group.commit([b"after the transfer"])
+    assert group.hosts["b"].get_status()["state_transfer_count"] > 0
+
+
+@use_group
+async def test_full_restart_without_witnesses_keeps_every_command(group):
+    await group.commit([b"only in the log"])
+    for name, config in group.configs.items():
+        await group.stop(name)
+        config.witness_path.unlink()
+    for name in group.configs:
+        group.start(name)
+    await group.commit([b"after the reboot"])
+
+
+@use_group
+async def test_damaged_record_stops_the_host_and_the_next_boot_recovers(group):
+    data_directory = group.configs["c"].data_directory
+    with closing(sqlite3.connect(data_directory / "records.sqlite")) as connection, connection:
+        connection.execute("UPDATE contents SET value = x'00'")
+    with pytest.raises(DamagedState):
+        group.hosts["c"].application.get_commands()
+    with pytest.raises(DamagedState):
+        await group.wait_for_failure("c")
+    group.start("c")
+    assert group.hosts["c"].get_state() == "recovering"
+    await group.commit([b"after the damage"])
+    assert list((data_directory / "damaged").glob("*records.sqlite"))
+
+
+@use_group
+async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    hosts = list(group.hosts.values())
+    leader = group.hosts[await group.get_leader()]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "fdatasync", fail_sync)
+        leader.wake()
+        leader.group.propose(b"never synced")
+        results = await asyncio.gather(
+            *map(group.wait_for_failure, group.configs), return_exceptions=True
+        )
+    assert [error.errno for error in results] == [errno.ENOSPC] * 3
+    assert all(host.application.command_count == len(group.commands) for host in hosts)
+
+
+@use_group
+async def test_data_directory_is_locked(group):
+    with pytest.raises(OSError, match="in use by another process"):
+        group.start("a")
+
+
+@use_group
+async def test_leadership_is_handed_over_on_request_and_on_shutdown(group):
+    first_leader = await group.get_leader()
+    async with GroupClient(load_group_config(group.directory)) as client:
+        status = msgspec.msgpack.decode(await client.call_leader("transfer_leadership", b"", 30))
+    assert status["leader"] not in (None, first_leader)
+    second_leader = await group.get_leader()
+    host = group.hosts[second_leader]
+    await group.stop(second_leader)
+    assert host.group.leader_name in group.hosts

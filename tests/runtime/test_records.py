@@ -1,0 +1,137 @@
+import sqlite3
+from contextlib import closing, suppress
+from random import Random
+
+import pytest
+
+from stickystats.consensus.disk import get_first_revision
+from stickystats.consensus.errors import DamagedState, UnsupportedFormat
+from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.runtime.records import RecordDatabase
+
+
+def create_database(directory, on_damage=lambda error: None):
+    directory.mkdir(exist_ok=True)
+    return closing(RecordDatabase(directory, directory / "damaged", on_damage))
+
+
+def create_checkpoint(index):
+    return Checkpoint(index, 1, b"state %d" % index, {"a": b"nonce"}, [(1, 1)])
+
+
+def create_rows(index, records):
+    first_revision = get_first_revision(index)
+    return [Row(first_revision + n, *record) for n, record in enumerate(records.items())]
+
+
+def write_records(database, index, records):
+    database.write_checkpoint(create_checkpoint(index), create_rows(index, records))
+
+
+@pytest.fixture
+def database(tmp_path):
+    with create_database(tmp_path / "data") as database:
+        assert database.open() is None
+        yield database
+
+
+def test_reads_match_a_dictionary_after_reopening(database):
+    random, expected = Random(0), {}
+    for index in range(1, 6):
+        records = {
+            bytes(random.choices(b"\0ab\xff", k=random.randrange(7))): random.randbytes(index - 1)
+            for _ in range(700)
+        }
+        write_records(database, index, records)
+        expected |= records
+    database.close()
+    assert database.open() == create_checkpoint(5)
+    assert all(database.get(key) == value for key, value in expected.items())
+    assert [database.get(key) for key in (b"c", b"\xff" * 9)] == [None, None]
+    for prefix, start in [(b"", b""), (b"a", b""), (b"\xff", b"b"), (b"c", b"")]:
+        assert list(database.scan(prefix, start)) == sorted(
+            item
+            for item in expected.items()
+            if item[0].startswith(prefix) and item[0] >= prefix + start
+        )
+    rows, _ = database.read_chunk(0, 1 << 30)
+    assert len(rows) == len(expected)
+
+
+def test_transfer_follows_overwrites_and_is_invisible_until_installed(database, tmp_path):
+    with create_database(tmp_path / "follower") as follower:
+        follower.open()
+        for target in (database, follower):
+            write_records(target, 1, {b"kept": b"1", b"changed": b"1"})
+        write_records(database, 2, {b"twice": b"2", b"changed": b"2", b"large": bytes(5 << 20)})
+        revision, checkpoint, sent_keys = get_first_revision(2), None, []
+        while checkpoint is None:
+            rows, checkpoint = database.read_chunk(revision, max_bytes=1)
+            follower.stage_rows(revision, rows)
+            sent_keys += [row.key for row in rows]
+            revision = rows[-1].revision + 1 if rows else None
+            if sent_keys == [b"twice"]:
+                write_records(database, 3, {b"twice": b"3"})
+        assert sent_keys == [b"twice", b"changed", b"large", b"twice"]
+        follower.set_pinned(True)
+        follower.install_checkpoint(checkpoint)
+        assert dict(follower.scan(b"", b"")) == {b"kept": b"1", b"changed": b"1"}
+        follower.set_pinned(False)
+        assert list(follower.scan(b"", b"")) == list(database.scan(b"", b""))
+        assert follower.read_chunk(0, 1 << 30) == database.read_chunk(0, 1 << 30)
+
+
+def test_checkpoint_discards_staged_rows(database):
+    database.stage_rows(get_first_revision(1), create_rows(1, {b"staged": b""}))
+    assert database.read_chunk(0, 1000) == ([], None)
+    write_records(database, 2, {b"key": b"value"})
+    assert dict(database.scan(b"", b"")) == {b"key": b"value"}
+
+
+def test_corruption_is_never_served_as_a_value_or_as_absence(tmp_path):
+    random = Random(0)
+    records = {random.randbytes(33): random.randbytes(20) for _ in range(250)}
+    with create_database(tmp_path) as database:
+        database.open()
+        write_records(database, 1, records)
+    path = tmp_path / "records.sqlite"
+    intact = path.read_bytes()
+    detected_count = 0
+    for trial in range(200):
+        data = bytearray(intact)
+        offset = random.randrange(100, len(data))
+        if trial % 5:
+            data[offset] ^= 1 << random.randrange(8)
+        else:
+            data[offset : offset + 512] = random.choice([bytes, random.randbytes])(512)
+        path.write_bytes(data)
+        detected_count += 1
+        with create_database(tmp_path) as database, suppress(DamagedState):
+            assert database.open() == create_checkpoint(1)
+            assert {key: database.get(key) for key in records} == records
+            assert dict(database.scan(b"", b"")) == records
+            assert {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]} == records
+            detected_count -= 1
+    assert detected_count > 80
+
+
+def test_damage_is_reported_and_set_aside(tmp_path):
+    errors = []
+    with create_database(tmp_path, errors.append) as database:
+        database.open()
+        write_records(database, 1, {b"key": b"value"})
+        with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection, connection:
+            connection.execute("UPDATE contents SET value = x'00'")
+        with pytest.raises(DamagedState, match="fails its checksum"):
+            database.get(b"key")
+        assert len(errors) == 1
+        database.set_aside()
+        assert database.open() is None
+    assert list((tmp_path / "damaged").glob("*records.sqlite"))
+
+
+def test_newer_format_is_refused(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 2"):
+        database.open()
