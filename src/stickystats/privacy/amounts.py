@@ -4,6 +4,7 @@ A request's epsilon has at most 12 decimal places, so its cost under a budget in
 epsilon**2 / 2, has at most 25 and is exact.
 """
 
+import math
 import re
 from typing import Literal
 
@@ -70,3 +71,28 @@ def parse_cost(text: str) -> Cost:
 def format_cost(cost: Cost) -> str:
     """Return the text that `parse_cost` reads, such as "rho=1"."""
     return f"{cost.unit}={format_amount(cost.amount)}"
+
+
+def convert_rho(rho: int, delta: float) -> float:
+    """Return an epsilon such that the amount `rho` of zCDP implies (epsilon, delta)-DP.
+
+    This is the conversion of Canonne, Kamath and Steinke (2020), minimised over the Renyi order.
+    It is for display only; no charge depends on it.
+    """
+    if rho < 0 or not 0 < delta < 1:
+        raise ValueError(
+            f"expected rho >= 0 and 0 < delta < 1, got rho={format_amount(rho)}, delta={delta}"
+        )
+    if rho == 0:
+        return 0.0
+    rate, log_inverse_delta = rho / AMOUNT_SCALE, -math.log(delta)
+    # Bisect on the order minus 1 for the zero of the bound's derivative.
+    low, high = 0.0, math.sqrt(log_inverse_delta / rate)
+    for _ in range(64):
+        middle = (low + high) / 2
+        if rate * middle * middle + math.log1p(middle) < log_inverse_delta:
+            low = middle
+        else:
+            high = middle
+    epsilon = (1 + high) * rate + (log_inverse_delta - math.log1p(high)) / high
+    return max(epsilon - math.log1p(1 / high), 0.0)

@@ -76,11 +76,13 @@ def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int
     center = _get_center(columns, _get_positive_total(columns))
     mean = _clip_interval(center, *_solve_fieller(columns, [0.5, 1.0, 0.0], radius), 1.0)
 
-    # The squared deviation from a fixed center is a ratio of linear forms, as a mean is. The center
-    # is estimated from the same sums, which lowers the result by the center's squared error.
+    # The squared deviation from a fixed center is a ratio of linear forms, as a mean is. The true
+    # center is unknown and moves both that ratio and its noise, so the interval is the hull over
+    # the mean's estimate and bounds. One center alone covers as little as 93% near a clamp.
     low, high = _solve_fieller(columns, _get_deviation_weights(center), radius)
-    center_error = np.maximum(mean.high - center, center - mean.low)
-    high = high + center_error * center_error
+    for bound in (mean.low, mean.high):
+        other_low, other_high = _solve_fieller(columns, _get_deviation_weights(bound), radius)
+        low, high = np.minimum(low, other_low), np.maximum(high, other_high)
     variance = _clip_interval(get_variance_fractions(sums), low, high, _MAX_UNIT_VARIANCE)
     return Moments(
         mean.multiply(width),

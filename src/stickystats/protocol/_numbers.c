@@ -7,6 +7,7 @@
 
 #define MAX_COLUMNS 16
 #define MAX_PLACES 64
+#define WORD_SIZE_BYTES 8
 
 typedef struct {
     const char *text;
@@ -17,6 +18,7 @@ typedef struct {
 typedef struct {
     Literal literals[MAX_COLUMNS + 1];
     int places[MAX_COLUMNS];
+    uint64_t divisors[MAX_COLUMNS]; /* 10**places, capped at 10**19, which no magnitude reaches. */
     Py_ssize_t column_count;
     Py_ssize_t max_row_size_bytes;
 } RowFormat;
@@ -26,22 +28,41 @@ static inline char *write_literal(char *output, Literal literal) {
     return output;
 }
 
-static inline char *write_number(char *output, int64_t value, int places) {
+/* Writes value < 10**8, zero-padded to min_digits in [1, 8], and stores WORD_SIZE_BYTES bytes.
+ * It has no branch, because a branch on the length of noisy values is mispredicted: one word is
+ * split into 2, 4 and 8 lanes by reciprocal multiplication, most significant digit lowest. */
+static inline char *write_word(char *output, uint32_t value, int min_digits) {
+    uint64_t lanes = value / 10000 | (uint64_t)(value % 10000) << 32;
+    uint64_t quotients = (lanes * 10486 >> 20) & UINT64_C(0x0000007F0000007F);
+    lanes = quotients | (lanes - quotients * 100) << 16;
+    quotients = (lanes * 103 >> 10) & UINT64_C(0x000F000F000F000F);
+    lanes = quotients | (lanes - quotients * 10) << 8;
+    int skipped_bits = __builtin_ctzll(lanes | UINT64_C(1) << (64 - 8 * min_digits)) & ~7;
+    lanes = (lanes | UINT64_C(0x3030303030303030)) >> skipped_bits;
+#if __BYTE_ORDER__ == __ORDER_BIG_ENDIAN__
+    lanes = __builtin_bswap64(lanes);
+#endif
+    memcpy(output, &lanes, WORD_SIZE_BYTES);
+    return output + WORD_SIZE_BYTES - skipped_bits / 8;
+}
+
+static char *write_digits(char *output, uint64_t value, int min_digits) {
+    if (value < 100000000 && min_digits <= 8) return write_word(output, value, min_digits);
+    output = write_digits(output, value / 100000000, min_digits > 8 ? min_digits - 8 : 1);
+    return write_word(output, value % 100000000, 8);
+}
+
+static inline char *write_number(char *output, int64_t value, int places, uint64_t divisor) {
     if (value == INT64_MIN) return write_literal(output, (Literal){"null", 4});
-    uint64_t magnitude = value < 0 ? -(uint64_t)value : (uint64_t)value;
+    uint64_t magnitude = llabs(value);
     *output = '-';
     output += value < 0;
-    for (; places > 1 && magnitude % 10 == 0; places--) magnitude /= 10;
-
-    char digits[MAX_PLACES + 24];
-    char *const end = digits + sizeof digits;
-    char *start = end;
-    for (int index = 0; index < places; index++, magnitude /= 10) *--start = '0' + magnitude % 10;
-    if (places > 0) *--start = '.';
-    do {
-        *--start = '0' + magnitude % 10;
-    } while (magnitude /= 10);
-    return write_literal(output, (Literal){start, end - start});
+    if (places == 0) return write_digits(output, magnitude, 1);
+    char *point = write_digits(output, magnitude / divisor, 1);
+    *point = '.';
+    output = write_digits(point + 1, magnitude % divisor, places);
+    while (output > point + 2 && output[-1] == '0') output--;
+    return output;
 }
 
 static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
@@ -54,7 +75,7 @@ static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
             memcpy(&value, table, sizeof value);
             table += sizeof value;
             output = write_literal(output, format->literals[column]);
-            output = write_number(output, value, format->places[column]);
+            output = write_number(output, value, format->places[column], format->divisors[column]);
         }
         output = write_literal(output, format->literals[format->column_count]);
     }
@@ -72,6 +93,10 @@ static int parse_format(Literal template, Literal places, RowFormat *format) {
         const char *placeholder = memchr(start, '%', end - start);
         format->places[column] = (uint8_t)places.text[column];
         if (placeholder == NULL || format->places[column] > MAX_PLACES) goto invalid;
+        format->divisors[column] = 1;
+        for (int index = 0; index < format->places[column] && index < 19; index++) {
+            format->divisors[column] *= 10;
+        }
         format->literals[column] = (Literal){start, placeholder - start};
         format->max_row_size_bytes += format->places[column] + 22;
         start = placeholder + 1;
@@ -92,8 +117,8 @@ static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
         return PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
                             table->len, row_size_bytes);
     }
-    if (row_count > (PY_SSIZE_T_MAX - 2) / format->max_row_size_bytes) return PyErr_NoMemory();
-    char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2);
+    if (row_count > PY_SSIZE_T_MAX / 2 / format->max_row_size_bytes) return PyErr_NoMemory();
+    char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2 + WORD_SIZE_BYTES);
     if (buffer == NULL) return PyErr_NoMemory();
     char *end = write_rows(buffer, table->buf, row_count, format);
     PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);

@@ -25,7 +25,9 @@ from stickystats.query.identity import get_network_snapshot_id, get_release_id, 
 from stickystats.query.statistic import Statistic, decode_statistic
 
 DOCUMENT_FORMAT = 1
+# Noisy digits have few useful matches: a small hash table halves the time for 3% more bytes.
 _COMPRESSION_LEVEL = 1
+_COMPRESSION_HASH_LOG = 10
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -109,8 +111,10 @@ def assemble_document(job: AssemblyJob) -> bytes:
     document = _render_document(
         roster, identifiers, sites, job.definitions, statistics, site_values
     )
-    compressor = zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL, write_checksum=True)
-    return compressor.compress(document)
+    parameters = zstandard.ZstdCompressionParameters.from_level(
+        _COMPRESSION_LEVEL, hash_log=_COMPRESSION_HASH_LOG, write_checksum=1
+    )
+    return zstandard.ZstdCompressor(compression_params=parameters).compress(document)
 
 
 def expand_document(stored: bytes) -> bytes:

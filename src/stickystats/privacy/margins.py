@@ -1,0 +1,41 @@
+"""Resolves a requested margin to a cost on a fixed grid, so that similar requests share a draw.
+
+The grid is frozen: another grid would turn a repeated request into a new, charged statistic.
+"""
+
+from bisect import bisect_left
+
+from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, format_cost
+from stickystats.privacy.intervals import get_count_margin
+
+# Ten preferred numbers per decade, in hundredths. Adjacent costs differ by at most 28%.
+_SIGNIFICANDS = (100, 125, 160, 200, 250, 320, 400, 500, 630, 800)
+_MIN_AMOUNT = AMOUNT_SCALE // 10**12
+
+# Every such number from 1e-12 to 80 that has at most 12 decimal places, ascending.
+COST_GRID = tuple(
+    amount
+    for exponent in range(14)
+    for significand in _SIGNIFICANDS
+    if (amount := _MIN_AMOUNT * 10**exponent * significand // 100) % _MIN_AMOUNT == 0
+)
+
+
+def resolve_margin(margin: int, unit: Unit, site_count: int) -> Cost:
+    """Return the cheapest cost on the grid whose pooled counts have a margin of at most `margin`.
+
+    Raises ValueError for a margin below 1: noise would then be absent from most counts.
+    """
+    if margin < 1:
+        raise ValueError(f"margin={margin} must be at least 1")
+    index = bisect_left(
+        COST_GRID,
+        True,
+        key=lambda amount: get_count_margin(Cost(unit, amount), site_count) <= margin,
+    )
+    if index == len(COST_GRID):
+        raise ValueError(
+            f"margin={margin} over {site_count} sites costs more than "
+            f"{format_cost(Cost(unit, COST_GRID[-1]))}"
+        )
+    return Cost(unit, COST_GRID[index])
