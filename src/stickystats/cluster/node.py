@@ -14,20 +14,27 @@ import resource
 import signal
 import struct
 import sys
+import time
 from collections.abc import Coroutine
 from pathlib import Path
 
 import uvloop
 
+from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
 from stickystats.runtime.logs import configure_logging
 
 LOCK_NAME = "node.lock"
 MAX_OPEN_FILES = 65536
+RESTART_DELAY_S = 0.5
 
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
 logger = logging.getLogger("stickystats.node")
+
+
+def get_node_command(config_path: Path) -> list[str]:
+    return [sys.executable, "-P", "-m", "stickystats.cluster.node", str(config_path)]
 
 
 def get_node_pid(config_path: Path) -> int | None:
@@ -52,7 +59,7 @@ def run_node(config_path: Path) -> int:
     """Run the replica until SIGTERM or SIGINT, and return the exit status."""
     config = load_node_config(config_path)
     os.umask(0o077)
-    _acquire_lock(config_path.resolve(), config.name)
+    lock_descriptor = _acquire_lock(config_path.resolve(), config.name)
     raise_open_file_limit()
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
@@ -61,6 +68,11 @@ def run_node(config_path: Path) -> int:
         service = _create_service(config)
         gc.freeze()  # Keeps the imported modules out of every later collection.
         uvloop.run(_run_until_signal(service))
+    except DamagedState as error:
+        logger.error("restarting to recover from the group: %s", error)
+        time.sleep(RESTART_DELAY_S)
+        os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.
+        os.execv(sys.executable, get_node_command(config_path))
     except Exception as error:
         logger.critical("replica failed: %s", error, exc_info=not isinstance(error, ConfigError))
         return 1
@@ -68,13 +80,14 @@ def run_node(config_path: Path) -> int:
     return 0
 
 
-def _acquire_lock(config_path: Path, name: str) -> None:
+def _acquire_lock(config_path: Path, name: str) -> int:
     descriptor = os.open(config_path.with_name(LOCK_NAME), os.O_RDWR | os.O_CREAT, 0o600)
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except (BlockingIOError, PermissionError):
         pid = get_node_pid(config_path)
         raise ConfigError(f"replica {name} is already running, with pid {pid}") from None
+    return descriptor
 
 
 def _create_service(config: NodeConfig) -> Coroutine[None, None, None]:

@@ -6,14 +6,13 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
 import uvloop
 
-from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.node import get_node_command, get_node_pid
 from stickystats.cluster.ports import can_bind
 from stickystats.cluster.status import (
     Node,
@@ -141,7 +140,7 @@ def _spawn_node(node: Node) -> subprocess.Popen[bytes]:
     log_descriptor = os.open(node.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
     with open(log_descriptor, "ab") as log_file:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "stickystats.cluster.node", str(node.config_path)],
+            get_node_command(node.config_path),
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
