@@ -1,0 +1,80 @@
+"""The analyst's and the administrator's commands, against a cluster of real processes."""
+
+import csv
+import json
+
+import pytest
+
+from tests.support.network import run_command, start_network
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("commands")
+    with start_network(directory, replica_count=1, coordinator_count=1) as network:
+        network.publish_all()
+        yield network
+
+
+@pytest.fixture(autouse=True)
+def set_config_variable(network, monkeypatch):
+    monkeypatch.setenv("STICKYSTATS_CONFIG", str(network.client_config_path))
+
+
+def test_json_output_is_the_exact_document(network, tmp_path):
+    statistic = {"kind": "count", "where": "age >= 65", "rho": 0.01}
+    expected = network.request_release([statistic])
+    path = tmp_path / "request.json"
+    path.write_text(json.dumps({"dataset": "patients", "statistics": [statistic]}))
+    for arguments in (
+        ["count", "patients", "--where", "age > 64", "--rho", "0.01"],
+        ["release", path],
+        ["show", expected.json()["id"]],
+    ):
+        assert run_command(*arguments, "--json").stdout.encode() == expected.body
+
+
+def test_histogram_table_and_csv(network):
+    arguments = ["histogram", "patients", "--by", "sex", "--by", "age=0,65,121", "--rho", "0.01"]
+    result = json.loads(run_command(*arguments, "--json").stdout)["statistics"][0]
+    rows = list(csv.DictReader(run_command(*arguments, "--csv").stdout.splitlines()))
+    assert (rows[1]["age"], rows[1]["sex"]) == ("[0, 65)", "male")
+    assert [int(row["site-02"]) for row in rows] == result["sites"]["site-02"]["values"]
+    line = run_command(*arguments).stdout.splitlines()[4]
+    assert line.split()[2:4] == ["male", f"{result['pooled'][1]['estimate']:,}"]
+
+
+@pytest.mark.parametrize("kind", ["mean", "variance"])
+def test_moments(kind):
+    arguments = [kind, "patients", "bmi", "--lower", "15", "--upper", "45.5", "--rho", "0.01"]
+    lines = run_command(*arguments, "--case", "age < 18", "--sites").stdout.splitlines()
+    assert lines[0] == f"{kind} of bmi, rho 0.01"
+    assert lines[1].split() == ["case", "estimate", "low", "high", "site-01", "site-02"]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_status", "expected_text"),
+    [
+        (["--rho", "5"], 3, "budget_exceeded: needs rho 5"),
+        (["--rho", "0.1", "--where", "agee > 1"], 1, "did you mean 'age'"),
+        (["--rho", "0.1", "--config", "absent.toml"], 1, "absent.toml"),
+        (["--rho", "0.1", "--json", "--csv"], 2, "exclude each other"),
+    ],
+)
+def test_errors_have_an_exit_status_and_a_message(options, expected_status, expected_text):
+    result = run_command("count", "patients", *options, check=False)
+    assert (result.returncode, result.stdout) == (expected_status, "")
+    assert expected_text in result.stderr and "Traceback" not in result.stderr
+
+
+def test_administration(network):
+    def run_json(*arguments):
+        return json.loads(run_command("analyst", *arguments, "--json").stdout)
+
+    token = run_json("create", "ada", "--quota", "patients=0.5")["token"]
+    assert network.create_client(token=token).get_analyst().name == "ada"
+    assert "0.5" in run_command("analyst", "list").stdout
+    assert run_json("quota", "ada", "patients=none")["quota"]["patients"]["total"] is None
+    assert run_json("token", "ada")["token"] != token
+    assert run_json("revoke", "ada")["is_revoked"]
+    assert "site-02" in run_command("datasets").stdout
