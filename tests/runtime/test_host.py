@@ -153,6 +153,19 @@ async def test_full_restart_without_witnesses_keeps_every_command(group):
 
 
 @use_group
+async def test_torn_tail_is_copied_aside_after_a_reboot(group):
+    config = group.configs["a"]
+    await group.stop("a")
+    config.witness_path.unlink()
+    with max((config.data_directory / "log").iterdir()).open("ab") as file:
+        file.write(b"torn write")
+    group.start("a")
+    await group.commit([b"after the reboot"])
+    (copy_path,) = (config.data_directory / "damaged").iterdir()
+    assert copy_path.read_bytes().endswith(b"torn write")
+
+
+@use_group
 async def test_damaged_record_stops_the_host_and_the_next_boot_recovers(group):
     data_directory = group.configs["c"].data_directory
     with closing(sqlite3.connect(data_directory / "records.sqlite")) as connection, connection:

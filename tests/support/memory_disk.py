@@ -123,6 +123,9 @@ class MemorySegments:
     def delete(self, number):
         self._disk.perform_write(lambda: self._files.segments.pop(number))
 
+    def save_copy(self, number):
+        self._disk.perform_write(lambda: None)
+
     def set_aside(self, number):
         self._disk.set_aside_count += 1
         self.delete(number)

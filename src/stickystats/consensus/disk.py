@@ -45,6 +45,9 @@ class Segments(Protocol):
 
     def delete(self, number: int) -> None: ...
 
+    def save_copy(self, number: int) -> None:
+        """Keep a copy of a segment's bytes for the operator."""
+
     def set_aside(self, number: int) -> None:
         """Remove a segment from the log but keep its bytes for the operator."""
 

@@ -136,12 +136,12 @@ class Recovery:
             disk.witness.write(b"")
         if self.damage:
             logger.error("%s; setting the damaged files aside and recovering", self.damage)
-        # Only the witness can prove that a torn tail was never acknowledged.
-        keeps_old_segments = self.damage or (self._has_torn_tail and not self.is_trusted)
-        if keeps_old_segments:
             number, self._end_offset, self._start_indexes = number + 1, 0, {}
             after_index = log.base_index
         elif numbers:
+            # Only the witness can prove that a torn tail was never acknowledged.
+            if self._has_torn_tail and not self.is_trusted:
+                disk.segments.save_copy(number)
             disk.segments.truncate(number, self._end_offset)
         self.writer = SegmentWriter(
             disk.segments, settings.segment_bytes, self._start_indexes, number, self._end_offset
@@ -156,7 +156,7 @@ class Recovery:
             log.get_entries(after_index),
         )
         self.writer.write_batch(self.batch)
-        for old_number in numbers if keeps_old_segments else ():
+        for old_number in numbers if self.damage else ():
             disk.segments.set_aside(old_number)
         if self._is_database_damaged:
             disk.database.set_aside()

@@ -84,6 +84,14 @@ class SegmentFiles:
         self._get_path(number).unlink()
         sync_directory(self._directory)
 
+    def save_copy(self, number: int) -> None:
+        path = self._get_path(number).with_suffix(".torn")
+        with path.open("wb") as file:
+            file.write(self.read(number))
+            file.flush()
+            os.fsync(file.fileno())
+        set_aside_file(path, self._damaged_directory)
+
     def set_aside(self, number: int) -> None:
         set_aside_file(self._get_path(number), self._damaged_directory)
 
