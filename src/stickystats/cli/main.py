@@ -16,16 +16,19 @@ COMMAND_MODULES = {
     "analyst": "administration",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("demo", "analyst")
+TOP_LEVEL_MODULES = ("analyst", "demo")
 
 
 def create_app(command: str | None = None) -> typer.Typer:
-    """Return the application, with the group `command` alone if there is such a group."""
+    """Return the application, without the modules that `command` does not need."""
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_handle_global_options)
     if command not in COMMAND_MODULES:
         for module_name in TOP_LEVEL_MODULES:
-            app.add_typer(import_module(f"stickystats.cli.{module_name}").app)
+            module_app = import_module(f"stickystats.cli.{module_name}").app
+            app.add_typer(module_app)
+            if command and any(item.name == command for item in module_app.registered_commands):
+                return app
     for name, module_name in COMMAND_MODULES.items():
         if command == name or command not in COMMAND_MODULES:
             app.add_typer(import_module(f"stickystats.cli.{module_name}").app, name=name)
