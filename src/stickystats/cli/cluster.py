@@ -15,8 +15,6 @@ Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one
 NodeOption = Annotated[str | None, typer.Option(help="Only the replica with this name.")]
 HostOption = Annotated[str | None, typer.Option(help="Only the replicas on this host.")]
 
-_STATE_STYLES = {"leader": "bold green", "follower": "green", "recovering": "yellow", "down": "red"}
-
 
 @app.command("init")
 def create_cluster(
@@ -99,23 +97,20 @@ def show_status(
 
 
 def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
-    from rich.console import Console
-    from rich.table import Table
-    from rich.text import Text
+    from stickystats.cli.output import print_table
 
-    table = Table("Replica", "State", "Pid", "Address", "Term", "Commit index", box=None)
-    for status in statuses:
-        is_unresponsive = status.state == "down" and status.pid is not None
-        state = "down (unresponsive)" if is_unresponsive else status.state
-        numbers = (str(status.details.get(key, "")) for key in ("term", "commit_index"))
-        table.add_row(
-            Text(status.name),
-            Text(state, _STATE_STYLES[status.state]),
-            str(status.pid or ""),
-            Text(status.address),
-            *numbers,
+    rows = [
+        (
+            status.name,
+            "down (unresponsive)" if status.state == "down" and status.pid else status.state,
+            status.address,
+            str(status.pid or "-"),
+            status.details.get("term"),
+            status.details.get("commit_index"),
         )
-    Console().print(table)
+        for status in statuses
+    ]
+    print_table(("replica", "state", "address", "pid", "term", "commit index"), rows, text_count=3)
     groups = dict.fromkeys(status.group for status in statuses)
     led_groups = {status.group for status in statuses if status.state == "leader"}
     up_count = sum(status.state != "down" for status in statuses)

@@ -66,8 +66,9 @@ def create_site_directory(
     authority = _create_group(directory, name, "site", peers)
     keys = generate_site_keys()
     keys_file = write_private_file(directory / "site.keys", encode_site_keys(keys))
-    coordinator_authority_file = directory / "coordinator-authority.pem"
-    coordinator_authority_file.write_bytes(coordinator_authority)
+    coordinator_authority_file = write_private_file(
+        directory / "coordinator-authority.pem", coordinator_authority
+    )
     for replica in peers:
         create_replica_directory(
             directory / replica,

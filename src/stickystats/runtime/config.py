@@ -7,6 +7,7 @@ import os
 import tomllib
 from pathlib import Path
 from typing import Literal, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -17,6 +18,11 @@ GROUP_CONFIG_NAME = "group.toml"
 
 Role = Literal["site", "coordinator"]
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
+
+_ROLE_FIELDS = {
+    "site": ("coordinator_authority_file", "keys_file"),
+    "coordinator": ("site_address", "api_address"),
+}
 
 
 class ConfigError(ValueError):
@@ -59,8 +65,16 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise ValueError(f"group {self.group!r} is not valid for role {self.role!r}")
         if not 0 <= self.fault_rate < 1:
             raise ValueError(f"fault_rate must be in [0, 1), got {self.fault_rate}")
-        for address in (*self.peers.values(), *self.coordinators.values()):
+        if missing := [name for name in _ROLE_FIELDS[self.role] if getattr(self, name) is None]:
+            raise ValueError(f"role {self.role!r} requires {', '.join(missing)}")
+        listen_addresses = filter(None, (self.site_address, self.api_address))
+        for address in (*self.peers.values(), *self.coordinators.values(), *listen_addresses):
             parse_address(address)
+        if self.proxy is not None:
+            url = urlsplit(self.proxy)
+            if url.scheme != "http" or not url.hostname or url.port == 0:
+                # The value is omitted because it may hold a password.
+                raise ValueError("proxy must be http://[USER:PASSWORD@]HOST[:PORT]")
 
     def get_bind_address(self, address: str) -> tuple[str, int]:
         """Return the (host, port) to listen on for the advertised `address`."""

@@ -1,0 +1,432 @@
+"""Real transports on loopback, in one process."""
+
+import asyncio
+import functools
+import ssl
+import struct
+
+import msgspec
+import pytest
+import uvloop
+
+from stickystats.cluster import groups
+from stickystats.cluster.ports import allocate_ports
+from stickystats.consensus.interface import Peer
+from stickystats.runtime import connection as connection_module
+from stickystats.runtime.certificates import create_authority, get_serial, issue_certificate
+from stickystats.runtime.config import (
+    ConfigError,
+    load_group_config,
+    load_node_config,
+    parse_address,
+)
+from stickystats.runtime.connection import (
+    Connection,
+    HandshakeError,
+    Hello,
+    create_tls_context,
+    dial_connection,
+)
+from stickystats.runtime.rpc import GroupClient, NotLeader, RpcError, RpcUnavailable
+from stickystats.runtime.transport import MAX_CONNECTIONS_PER_SITE, Transport
+
+TIMEOUT_S = 30
+COORDINATOR = Peer("coordinator", "coordinator-r1")
+SITE = Peer("site-01", "site-01-r1")
+
+
+class RecordingListener:
+    def __init__(self):
+        self.events = asyncio.Queue()
+
+    def record_event(self, source, value):
+        self.events.put_nowait((source, value))
+
+    on_replica_message = on_replica_connection = record_event
+    on_peer_message = on_peer_connection = record_event
+
+    async def expect_events(self, *events):
+        assert [await self.events.get() for _ in events] == list(events)
+
+
+class Deployment:
+    """One coordinator replica and two sites of two replicas."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.transports = []
+        addresses = (f"127.0.0.1:{port}" for port in allocate_ports(7))
+        coordinator = groups.CoordinatorAddresses(*(next(addresses) for _ in range(3)))
+        self.site_address = coordinator.site
+        authority = groups.create_coordinator_directory(
+            directory / "coordinator", {COORDINATOR.replica: coordinator}, has_api_tls=False
+        )
+        self.authorities = {}
+        for site in ("site-01", "site-02"):
+            peers = {name: next(addresses) for name in groups.get_replica_names(site, 2)}
+            _, self.authorities[site] = groups.create_site_directory(
+                directory / site, site, peers, {COORDINATOR.replica: coordinator.site}, authority
+            )
+
+    def load_config(self, name):
+        return load_node_config(self.directory / name.rpartition("-")[0] / name / "node.toml")
+
+    def get_address(self, name):
+        return self.load_config(name).peers[name]
+
+    async def start_node(self, name, **overrides):
+        transport = Transport(msgspec.structs.replace(self.load_config(name), **overrides))
+        self.transports.append(transport)
+        listener = RecordingListener()
+        await transport.start(listener)
+        return transport, listener
+
+    async def start_coordinator(self):
+        transport, listener = await self.start_node(COORDINATOR.replica)
+        transport.set_site_authorities(self.authorities)
+        await asyncio.sleep(0)  # The site port starts to listen.
+        return transport, listener
+
+    def create_context(self, issuer, group, name, trusted_group):
+        """Return a client context with a leaf for `group`/`name` from the authority `issuer`."""
+        if isinstance(issuer, str):
+            issuer = groups.read_authority(self.directory / issuer)
+        files = self.directory / "test.pem", self.directory / "test.key"
+        groups.write_credentials(issue_certificate(issuer, group, name), *files)
+        authority_file = self.directory / trusted_group / "authority.pem"
+        return create_tls_context(*files, authority_file, is_server=False)
+
+    def create_client(self, group):
+        return GroupClient(load_group_config(self.directory / group))
+
+
+def run_in_loop(test):
+    @functools.wraps(test)
+    def run_test(deployment, **arguments):
+        async def run_with_timeout():
+            try:
+                await asyncio.wait_for(test(deployment, **arguments), TIMEOUT_S)
+            finally:
+                for transport in deployment.transports:
+                    transport.close()
+
+        uvloop.run(run_with_timeout())
+
+    return run_test
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    return Deployment(tmp_path)
+
+
+async def dial(address, context, channel):
+    connection = Connection(lambda _: None, channel)
+    await dial_connection(connection, address, context)
+    return connection
+
+
+async def echo_payload(payload):
+    return payload
+
+
+@run_in_loop
+async def test_replicas_exchange_ordered_frames_of_any_size(deployment):
+    first, first_listener = await deployment.start_node("site-01-r1")
+    second, second_listener = await deployment.start_node("site-01-r2")
+    await first_listener.expect_events(("site-01-r2", True))
+    await second_listener.expect_events(("site-01-r1", True))
+    payloads = [bytes([size % 251]) * size for size in (0, 1, 16_381, 3, 5_000_000, *range(2000))]
+    for payload in payloads:
+        first.send_to_replica("site-01-r2", payload)
+    second.send_to_replica("site-01-r1", b"reply")
+    await second_listener.expect_events(*(("site-01-r1", payload) for payload in payloads))
+    await first_listener.expect_events(("site-01-r2", b"reply"))
+
+
+@run_in_loop
+async def test_frames_survive_every_split_of_the_stream(deployment):
+    payloads = [b"", b"a", b"bcdefg"]
+    stream = b"".join(struct.pack("<I", len(payload)) + payload for payload in payloads)
+    for chunk_bytes in range(1, len(stream) + 1):
+        connection, frames = Connection(lambda _: None), []
+        connection.on_frame = frames.append
+        for offset in range(0, len(stream), chunk_bytes):
+            connection.data_received(stream[offset : offset + chunk_bytes])
+        assert frames == payloads
+
+
+@pytest.mark.parametrize("names", [("site-01-r1", "site-01-r2"), ("site-01-r2", "site-01-r1")])
+@run_in_loop
+async def test_closed_connection_is_reported_and_reestablished(deployment, names):
+    survivor, listener = await deployment.start_node(names[0])
+    for _ in range(2):
+        restarted, restarted_listener = await deployment.start_node(names[1])
+        await listener.expect_events((names[1], True))
+        survivor.send_to_replica(names[1], b"after")
+        await restarted_listener.expect_events((names[0], True), (names[0], b"after"))
+        restarted.close()
+        await listener.expect_events((names[1], False))
+        survivor.send_to_replica(names[1], b"dropped")
+
+
+@run_in_loop
+async def test_send_buffer_and_frame_size_are_bounded(deployment, monkeypatch):
+    monkeypatch.setattr(connection_module, "MAX_GROUP_FRAME_BYTES", 1000)
+    first, first_listener = await deployment.start_node("site-01-r1")
+    _, second_listener = await deployment.start_node("site-01-r2")
+    await first_listener.expect_events(("site-01-r2", True))
+    for payload in (bytes(1001), bytes(1000), b"over the buffer bound"):
+        first.send_to_replica("site-01-r2", payload)
+    first.flush()
+    first.send_to_replica("site-01-r2", b"last")
+    await second_listener.expect_events(
+        *(("site-01-r1", value) for value in (True, bytes(1000), b"last"))
+    )
+
+
+@run_in_loop
+async def test_site_dials_coordinator_until_its_authority_is_removed(deployment):
+    site, site_listener = await deployment.start_node(SITE.replica)
+    coordinator, coordinator_listener = await deployment.start_coordinator()
+    await site_listener.expect_events((COORDINATOR, True))
+    site.send_to_peer(COORDINATOR, b"vote")
+    await coordinator_listener.expect_events((SITE, True), (SITE, b"vote"))
+    coordinator.set_site_authorities({"site-02": deployment.authorities["site-02"]})
+    await coordinator_listener.expect_events((SITE, False))
+    await site_listener.expect_events((COORDINATOR, False))
+    context = deployment.create_context("site-01", *SITE, "coordinator")
+    with pytest.raises(HandshakeError, match="not certified by the authority of site-01"):
+        await dial(deployment.site_address, context, "peer")
+    coordinator.set_site_authorities(deployment.authorities)
+    await coordinator_listener.expect_events((SITE, True))
+
+
+@pytest.mark.parametrize(
+    ("issuer", "group", "name", "channel"),
+    [
+        ("site-02", "site-01", "site-01-r1", "peer"),
+        ("site-02", "coordinator", "coordinator-r1", "peer"),
+        ("coordinator", "site-01", "site-01-r1", "peer"),
+        (create_authority("site-01"), "site-01", "site-01-r1", "peer"),
+        ("site-01", "site-01", "admin", "peer"),
+        ("site-01", "site-01", "site-01-r1", "rpc"),
+        ("site-01", "site-01", "site-01-r1", "replica"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "unregistered",
+)
+@run_in_loop
+async def test_site_port_refuses(deployment, issuer, group, name, channel):
+    _, listener = await deployment.start_coordinator()
+    context = deployment.create_context(issuer, group, name, "coordinator")
+    with pytest.raises(HandshakeError):
+        await dial(deployment.site_address, context, channel)
+    assert listener.events.empty()
+
+
+@pytest.mark.parametrize(
+    ("issuer", "group", "name", "channel"),
+    [
+        ("coordinator", "site-01", "site-01-r1", "replica"),
+        ("coordinator", "site-01", "admin", "rpc"),
+        ("site-02", "site-02", "admin", "rpc"),
+        ("site-01", "site-02", "admin", "rpc"),
+        ("site-01", "site-01", "admin", "replica"),
+        ("site-01", "site-01", "site-01-r0", "replica"),
+        ("site-01", "site-01", "site-01-r1", "peer"),
+    ],
+)
+@run_in_loop
+async def test_group_port_refuses(deployment, issuer, group, name, channel):
+    _, listener = await deployment.start_node("site-01-r2")
+    context = deployment.create_context(issuer, group, name, "site-01")
+    with pytest.raises(HandshakeError):
+        await dial(deployment.get_address("site-01-r2"), context, channel)
+    assert listener.events.empty()
+
+
+@run_in_loop
+async def test_client_without_certificate_receives_nothing(deployment):
+    await deployment.start_coordinator()
+    context = ssl.create_default_context(cafile=deployment.directory / "coordinator/authority.pem")
+    context.check_hostname = False
+    for address in (deployment.site_address, deployment.get_address(COORDINATOR.replica)):
+        reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
+        hello = msgspec.msgpack.encode(Hello(connection_module.WIRE_VERSION, "rpc"))
+        writer.write(struct.pack("<I", len(hello)) + hello)
+        (result,) = await asyncio.gather(reader.read(), return_exceptions=True)
+        assert result == b"" or isinstance(result, OSError)
+        writer.close()
+
+
+@pytest.mark.parametrize(
+    ("frame", "expected"),
+    [
+        (msgspec.msgpack.encode(Hello(2, "peer")), b"wire version 2 is not 1"),
+        (b"\xc1", b"malformed"),
+        (bytes(connection_module.MAX_HELLO_BYTES + 1), b""),
+    ],
+    ids=["newer version", "malformed", "too large"],
+)
+@run_in_loop
+async def test_invalid_hello_closes_the_connection(deployment, frame, expected):
+    _, listener = await deployment.start_coordinator()
+    context = deployment.create_context("site-01", *SITE, "coordinator")
+    address = parse_address(deployment.site_address)
+    reader, writer = await asyncio.open_connection(*address, ssl=context)
+    writer.write(struct.pack("<I", len(frame)) + frame)
+    assert expected in await reader.read()
+    assert listener.events.empty()
+    writer.close()
+
+
+@run_in_loop
+async def test_authority_must_name_the_site_that_registers_it(deployment):
+    deployment.authorities["site-01"] = deployment.authorities["site-02"]
+    await deployment.start_coordinator()
+    context = deployment.create_context("site-02", *SITE, "coordinator")
+    with pytest.raises(HandshakeError, match="not certified"):
+        await dial(deployment.site_address, context, "peer")
+
+
+@run_in_loop
+async def test_site_connections_are_bounded_and_replaced_by_name(deployment):
+    coordinator, _ = await deployment.start_coordinator()
+
+    async def dial_as(name):
+        context = deployment.create_context("site-01", "site-01", name, "coordinator")
+        return await dial(deployment.site_address, context, "peer")
+
+    for index in (*range(MAX_CONNECTIONS_PER_SITE), 0):
+        await dial_as(f"replica-{index}")
+    with pytest.raises(HandshakeError, match="16 connections"):
+        await dial_as("another")
+    assert len(coordinator.get_connected_peers()) == MAX_CONNECTIONS_PER_SITE
+
+
+@run_in_loop
+async def test_dialer_checks_the_name_of_the_acceptor(deployment):
+    await deployment.start_node("site-01-r2")
+    config = load_group_config(deployment.directory / "site-01")
+    peers = {"site-01-r1": config.peers["site-01-r2"]}
+    async with GroupClient(msgspec.structs.replace(config, peers=peers)) as client:
+        with pytest.raises(RpcUnavailable, match="expected site-01/site-01-r1"):
+            await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
+
+
+@run_in_loop
+async def test_revoked_certificate_is_disconnected_and_refused(deployment):
+    first, listener = await deployment.start_node("site-01-r1")
+    await deployment.start_node("site-01-r2")
+    await listener.expect_events(("site-01-r2", True))
+    paths = ("site-01/admin.pem", "site-01/site-01-r2/certificate.pem")
+    serials = {get_serial((deployment.directory / path).read_bytes()) for path in paths}
+    async with deployment.create_client("site-01") as client:
+        await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
+        first.set_revoked_serials({"site-01": serials})
+        await listener.expect_events(("site-01-r2", False))
+        with pytest.raises(RpcUnavailable):
+            await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
+        with pytest.raises(RpcUnavailable, match="revoked"):
+            await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
+    with pytest.raises(RpcUnavailable, match="revoked"):
+        await first.call_replica("site-01-r2", "connections", b"", TIMEOUT_S)
+
+
+@run_in_loop
+async def test_site_dials_through_a_connect_proxy(deployment):
+    requests = []
+
+    async def copy_stream(reader, writer):
+        while data := await reader.read(65536):
+            writer.write(data)
+
+    async def serve_tunnel(reader, writer):
+        requests.append(await reader.readuntil(b"\r\n\r\n"))
+        if len(requests) == 1:
+            writer.write(b"HTTP/1.1 503 Service Unavailable\r\n\r\n")
+        else:
+            upstream = await asyncio.open_connection(*parse_address(deployment.site_address))
+            writer.write(b"HTTP/1.1 200 Connection established\r\n\r\n")
+            copies = copy_stream(reader, upstream[1]), copy_stream(upstream[0], writer)
+            await asyncio.gather(*copies, return_exceptions=True)
+        writer.close()
+
+    _, listener = await deployment.start_coordinator()
+    server = await asyncio.start_server(serve_tunnel, "127.0.0.1", 0)
+    proxy = f"http://user:p%40ss@127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    await deployment.start_node(SITE.replica, proxy=proxy)
+    await listener.expect_events((SITE, True))
+    server.close()
+    assert len(requests) == 2
+    assert requests[1].startswith(f"CONNECT {deployment.site_address} HTTP/1.1\r\n".encode())
+    assert b"Proxy-Authorization: Basic dXNlcjpwQHNz\r\n" in requests[1]
+
+
+@run_in_loop
+async def test_port_in_use_is_reported(deployment):
+    await deployment.start_node("site-01-r1")
+    with pytest.raises(ConfigError, match=r"cannot listen on 127.0.0.1:.*in use"):
+        await deployment.start_node("site-01-r1")
+
+
+@run_in_loop
+async def test_rpc_returns_results_and_errors(deployment):
+    async def raise_error(payload):
+        raise RpcError("the budget is too low") if payload else KeyError("bug")
+
+    first, _ = await deployment.start_node("site-01-r1")
+    second, _ = await deployment.start_node("site-01-r2")
+    second.register_method("echo", echo_payload)
+    second.register_method("fail", raise_error)
+    call = functools.partial(first.call_replica, "site-01-r2", timeout_s=TIMEOUT_S)
+    payloads = [bytes([index]) * index**3 for index in range(50)]
+    assert await asyncio.gather(*(call("echo", payload) for payload in payloads)) == payloads
+    for method, payload, message in (
+        ("fail", b"expected", "^the budget is too low$"),
+        ("fail", b"", "failed: KeyError"),
+        ("missing", b"", "unknown method 'missing'"),
+    ):
+        with pytest.raises(RpcError, match=message):
+            await call(method, payload)
+
+
+@run_in_loop
+async def test_rpc_fails_on_timeout_and_on_close(deployment):
+    transport, _ = await deployment.start_node("site-01-r1")
+
+    async def close_transport(_):
+        transport.close()
+        await asyncio.Event().wait()
+
+    transport.register_method("block", lambda _: asyncio.Event().wait())
+    transport.register_method("close", close_transport)
+    async with deployment.create_client("site-01") as client:
+        with pytest.raises(RpcUnavailable, match="no response to 'block'"):
+            await client.call("site-01-r1", "block", b"", 0.05)
+        with pytest.raises(RpcUnavailable, match=r"closed|reset"):
+            await client.call("site-01-r1", "close", b"", 10 * TIMEOUT_S)
+
+
+@run_in_loop
+async def test_call_leader_skips_unresponsive_replica_and_retries(deployment):
+    attempts = []
+
+    async def serve_third_attempt(payload):
+        attempts.append(payload)
+        if len(attempts) < 3:
+            raise NotLeader
+        return b"result"
+
+    # Like a paused process, this accepts TCP connections and never reads.
+    silent_server = await asyncio.get_running_loop().create_server(
+        asyncio.Protocol, *parse_address(deployment.get_address("site-01-r1"))
+    )
+    transport, _ = await deployment.start_node("site-01-r2")
+    transport.register_method("write", serve_third_attempt)
+    async with deployment.create_client("site-01") as client:
+        assert await client.call_leader("write", b"", TIMEOUT_S) == b"result"
+    silent_server.close()
+    async with deployment.create_client("site-02") as client:
+        with pytest.raises(RpcUnavailable, match="group site-02 has no reachable leader"):
+            await client.call_leader("write", b"", 0.1)
