@@ -272,8 +272,9 @@ def _build_sorted_lists(
 ) -> pa.Array:
     """Group (row, code id) pairs into one ascending list of distinct ids per row."""
     id_bits = id_count.bit_length()
-    dtype = np.uint32 if row_count.bit_length() + id_bits <= 32 else np.uint64
-    pairs = row_indexes.astype(dtype, copy=False) << id_bits
+    dtype = np.uint32 if (row_count - 1).bit_length() + id_bits <= 32 else np.uint64
+    pairs: npt.NDArray[np.unsignedinteger] = row_indexes.astype(dtype)
+    pairs <<= id_bits
     pairs |= ids.view(np.uint32)
     pairs.sort()
     is_repeated = pairs[1:] == pairs[:-1]

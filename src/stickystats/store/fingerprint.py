@@ -32,14 +32,14 @@ from stickystats.store.table import (
     PARTITION_COUNT,
     RECORD_COLUMN,
     NormalizedTable,
-    Run,
     get_string_buffers,
 )
 
 LABEL = b"stickystats fingerprint 1\0"
 NULL_UNITS = -(2**63)
 
-_Slices = list[tuple[Run, int, int]]
+# Every run's `code_ids`, concatenated, and the index at which each run's part starts.
+_CodeMap = tuple[npt.NDArray[np.uint32], npt.NDArray[np.intp]]
 
 
 def compute_fingerprint(
@@ -52,8 +52,9 @@ def compute_fingerprint(
     for column in columns:
         if column.type == "codes":
             digest.update(_hash_strings(pa.array(table.vocabularies[column.name], pa.string())))
+    code_maps = {name: _build_code_map(table, name) for name in table.vocabularies}
     partition_digests = map_in_order(
-        lambda partition: _hash_partition(table, columns, partition),
+        lambda partition: _hash_partition(table, columns, code_maps, partition),
         range(PARTITION_COUNT),
         thread_count,
     )
@@ -72,55 +73,59 @@ def _hash_strings(strings: pa.Array) -> bytes:
     return _hash_array(lengths, "<u4") + _hash_array(data, "u1")
 
 
-def _hash_partition(table: NormalizedTable, columns: list[Column], partition: int) -> bytes:
-    slices = [
-        (run, start, stop)
-        for run in table.runs
-        for start, stop in [run.partition_offsets[partition : partition + 2]]
-        if start < stop
-    ]
-    if not slices:
+def _hash_partition(
+    table: NormalizedTable, columns: list[Column], code_maps: dict[str, _CodeMap], partition: int
+) -> bytes:
+    bounds = [run.partition_offsets[partition : partition + 2] for run in table.runs]
+    if all(start == stop for start, stop in bounds):
         return b""
-    names = [KEY_COLUMN, *(column.name for column in columns if column.type != "codes")]
-    rows = pa.concat_batches([run.batch.select(names)[start:stop] for run, start, stop in slices])
+    slices = [
+        pa.Table.from_batches([run.batch[start:stop]])
+        for run, (start, stop) in zip(table.runs, bounds, strict=True)
+    ]
+    # Runs differ in the width of their code ids.
+    rows = pa.concat_tables(slices, promote_options="permissive").combine_chunks()
     order = pc.sort_indices(rows[KEY_COLUMN])
-    rows = rows.take(order)
-    keys = rows[KEY_COLUMN]
-    repeated_index = pc.index(pc.equal(keys[1:], keys[:-1]), True).as_py()
-    if repeated_index >= 0:
-        raise _describe_repeated_key(slices, table.schema.key, keys[repeated_index].as_py())
+    batch = rows.take(order).to_batches()[0]
+    run_indexes = np.repeat(np.arange(len(slices)), list(map(len, slices))).take(order.to_numpy())
+    _check_unique_keys(table, batch, run_indexes)
 
-    digest = hashlib.sha256(_hash_strings(keys))
+    digest = hashlib.sha256(_hash_strings(batch[KEY_COLUMN]))
     for column in columns:
+        array = batch[column.name]
         if column.type == "codes":
-            digest.update(_hash_codes(slices, column.name, order))
+            ids, run_starts = code_maps[column.name]
+            counts = np.diff(array.offsets.to_numpy())
+            positions = np.repeat(run_starts.take(run_indexes), counts)
+            positions += array.flatten().to_numpy()
+            digest.update(_hash_array(counts, "<u4") + _hash_array(ids.take(positions), "<u4"))
         else:
-            ordinals = rows[column.name].to_numpy()
-            units = ordinals.astype(np.int64) + column.minimum
+            ordinals = array.to_numpy()
+            units = np.add(ordinals, column.minimum, dtype=np.int64)
             if column.nullable:
                 units = np.where(ordinals == get_null_ordinal(column), NULL_UNITS, units)
             digest.update(_hash_array(units, "<i8"))
     return digest.digest()
 
 
-def _hash_codes(slices: _Slices, column_name: str, order: pa.Array) -> bytes:
-    parts = [run.get_codes(column_name, start, stop) for run, start, stop in slices]
-    counts = np.concatenate([[0], *(part[0] for part in parts)])
-    ids = np.concatenate([part[1] for part in parts])
-    lists = pa.LargeListArray.from_arrays(np.cumsum(counts), ids).take(order)
-    counts = pc.list_value_length(lists).to_numpy()
-    return _hash_array(counts, "<u4") + _hash_array(lists.flatten().to_numpy(), "<u4")
+def _build_code_map(table: NormalizedTable, column_name: str) -> _CodeMap:
+    maps = [np.empty(0, np.uint32), *(run.code_ids[column_name] for run in table.runs)]
+    return np.concatenate(maps), np.cumsum([len(ids) for ids in maps])
 
 
-def _describe_repeated_key(slices: _Slices, key_name: str, key: str) -> LoadError:
-    records = [
-        (run.source, record_index)
-        for run, start, stop in slices
-        for batch in [run.batch[start:stop]]
-        for record_index in batch[RECORD_COLUMN].filter(pc.equal(batch[KEY_COLUMN], key))[:2]
-    ]
-    first, second = (source.locate_record(index.as_py()) for source, index in records[:2])
-    return LoadError(
-        f"{second}, column {key_name!r}: the key {quote_value(key)} is repeated (first at "
-        f"{first}); the key must identify a person, so each must have exactly one row"
+def _check_unique_keys(
+    table: NormalizedTable, batch: pa.RecordBatch, run_indexes: npt.NDArray[np.intp]
+) -> None:
+    keys = batch[KEY_COLUMN]
+    index = pc.index(pc.equal(keys[1:], keys[:-1]), True).as_py()
+    if index < 0:
+        return
+    first, second = (
+        table.runs[run_indexes[row]].source.locate_record(batch[RECORD_COLUMN][row].as_py())
+        for row in (index, index + 1)
+    )
+    raise LoadError(
+        f"{second}, column {table.schema.key!r}: the key {quote_value(keys[index].as_py())} is "
+        f"repeated (first at {first}); the key must identify a person, so each must have exactly "
+        "one row"
     )

@@ -9,6 +9,7 @@ from stickystats.query.schema import Schema
 
 DATABASE_NAME = "rows.duckdb"
 VOCABULARIES_NAME = "codes.json"
+ROW_GROUP_ROWS = 122_880  # DuckDB's default.
 
 
 def get_sql_names(schema: Schema) -> dict[str, str]:

@@ -1,12 +1,14 @@
 """Parquet files as sources."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from stickystats.store.options import LoadError, LoadOptions
+from stickystats.store.parallel import map_in_order
 from stickystats.store.source import (
     Source,
     SourceBatch,
@@ -19,39 +21,48 @@ from stickystats.store.source import (
 class ParquetSource(Source):
     def __init__(self, path: Path, key_name: str | None, options: LoadOptions) -> None:
         self.name = str(path)
-        self._key_name = fold_name(key_name or "")
         self._options = options
         try:
-            metadata = pq.read_metadata(path)
-            self.column_names = metadata.schema.to_arrow_schema().names
+            self._metadata = pq.read_metadata(path)
+            self.column_names = self._metadata.schema.to_arrow_schema().names
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{path} is not a readable Parquet file: {error}") from None
-        self.row_count = metadata.num_rows
+        self.row_count = self._metadata.num_rows
+        # Reading strings as dictionaries skips both decoding and hashing each occurrence.
+        self._dictionary_paths = [
+            column.path
+            for column in self._metadata.schema
+            if column.physical_type == "BYTE_ARRAY"
+            and fold_name(column.path) != fold_name(key_name or "")
+        ]
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         batch_row_count = get_batch_row_count(self._options, len(column_names))
+
+        def decode_row_group(index: int) -> Iterable[pa.RecordBatch]:
+            """Decode a small row group on this thread, and leave a large one to be streamed."""
+            batches = self._iterate_row_group(index, column_names, batch_row_count)
+            is_small = self._metadata.row_group(index).num_rows <= 4 * batch_row_count
+            return list(batches) if is_small else batches
+
+        # Arrow cannot read a list of dictionaries across row groups in one batch.
+        row_groups = map_in_order(
+            decode_row_group, range(self._metadata.num_row_groups), min(2, self._options.threads)
+        )
         try:
-            # Reading strings as dictionaries skips both decoding and hashing each occurrence.
-            dictionary_paths = [
-                column.path
-                for column in pq.read_metadata(self.name).schema
-                if column.physical_type == "BYTE_ARRAY" and fold_name(column.path) != self._key_name
-            ]
-            with pq.ParquetFile(
-                self.name,
-                read_dictionary=dictionary_paths,
-                buffer_size=1 << 20,
-                pre_buffer=False,
-                page_checksum_verification=True,
-            ) as file:
-                # Arrow cannot read a list of dictionaries across row groups in one batch.
-                batches = (
-                    batch
-                    for index in range(file.num_row_groups)
-                    for batch in file.iter_batches(
-                        batch_row_count, [index], column_names, use_threads=False
-                    )
-                )
-                yield from group_batches(batches, batch_row_count)
+            yield from group_batches(itertools.chain.from_iterable(row_groups), batch_row_count)
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{self.name} is not a readable Parquet file: {error}") from None
+
+    def _iterate_row_group(
+        self, index: int, column_names: list[str], batch_row_count: int
+    ) -> Iterator[pa.RecordBatch]:
+        with pq.ParquetFile(
+            self.name,
+            metadata=self._metadata,
+            read_dictionary=self._dictionary_paths,
+            buffer_size=1 << 20,
+            pre_buffer=False,
+            page_checksum_verification=True,
+        ) as file:
+            yield from file.iter_batches(batch_row_count, [index], column_names, use_threads=False)

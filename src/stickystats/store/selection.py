@@ -25,10 +25,10 @@ from stickystats.query.predicate import (
     iterate_leaves,
 )
 from stickystats.store.encoding import get_null_ordinal
-from stickystats.store.layout import get_sql_names
+from stickystats.store.layout import ROW_GROUP_ROWS, get_sql_names
 from stickystats.store.manifest import Manifest
 
-BLOCK_ROWS = 8 * 122_880  # Whole DuckDB row groups, and whole bytes of a bitmap.
+BLOCK_ROWS = 8 * ROW_GROUP_ROWS  # Whole DuckDB row groups, and whole bytes of a bitmap.
 MAX_CACHE_BYTES = 32 << 20
 MAX_SQL_RANGES = 32  # Per query: DuckDB compares a row with one range after another.
 

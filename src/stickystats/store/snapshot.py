@@ -55,8 +55,13 @@ class Store:
                 with database.cursor() as connection:
                     selector = Selector(connection, self.manifest, vocabularies)
                     values = [compute_values(selector, statistic) for statistic in statistics]
-            except (duckdb.IOException, duckdb.FatalException, OSError, ValueError) as error:
-                raise DamagedStore(f"cannot scan {self.directory}: {error}") from error
+            except (duckdb.Error, msgspec.DecodeError, OSError) as error:
+                self.close()
+                if self._monitor.verify_files() != version:
+                    continue
+                if isinstance(error, duckdb.IOException | OSError):
+                    raise DamagedStore(f"cannot scan {self.directory}: {error}") from error
+                raise
             # A file that changed during the scan may have been read in its changed state.
             if self._monitor.verify_files() == version:
                 return values

@@ -16,7 +16,7 @@ from stickystats.store.columns import encode_dictionary, is_text_type
 from stickystats.store.options import DecimalSeparator, LoadError, LoadOptions
 from stickystats.store.values import Conventions
 
-MAX_BATCH_ROWS = 250_000
+MAX_BATCH_ROWS = 1 << 18
 MAX_INFERENCE_VALUES = 5_000
 
 

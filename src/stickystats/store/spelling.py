@@ -18,7 +18,7 @@ COMMON_NULL_TOKENS = frozenset(
 DECIMAL_SEPARATORS: tuple[DecimalSeparator, ...] = (".", ",")
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2009\u2019"
-_NUMBER_PATTERNS = {
+_NUMBER_PATTERNS: dict[DecimalSeparator, re.Pattern[str]] = {
     separator: re.compile(
         rf"([+-]?)(?=[{separator}]?\d)"
         rf"(?P<whole>\d*|[1-9]\d{{0,2}}(?P<group>[{other}{_GROUP_SEPARATORS}])\d{{3}}"
@@ -26,7 +26,7 @@ _NUMBER_PATTERNS = {
         rf"(?:[{separator}](?P<fraction>\d*))?(?P<exponent>[eE][+-]?\d{{1,3}})?",
         re.ASCII,
     )
-    for separator, other in ((".", ","), (",", "."))
+    for separator, other in zip(DECIMAL_SEPARATORS, reversed(DECIMAL_SEPARATORS), strict=True)
 }
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"

@@ -37,7 +37,7 @@ class SqlSource(Source):
         named_files = [path for files in matches.values() for path in files]
         self.monitored_paths = [*paths, *named_files]
         self._allowed_paths = [
-            str(Path(path).absolute()) for path in (*matches, *named_files, *self._view_files)
+            str(path.absolute()) for path in (*map(Path, matches), *named_files, *self._view_files)
         ]
         self._connection = duckdb.connect(
             config={
@@ -59,8 +59,10 @@ class SqlSource(Source):
             statements = connection.extract_statements(self._sql)
             if not statements or statements[-1].type != duckdb.StatementType.SELECT:
                 raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
-            connection.execute(self._sql)
-            self._reader = connection.to_arrow_reader(50_000)
+            for statement in statements[:-1]:
+                connection.execute(statement)
+            result = connection.sql(statements[-1])
+            self._reader: pa.RecordBatchReader = result.to_arrow_reader(50_000)
         except duckdb.PermissionException as error:
             raise LoadError(
                 f"--sql {self._sql_file}: {error}\nThe query may read only existing local files "

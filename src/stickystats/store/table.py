@@ -47,11 +47,9 @@ class Run:
         ordinals: npt.NDArray[np.unsignedinteger] = self.batch[column_name].to_numpy()
         return ordinals
 
-    def get_codes(
-        self, column_name: str, start: int = 0, stop: int | None = None
-    ) -> tuple[npt.NDArray[np.int32], npt.NDArray[np.uint32]]:
+    def get_codes(self, column_name: str) -> tuple[npt.NDArray[np.int32], npt.NDArray[np.uint32]]:
         """Return each row's code count, and the rows' vocabulary ids, ascending within a row."""
-        lists = self.batch[column_name][start:stop]
+        lists = self.batch[column_name]
         ids = self.code_ids[column_name].take(lists.flatten().to_numpy())
         return np.diff(lists.offsets.to_numpy()), ids
 

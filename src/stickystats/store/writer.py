@@ -10,12 +10,11 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.layout import DATABASE_NAME, VOCABULARIES_NAME, get_sql_names
+from stickystats.store.layout import DATABASE_NAME, ROW_GROUP_ROWS, VOCABULARIES_NAME, get_sql_names
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
 from stickystats.store.table import NormalizedTable
 
 _POSTINGS_SCHEMA = pa.schema({"code_id": pa.int32(), "row_id": pa.int32()})
-_POSTINGS_PER_BATCH = 8 * 122_880  # Whole DuckDB row groups.
 
 
 def write_store(
@@ -60,12 +59,13 @@ def _read_rows(table: NormalizedTable, sql_names: dict[str, str]) -> pa.RecordBa
     )
 
     def iterate_batches() -> Iterator[pa.RecordBatch]:
-        start = 0
-        for run in table.runs:
-            row_ids = np.arange(start, start + run.batch.num_rows, dtype=np.int32)
-            ordinals = [run.get_ordinals(column.name) for column in columns]
+        """Yield whole row groups: DuckDB rewrites partial ones, which leaves unused blocks."""
+        batches = [run.batch.select([column.name for column in columns]) for run in table.runs]
+        for start in range(0, table.row_count, ROW_GROUP_ROWS):
+            row_ids = np.arange(start, min(start + ROW_GROUP_ROWS, table.row_count), dtype=np.int32)
+            rows = pa.Table.from_batches(batches).slice(start, ROW_GROUP_ROWS)
+            ordinals = [array.combine_chunks() for array in rows.columns]
             yield pa.record_batch([row_ids, *ordinals], schema=schema)
-            start += run.batch.num_rows
 
     return pa.RecordBatchReader.from_batches(schema, iterate_batches())
 
@@ -99,8 +99,8 @@ def _iterate_postings(
         row_ids[np.repeat(shifts, counts) + np.arange(len(ids))] = rows.take(order)
         cursors += counts
         first_row += len(lengths)
-    for start in range(0, len(row_ids), _POSTINGS_PER_BATCH):
-        stop = start + _POSTINGS_PER_BATCH
-        counts = np.diff(np.clip(ends, start, stop), prepend=start)
-        code_ids = np.repeat(np.arange(code_count, dtype=np.int32), counts)
+    for start in range(0, len(row_ids), ROW_GROUP_ROWS):
+        stop = start + ROW_GROUP_ROWS
+        lengths = np.diff(np.clip(ends, start, stop), prepend=start)
+        code_ids = np.repeat(np.arange(code_count, dtype=np.int32), lengths)
         yield pa.record_batch([code_ids, row_ids[start:stop]], schema=_POSTINGS_SCHEMA)

@@ -1,0 +1,188 @@
+import datetime
+from decimal import ROUND_HALF_EVEN, Decimal
+
+import pyarrow as pa
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stickystats.store.columns import ScalarNormalizer
+from stickystats.store.ingest import LoadError
+from stickystats.store.values import Conventions
+from tests.support.loading import create_schema, load_column
+
+DECIMAL = 'type = "decimal", scale = 1, min = -5000, max = 5000, nullable = true'
+INTEGER = 'type = "integer", min = -5, max = 5000, nullable = true'
+DATE = 'type = "date", min = 2000-01-01, max = 2030-12-31, nullable = true'
+CODES = 'type = "codes", ignore_characters = ".", ignore_case = true, pattern = "[A-Z][0-9]+"'
+TIES = ["0.05", "0.15", "0.25", "0.35", "-0.25", "-0.35", "2.45", "2.451", "1000.55"]
+
+
+def get_days(text):
+    return (datetime.date.fromisoformat(text) - datetime.date(1970, 1, 1)).days
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        TIES,
+        pa.array(TIES),
+        pa.array(map(float, TIES), pa.float64()),
+        pa.array(map(float, TIES), pa.float32()),
+        pa.array(map(Decimal, TIES), pa.decimal128(30, 20)),
+    ],
+)
+def test_ties_round_to_even_in_every_representation(tmp_path, values):
+    assert load_column(tmp_path, DECIMAL, values) == [0, 2, 2, 4, -2, -4, 24, 25, 10006]
+
+
+def test_rounding_uses_digits_beyond_float_precision(tmp_path):
+    values = pa.array([Decimal("0.25000000000000000001"), Decimal("0.34999999999999999999")])
+    assert load_column(tmp_path, DECIMAL, values) == [3, 3]
+
+
+@settings(deadline=None)
+@given(
+    st.lists(
+        st.floats(-5000, 5000) | st.integers(-(10**5), 10**5).map(lambda n: n / 20), min_size=1
+    )
+)
+def test_float_rounds_like_its_shortest_spelling(values):
+    (column,) = create_schema(DECIMAL).columns
+    normalizer = ScalarNormalizer(column, Conventions(decimal_separator="."), False)
+    ordinals = normalizer.normalize_array(pa.array(values, pa.float64())).array.to_pylist()
+    expected = [Decimal(repr(x)).scaleb(1).to_integral_value(ROUND_HALF_EVEN) for x in values]
+    assert [ordinal + column.minimum for ordinal in ordinals] == expected
+
+
+def test_integers_beyond_float_precision_are_exact(tmp_path):
+    base = 10**17
+    declaration = f'type = "integer", min = {base}, max = {base + 10}'
+    assert load_column(tmp_path, declaration, pa.array([base + 1, base + 7])) == [
+        base + 1,
+        base + 7,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("values", "options", "expected"),
+    [
+        ([" 1.5 ", "+2", ".5", "1e2", "\u22123", ""], {}, [15, 20, 5, 1000, -30, None]),
+        (["1,5", "1,234", "1.234,5", "1 234,5"], {}, [15, 12, 12345, 12345]),
+        (["1.5", "1,234", "1,234.5", "1'234"], {}, [15, 12340, 12345, 12340]),
+        (["1.234"], {}, [12]),
+        (["1.234"], {"decimal_separator": ","}, [12340]),
+        (["NA", "999.0", "7"], {"null_tokens": ("NA", "999")}, [None, None, 70]),
+        (pa.array([999, 7]), {"null_tokens": ("999",)}, [None, 70]),
+        (pa.array([float("nan"), None, 1.0]), {}, [None, None, 10]),
+        (pa.array([float("inf"), 5000.1, 1.0]), {"invalid": "null"}, [None, None, 10]),
+        (pa.array([1.25]), {"decimal_separator": ","}, [12]),
+        (pa.nulls(2), {}, [None, None]),
+    ],
+)
+def test_number_spellings(tmp_path, values, options, expected):
+    assert load_column(tmp_path, DECIMAL, values, **options) == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "2024-01-05",
+        "2024/1/5",
+        "20240105",
+        "2024-01-05T23:30:00-05:00",
+        "2024-01-05 00:00:00.000",
+        "5 January 2024",
+        "Jan 5, 2024",
+        "Friday, January 5th, 2024",
+        "05-Jan-24",
+        "05JAN2024",
+    ],
+)
+def test_unambiguous_date_spellings(tmp_path, text):
+    assert load_column(tmp_path, DATE, [text]) == [get_days("2024-01-05")]
+
+
+@pytest.mark.parametrize(
+    ("values", "options", "expected"),
+    [
+        (["01/02/2024", "13/02/2024"], {}, "2024-02-01"),
+        (["01/02/2024", "2/13/2024 1:05 PM"], {}, "2024-01-02"),
+        (["01.02.24"], {"date_order": "dmy"}, "2024-02-01"),
+        (pa.array([datetime.date(2024, 2, 1)]), {"date_order": "mdy"}, "2024-02-01"),
+        (pa.array([1706745600], pa.timestamp("s", "America/New_York")), {}, "2024-01-31"),
+    ],
+)
+def test_date_order_comes_from_the_column_or_the_option(tmp_path, values, options, expected):
+    assert load_column(tmp_path, DATE, values, **options)[0] == get_days(expected)
+
+
+@pytest.mark.parametrize(
+    ("declaration", "values", "message"),
+    [
+        (DATE, ["01/02/2024"], "line 2.*'01/02/2024' is ambiguous.*--date-order dmy"),
+        (DATE, ["13/01/2024", "01/13/2024", "01/02/2024"], "13/01/2024|01/02/2024"),
+        (DATE.replace("2000", "1900"), ["5 Jan 24"], "1924-01-05 or 2024-01-05"),
+        (DECIMAL, ["1,234"], "'1,234' is ambiguous.*--decimal-separator"),
+        (INTEGER, ["1.000"], "'1.000' is ambiguous"),
+    ],
+)
+def test_ambiguous_value_stops_the_load_despite_invalid_null(
+    tmp_path, declaration, values, message
+):
+    with pytest.raises(LoadError, match=message):
+        load_column(tmp_path, declaration, values, invalid="null")
+
+
+@pytest.mark.parametrize(
+    ("declaration", "values", "message"),
+    [
+        (INTEGER, ["1", "5001"], r"source.csv, row 2 \(line 3\), column 'x': '5001' is outside"),
+        (INTEGER, pa.array([1, -6]), "source.parquet, row 2, column 'x': '-6' is outside.*-5 to"),
+        (INTEGER, ["17.6"], "'17.6' is not an integer"),
+        (INTEGER, pa.array([17.6]), "'17.6' is not an integer"),
+        (INTEGER, ["NA"], "pass --null 'NA'"),
+        (INTEGER, ["1e999"], "is outside"),
+        (INTEGER, pa.array([[1]]), "cannot read values of type list"),
+        (DATE, ["2023-02-29"], "is not a date"),
+        (DATE, ["45000"], "is not a date"),
+        ('type = "boolean"', ["maybe"], "not a boolean.*not nullable"),
+        ('type = "boolean"', pa.array([True, None]), "row 2.*is null"),
+        ('type = "category", values = ["female"]', ["femal"], "nearest: 'female'"),
+        ('type = "category", values = ["ab", "AB"]', ["Ab"], "exact spelling"),
+        (CODES, ["E11", "I10|1X"], r"row 2.*'1X' does not match the pattern"),
+        ('type = "codes"', ["NA"], "pass --null 'NA'"),
+    ],
+)
+def test_invalid_value_is_named(tmp_path, declaration, values, message):
+    with pytest.raises(LoadError, match=message):
+        load_column(tmp_path, declaration, values)
+
+
+def test_invalid_null_does_not_apply_to_a_column_that_is_not_nullable(tmp_path):
+    with pytest.raises(LoadError, match="not nullable"):
+        load_column(tmp_path, 'type = "integer", min = 0, max = 1', ["2"], invalid="null")
+
+
+def test_booleans_and_categories_ignore_case(tmp_path):
+    assert load_column(tmp_path, 'type = "boolean"', ["Yes", "NO", " TRUE", "0"]) == [1, 0, 1, 0]
+    declaration = 'type = "category", values = ["None", "Most"], nullable = true'
+    values = ["MOST ", "None", "NA"]
+    assert load_column(tmp_path, declaration, values, null_tokens=("NA", "None")) == [1, 0, None]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["n18.4 | E11|N184||bad", "", "|"],
+        pa.array([["n18.4 ", "E11", "N184", None, "bad"], None, []]),
+        pa.array([["N184", "E11", "", "bad"], [], [None]], pa.large_list(pa.large_string())),
+        pa.array(["N184|E11|bad", None, ""]),
+    ],
+)
+def test_codes_are_normalized_sorted_and_distinct(tmp_path, values):
+    assert load_column(tmp_path, CODES, values, invalid="null") == [["E11", "N184"], [], []]
+
+
+def test_integer_codes_load_as_text(tmp_path):
+    assert load_column(tmp_path, 'type = "codes"', pa.array([[9, 10]])) == [["10", "9"]]

@@ -1,0 +1,87 @@
+import gzip
+
+import pytest
+
+from stickystats.store.ingest import LoadError, validate_sources
+from tests.support.loading import CLEAN_CSV, SCHEMA, validate_csv, write_csv
+
+HEADER, *ROWS = CLEAN_CSV.splitlines()
+VARIANTS = {
+    "bom_crlf": "\ufeff" + CLEAN_CSV.replace("\n", "\r\n"),
+    "cr": CLEAN_CSV.replace("\n", "\r"),
+    "no_final_newline": CLEAN_CSV.strip(),
+    "tabs": CLEAN_CSV.replace(",", "\t"),
+    "decimal_commas": CLEAN_CSV.replace(",", ";").replace("22.5", "22,5").replace("80.0", "80,0"),
+    "separator_line": "sep=;\n" + CLEAN_CSV.replace(",", ";"),
+    "upper_case": CLEAN_CSV.upper(),
+    "spaces": CLEAN_CSV.replace(",", " , "),
+    "yes_no": CLEAN_CSV.replace("true", "Yes").replace("false", "No"),
+    "header_words": CLEAN_CSV.replace("last_visit", "Last Visit"),
+    "title_rows": 'Patients, by age\n"Exported\ntoday",,\n\n' + CLEAN_CSV,
+    "empty_rows": CLEAN_CSV.replace("\n", "\n\n,,,,,,\n,,\n  \n"),
+    "extra_columns": CLEAN_CSV.replace("\n", ',"a\nb",\n'),
+    "repeated_header": "\n".join([HEADER, ROWS[0], HEADER, *ROWS[1:]]),
+    "dates": CLEAN_CSV.replace("2024-01-31", "31.01.2024").replace("2019-03-04", "4.3.2019"),
+    "quoted": "\n".join('"' + line.replace(",", '","') + '"' for line in [HEADER, *ROWS]),
+}
+
+
+@pytest.mark.parametrize("name", VARIANTS)
+def test_variant_loads_like_the_clean_file(tmp_path, name):
+    expected = validate_csv(tmp_path, CLEAN_CSV)
+    report = validate_csv(tmp_path, VARIANTS[name])
+    assert (report.row_count, report.fingerprint) == (3, expected.fingerprint)
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "cp1252"])
+def test_other_encoding_needs_the_option(tmp_path, encoding):
+    text = CLEAN_CSV.replace("N18.4", "Ñ18")
+    with pytest.raises(LoadError, match=r"line \d.*--encoding"):
+        validate_sources(SCHEMA, [write_csv(tmp_path, text, encoding=encoding)])
+    expected = validate_csv(tmp_path, text).fingerprint
+    assert validate_csv(tmp_path, text, encoding=encoding).fingerprint == expected
+
+
+def test_gzip_file_loads(tmp_path):
+    path = tmp_path / "source.csv.gz"
+    path.write_bytes(gzip.compress(CLEAN_CSV.encode()))
+    assert validate_sources(SCHEMA, [path]).row_count == 3
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "is empty"),
+        ("\n".join(ROWS), "no header"),
+        (CLEAN_CSV.replace("smoker", "smokes"), r"missing columns: 'smoker' \(found 'smokes'\)"),
+        (CLEAN_CSV.replace("\n", ",age\n"), "'age' appears more than once"),
+        (CLEAN_CSV.replace("22.5", "22,5"), "line 2: expected 7 fields.*found 8"),
+        (CLEAN_CSV + "Total: 3\n", "line 5: expected 7 fields.*'Total: 3'"),
+        (CLEAN_CSV.replace("E11.9", '"E11.9'), "line 2: a quoted field is not closed"),
+        (CLEAN_CSV.replace("\n2,", "\n,"), r"line 3\), column 'patient_id': the key is null"),
+        (
+            VARIANTS["title_rows"].replace("\n3,0", "\n\n,,\n3,121"),
+            r"row 3 \(line 10\), column 'age': '121'",
+        ),
+        (VARIANTS["extra_columns"].replace("3,0", "3,121"), r"row 3 \(line 7\)"),
+        (
+            CLEAN_CSV.replace(",", ";").replace("22.5", "22.500").replace("80.0", "80"),
+            "'22.500' is ambiguous",
+        ),
+    ],
+)
+def test_malformed_file_is_explained(tmp_path, text, message):
+    with pytest.raises(LoadError, match=message):
+        validate_csv(tmp_path, text)
+
+
+@pytest.mark.parametrize("ending", ["", "\n", "\n\n"])
+def test_header_alone_is_zero_rows(tmp_path, ending):
+    assert validate_csv(tmp_path, HEADER + ending).row_count == 0
+
+
+def test_date_order_of_the_first_block_is_enforced_on_later_blocks(tmp_path):
+    rows = [f"{index},1,,,13/01/2024,,{'A' * 80}" for index in range(30_000)]
+    text = "\n".join([HEADER, *rows, "x,1,,,01/13/2024,,"])
+    with pytest.raises(LoadError, match=r"line 30002.*conflicts with the date order dmy"):
+        validate_csv(tmp_path, text, memory_limit_bytes=256 << 20, threads=4)
