@@ -74,6 +74,11 @@ def publish_snapshot(
         _print_warning(f"column {column}: {count:,} invalid values were loaded as null")
     for replica, reason in publication.replicas_without_store.items():
         _print_warning(f"{replica} will fetch the store from a peer later: {reason}")
+    if not publication.can_leader_read_sources:
+        _print_warning(
+            "the site's leader cannot read the source files; only a replica that can read them, "
+            "at the same paths, detects drift"
+        )
     _warn_of_pending_erasures(publication.replicas_not_erased)
     verb = "Rebound" if publication.is_rebinding else "Published"
     print(f"{verb} snapshot {snapshot} of {dataset}: {publication.report.row_count:,} rows.")

@@ -34,11 +34,33 @@ class DriftMonitor:
     def __init__(self, replica: SiteReplica) -> None:
         self._replica = replica
         self._checks: dict[str, SourceCheck] = {}
+        # Per dataset, the check of the sources that are about to be bound, and its latest pass.
+        self._candidates: dict[str, tuple[SourceCheck, asyncio.Future[None]]] = {}
 
     def get_check(self, dataset_name: str, sources: tuple[SourceFile, ...]) -> SourceCheck:
         check = self._checks.get(dataset_name)
         if check is None or check.sources != sources:
-            check = self._checks[dataset_name] = SourceCheck(sources)
+            check, _ = self._candidates.get(dataset_name, (None, None))
+            if check is None or check.sources != sources:
+                check = SourceCheck(sources)
+            self._checks[dataset_name] = check
+        return check
+
+    async def check_candidate(
+        self, dataset_name: str, sources: tuple[SourceFile, ...], timeout_s: float
+    ) -> SourceCheck | None:
+        """Check `sources` before they are bound. Return None if that is still in progress."""
+        check, refresh = self._candidates.get(dataset_name, (None, None))
+        if check is None or check.sources != sources:
+            check, refresh = SourceCheck(sources), None
+        if refresh is None or refresh.done():
+            loop = asyncio.get_running_loop()
+            refresh = loop.run_in_executor(None, check.refresh, time.monotonic_ns())
+            self._candidates[dataset_name] = (check, refresh)
+        finished, _ = await asyncio.wait([refresh], timeout=timeout_s)
+        if not finished:
+            return None
+        refresh.result()
         return check
 
     async def run(self) -> None:

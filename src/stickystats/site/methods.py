@@ -11,6 +11,7 @@ from stickystats.runtime.transport import Transport
 from stickystats.site.commands import StewardCommand
 from stickystats.site.state import Snapshot
 from stickystats.site.stores import FileName, StoreKey
+from stickystats.store.sources import SourceFile
 
 CHUNK_SIZE_BYTES = 1 << 20
 LEDGER_PAGE_SIZE = 1000
@@ -56,6 +57,13 @@ class CheckPublish(Request[None], frozen=True):
     """Fail unless the snapshot id can be bound to the fingerprint."""
 
     key: StoreKey
+
+
+class CheckSources(Request[Literal["pending", "changed", "unchanged", "unreadable"]], frozen=True):
+    """Long-poll: hash `sources` before they are bound, so that no release waits for that."""
+
+    dataset: str
+    sources: tuple[SourceFile, ...]
 
 
 class ReadLedger(Request[list[LedgerEntry]], frozen=True):

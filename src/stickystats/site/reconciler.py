@@ -194,7 +194,8 @@ class StoreReconciler:
             if self._replica.is_leader:
                 self._replica.transfer_leadership()
             return "pending"
-        unavailable_s = time.monotonic() - self._unavailable_since_s[key]
+        now_s = time.monotonic()
+        unavailable_s = now_s - self._unavailable_since_s.get(key, now_s)
         is_waiting = has_unreachable_peer and unavailable_s < UNREACHABLE_PEER_TIMEOUT_S
         return "pending" if is_waiting else "lost"
 

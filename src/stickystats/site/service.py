@@ -73,7 +73,7 @@ def _start_services(
     drift_monitor = DriftMonitor(replica)
     workers = DrawWorkers(replica, stores, reconciler, drift_monitor, executor, keys.noise_key)
     reconciler.register_methods(transport)
-    StewardServer(replica, reconciler).register_methods(transport)
+    StewardServer(replica, reconciler, drift_monitor).register_methods(transport)
     task_group.create_task(reconciler.run())
     task_group.create_task(drift_monitor.run())
     return host

@@ -11,7 +11,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -45,9 +45,10 @@ class CoordinatorTimeout(RpcError):
 class Publication:
     report: "LoadReport"
     is_rebinding: bool  # The snapshot id was already bound to these rows.
+    can_leader_read_sources: bool
     # The reason for each replica that has yet to fetch the store, or to erase retired stores.
     replicas_without_store: dict[str, str]
-    replicas_not_erased: dict[str, str] = field(default_factory=dict)
+    replicas_not_erased: dict[str, str]
 
 
 class StewardClient:
@@ -160,13 +161,15 @@ def publish_snapshot(
                 store_directory, key, on_upload_progress or (lambda *_: None)
             )
         source_files = tuple(report.source_files)
+        is_readable = _check_sources(client, methods.CheckSources(dataset, source_files))
         command = commands.PublishSnapshot(
             dataset, snapshot, as_of, schema_version, key.fingerprint, source_files, retire_previous
         )
         event_number = client.submit_command(command)
         erase_failures = client.erase_retired_stores() if retire_previous else {}
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}")
-    return Publication(report, snapshot in status.snapshots, upload_failures, erase_failures)
+    is_rebinding = snapshot in status.snapshots
+    return Publication(report, is_rebinding, is_readable, upload_failures, erase_failures)
 
 
 def retire_snapshot(
@@ -221,6 +224,18 @@ def read_ledger(
             if len(page) < methods.LEDGER_PAGE_SIZE:
                 return
             start = bytes.fromhex(page[-1].draw) + b"\x00"
+
+
+def _check_sources(client: StewardClient, request: methods.CheckSources) -> bool:
+    """Return whether the leader can read the sources; raise RpcError if it sees other content."""
+    while (result := client.call_leader(request)) == "pending":
+        pass
+    if result == "changed":
+        raise RpcError(
+            "the source files changed after the load, or the leader's host has other content at "
+            "their paths; nothing was published"
+        )
+    return result == "unchanged"
 
 
 def _normalize_date(text: str) -> str:

@@ -7,23 +7,28 @@ from itertools import islice
 from stickystats.runtime.rpc import NotLeader
 from stickystats.runtime.transport import Transport
 from stickystats.site import methods
+from stickystats.site.drift import DriftMonitor
 from stickystats.site.machine import SiteMachine
 from stickystats.site.methods import DatasetStatus, LedgerEntry, register_method
 from stickystats.site.participant import LeadershipLost
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica, wait_for_callback
 
-EVENT_POLL_TIMEOUT_S = 1.0
+LONG_POLL_TIMEOUT_S = 1.0
 
 
 class StewardServer:
-    def __init__(self, replica: SiteReplica, reconciler: StoreReconciler) -> None:
+    def __init__(
+        self, replica: SiteReplica, reconciler: StoreReconciler, drift_monitor: DriftMonitor
+    ) -> None:
+        self._drift_monitor = drift_monitor
         self._replica = replica
         self._reconciler = reconciler
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, methods.GetDataset, self._get_dataset)
         register_method(transport, methods.CheckPublish, self._check_publish)
+        register_method(transport, methods.CheckSources, self._check_sources)
         register_method(transport, methods.ReadLedger, self._read_ledger)
         register_method(transport, methods.SubmitCommand, self._submit_command)
         register_method(transport, methods.WaitForEvent, self._wait_for_event)
@@ -50,6 +55,15 @@ class StewardServer:
         dataset = administration.get_dataset(key.dataset)
         administration.check_publish(dataset, key.snapshot, key.fingerprint)
 
+    async def _check_sources(self, request: methods.CheckSources) -> str:
+        (await self._read_machine()).administration.get_dataset(request.dataset)
+        check = await self._drift_monitor.check_candidate(
+            request.dataset, request.sources, LONG_POLL_TIMEOUT_S
+        )
+        if check is None:
+            return "pending"
+        return {True: "changed", False: "unchanged", None: "unreadable"}[check.is_drifted]
+
     async def _read_ledger(self, request: methods.ReadLedger) -> list[LedgerEntry]:
         draws = (await self._read_machine()).ledger.scan_draws(request.start)
         return [
@@ -73,4 +87,4 @@ class StewardServer:
         if reporter is None:
             raise NotLeader
         register_callback = partial(reporter.wait_for_event, request.event_number)
-        return await wait_for_callback(register_callback, EVENT_POLL_TIMEOUT_S)
+        return await wait_for_callback(register_callback, LONG_POLL_TIMEOUT_S)

@@ -5,6 +5,7 @@ Each snapshot has its own copy, even if two have the same rows: a snapshot id is
 so erasing a retired snapshot's store cannot race with a publication.
 """
 
+import errno
 import os
 import shutil
 import threading
@@ -30,6 +31,8 @@ from stickystats.store.snapshot import Store, open_store
 
 # `stat` detects a modified file; only reading it again detects corruption by the device.
 SCRUB_INTERVAL_S = 24 * 3600
+# Stores leave this much, or 5% of a smaller disk, for the log: a failed append stops a replica.
+RESERVED_SPACE_BYTES = 256 << 20
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
 
@@ -139,7 +142,20 @@ class StoreDirectory:
     def read_chunk(self, key: StoreKey, file_name: str, offset: int, size_bytes: int) -> bytes:
         return read_file_range(self._get_path(key) / file_name, offset, size_bytes)
 
+    def check_free_space(self, size_bytes: int) -> None:
+        """Raise OSError if writing `size_bytes` would use the space reserved for the log."""
+        data_directory = self._stores_directory.parent
+        usage = shutil.disk_usage(data_directory)
+        reserved_bytes = min(RESERVED_SPACE_BYTES, usage.total // 20)
+        if usage.free - size_bytes < reserved_bytes:
+            raise OSError(
+                errno.ENOSPC,
+                f"no space for the store in {data_directory}: {usage.free >> 20} MiB are free, "
+                f"and {reserved_bytes >> 20} MiB are reserved for the log",
+            )
+
     def write_chunk(self, upload_id: bytes, file_name: str, offset: int, content: bytes) -> None:
+        self.check_free_space(len(content))
         upload_directory = self._uploads_directory / upload_id.hex()
         self._uploads_directory.mkdir(mode=0o700, exist_ok=True)
         upload_directory.mkdir(mode=0o700, exist_ok=True)
@@ -166,6 +182,7 @@ class StoreDirectory:
             # Without these syncs, a power loss could remove a store that was acknowledged.
             sync_path(self._stores_directory)
             sync_path(self._stores_directory.parent)
+            self.verify(key)  # Opens the store, so that its first scan does not hash it.
         except DamagedStore as error:
             raise StoreUnavailable(f"the copy failed verification: {error}") from error
         finally:

@@ -36,6 +36,7 @@ async def fetch_store(
         content = await call_method(channel, request, CHUNK_TIMEOUT_S)
         await asyncio.to_thread(stores.write_chunk, upload_id, file_name, offset, content)
 
+    await asyncio.to_thread(stores.check_free_space, sum(file_sizes.values()))
     try:
         await _copy_chunks(file_sizes, copy_chunk)
         await asyncio.to_thread(stores.install, upload_id, key)

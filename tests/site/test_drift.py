@@ -1,0 +1,88 @@
+"""P5 on real processes: changed sources refuse new releases, and saved ones still read back."""
+
+import os
+
+import pytest
+
+from stickystats.runtime.rpc import RpcError
+from stickystats.site import steward
+from tests.support.ages import (
+    assert_refused,
+    create_new_count,
+    get_settled_budgets,
+    publish_rows,
+    request_new_counts,
+    write_rows,
+)
+from tests.support.network import wait_until
+
+
+def assert_drift_refusal(network, statistics=None):
+    response = network.request_release(statistics or [create_new_count()])
+    assert_refused(response, "data_drift", ["site-01"])
+
+
+def get_drifted_hosts(network):
+    return steward.get_dataset_status(network.directory / "site-01", "people").drifted_hosts
+
+
+def test_drift_refuses_new_releases_until_the_source_is_restored(network):
+    statistics = [create_new_count(), create_new_count()]
+    saved = network.request_release(statistics)
+    budgets = get_settled_budgets(network)
+    source = network.sources["site-01"]
+    original, status = source.read_bytes(), source.stat()
+
+    source.write_bytes(original.replace(b"9,9", b"9,8"))
+    os.utime(source, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert_drift_refusal(network)
+    assert_drift_refusal(network, statistics[:1])  # A new release of an existing draw.
+    assert network.request_release(statistics).body == saved.body
+    assert get_settled_budgets(network) == budgets
+
+    source.write_bytes(original)
+    assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+
+def test_drift_survives_failover_restart_and_deletion_of_the_source(network):
+    source = write_rows(network.sources["site-01"], 11)
+    wait_until(lambda: get_drifted_hosts(network))  # No request: the background check finds it.
+    source.unlink()
+    network.kill_node(network.get_leader("site-01"))
+    assert_drift_refusal(network)
+    network.kill_node(*network.get_names("site-01"))
+    network.start_all()
+    assert_drift_refusal(network)
+
+    publish_rows(network, "site-01", "s2", 11)
+    assert request_new_counts(network)["site-01"] == ("s2", 11)
+
+
+def test_change_while_the_site_is_down_is_drift(network):
+    network.kill_node(*network.get_names("site-01"))
+    write_rows(network.sources["site-01"], 11)
+    network.start_all()
+    assert_drift_refusal(network)
+
+
+def test_change_during_the_upload_stops_the_publication(network, tmp_path):
+    source = write_rows(tmp_path / "rows.csv", 11)
+    with pytest.raises(RpcError, match="source files changed after the load"):
+        network.publish(
+            "site-01", "s2", source, on_upload_progress=lambda *_: write_rows(source, 12)
+        )
+    assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+
+def test_touched_or_deleted_source_is_not_drift(network):
+    write_rows(network.sources["site-01"], 10)
+    assert request_new_counts(network)["site-01"] == ("s1", 10)
+    network.sources["site-01"].unlink()
+    assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+
+def test_only_the_sources_of_the_current_snapshot_are_checked(network):
+    pinned_snapshot = network.request_release([create_new_count()]).json()["snapshot"]
+    source = write_rows(network.sources["site-01"], 11)
+    network.publish("site-01", "s2", source)
+    assert request_new_counts(network, snapshot=pinned_snapshot)["site-01"] == ("s1", 10)
