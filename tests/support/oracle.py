@@ -45,17 +45,14 @@ def quote_string(text: object) -> str:
 def parse_columns(schema_text: str) -> dict[str, Json]:
     """Return the schema's column declarations by lower-case name."""
     columns = tomllib.loads(schema_text, parse_float=Decimal)["columns"]
-    return {name.lower(): column for name, column in columns.items()}
+    return {name.lower(): column | {"name": name} for name, column in columns.items()}
 
 
 def convert_to_units(column: Json, value: object) -> int:
-    """Return days since 1970 for a date, and `value` * 10**scale for a number."""
+    """Return days since 1970 for a date, and `value` * 10**scale, rounded up, for a number."""
     if column["type"] == "date":
         return (date.fromisoformat(str(value)) - date(1970, 1, 1)).days
-    units = Decimal(str(value)).scaleb(column.get("scale", 0))
-    if units != int(units):
-        raise ValueError(f"value {value} is finer than the column's scale")
-    return int(units)
+    return math.ceil(Decimal(str(value)).scaleb(column.get("scale", 0)))
 
 
 def get_clamp_range(columns: Json, statistic: Json) -> tuple[int, int]:
@@ -67,10 +64,12 @@ def get_clamp_range(columns: Json, statistic: Json) -> tuple[int, int]:
     )
 
 
-def get_sorted_axes(statistic: Json) -> list[Json]:
-    """Return the axes in document order: by column name, then the `cases` axis."""
-    axes = statistic.get("by") or []
-    return sorted(axes, key=lambda axis: ("cases" in axis, axis.get("column", "").lower()))
+def get_sorted_axes(columns: Json, statistic: Json) -> list[Json]:
+    """Return the axes in document order: by declared column name, then the `cases` axis."""
+    return sorted(
+        statistic.get("by") or [],
+        key=lambda axis: (1,) if "cases" in axis else (0, columns[axis["column"].lower()]["name"]),
+    )
 
 
 def count_axis_cells(columns: Json, axis: Json) -> int:
@@ -85,7 +84,7 @@ def count_axis_cells(columns: Json, axis: Json) -> int:
 
 def get_value_shape(columns: Json, statistic: Json) -> tuple[int, int]:
     """Return (cell count, values per cell)."""
-    cell_count = math.prod(count_axis_cells(columns, axis) for axis in get_sorted_axes(statistic))
+    cell_count = math.prod(count_axis_cells(columns, axis) for axis in statistic.get("by") or [])
     return cell_count, len(_AGGREGATES[statistic["kind"]])
 
 
@@ -121,7 +120,7 @@ class Oracle:
             clamped = f"least(greatest({units}, {lower}), {upper})"
             aggregates = aggregates.format(a=f"({clamped} - ({lower}))", b=f"({upper} - {clamped})")
             condition += f' AND "{statistic["column"]}" IS NOT NULL'
-        axes = get_sorted_axes(statistic)
+        axes = get_sorted_axes(self.columns, statistic)
         cell = "0"
         for axis in axes:
             cell_count = count_axis_cells(self.columns, axis)
@@ -215,7 +214,7 @@ def _build_branches(conditions: list[str]) -> str:
 def _build_edge_branches(units: str, edges: list[int]) -> str:
     outside = f"WHEN {units} < {edges[0]} OR {units} >= {edges[-1]} THEN NULL"
     widths = {high - low for low, high in pairwise(edges)}
-    if len(widths) == 1:
+    if len(widths) == 1 and 0 not in widths:
         return f"{outside} ELSE ({units} - ({edges[0]})) // {widths.pop()}"
     return f"{outside} {_build_branches([f'{units} < {edge}' for edge in edges[1:]])}"
 

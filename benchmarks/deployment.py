@@ -1,0 +1,89 @@
+"""The network under test, reached only through the `stickystats` command and the HTTP API."""
+
+import json
+import ssl
+import subprocess
+import tomllib
+import urllib.error
+import urllib.request
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from benchmarks.sources import Source
+from benchmarks.traffic import DATASET
+
+
+@dataclass
+class Deployment:
+    executable: str
+    client_config_path: Path
+    is_local: bool  # Whether the benchmark started the replicas, and so may signal their pids.
+
+    @property
+    def cluster_directory(self) -> Path:
+        return self.client_config_path.parent
+
+    @cached_property
+    def client_config(self) -> dict[str, Any]:
+        return tomllib.loads(self.client_config_path.read_text())
+
+    @property
+    def ca_file(self) -> str | None:
+        ca_file = self.client_config.get("ca_file")
+        return ca_file and str(self.cluster_directory / ca_file)
+
+    def run_command(self, *arguments: object) -> str:
+        """Run `stickystats` and return its standard output. Raise RuntimeError if it fails."""
+        command = [self.executable, *map(str, arguments)]
+        result = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+        if result.returncode:
+            raise RuntimeError(
+                f"{' '.join(command)} exited with {result.returncode}: {result.stderr[-2000:]}"
+            )
+        return result.stdout
+
+    def run_cluster_command(self, verb: str, *arguments: object) -> str:
+        return self.run_command("cluster", verb, self.cluster_directory, *arguments)
+
+    def run_site_command(self, verb: str, site_name: str, *arguments: object) -> str:
+        return self.run_command("site", verb, self.cluster_directory / site_name, *arguments)
+
+    def call_api(self, path: str, body: object = None) -> Any:
+        """GET `path`, or POST `body` to it, as the administrator."""
+        request = urllib.request.Request(
+            self.client_config["urls"][0] + path,
+            None if body is None else json.dumps(body).encode(),
+            {
+                "Authorization": f"Bearer {self.client_config['token']}",
+                "Content-Type": "application/json",
+            },
+        )
+        context = ssl.create_default_context(cafile=self.ca_file) if self.ca_file else None
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+        try:
+            with opener.open(request, timeout=60) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            raise RuntimeError(f"{path} returned {error.code}: {error.read().decode()}") from None
+
+    def get_sites(self) -> dict[str, dict[str, Any]]:
+        """Return the coordinator's snapshot and budget for each site, by name."""
+        return {site["name"]: site for site in self.call_api(f"/v1/datasets/{DATASET}")["sites"]}
+
+    def get_sources(self) -> dict[str, Source]:
+        sites = self.get_sites()
+        return {name: Source.parse_snapshot(site["snapshot"]) for name, site in sites.items()}
+
+    def get_local_nodes(self) -> list[dict[str, Any]]:
+        if not self.is_local:
+            raise ValueError("this phase signals replicas, so it cannot run with --client-config")
+        return json.loads(self.run_cluster_command("status", "--json"))["nodes"]
+
+    def publish_source(self, site_name: str, source: Source, path: Path) -> None:
+        self.run_site_command(
+            "publish", site_name, "--dataset", DATASET, "--snapshot", source.snapshot, path
+        )

@@ -1,0 +1,191 @@
+"""Open-loop HTTP load driver. Latency runs from a call's due time to its last response byte.
+
+Calls are sent from worker processes that parse no documents, and every call has an outcome.
+"""
+
+import asyncio
+import gc
+import hashlib
+import json
+import math
+import resource
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from multiprocessing.synchronize import Barrier
+
+import aiohttp
+import uvloop
+
+from benchmarks.workers import CONTEXT, create_pool
+
+PUBLISHED = "published"
+UNFINISHED = "unfinished"
+
+_WAIT_S = 30
+_WARM_CONNECTION_COUNT = 8
+_RECONNECT_DELAY_S = 0.05
+_START_TIMEOUT_S = 120
+
+# An action that the parent process runs at an offset in seconds from the start of the load.
+Event = tuple[float, Callable[[], object]]
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """A POST of `body` to /v1/releases, or a GET of `release_id` if `body` is None."""
+
+    due_s: float
+    url_index: int
+    token: str
+    body: bytes | None
+    release_id: str = ""
+
+
+@dataclass(slots=True)
+class Outcome:
+    status: str = UNFINISHED  # PUBLISHED, UNFINISHED or the error's code.
+    detail: str = ""
+    elapsed_s: float = math.inf  # From the due time to the final response, errors included.
+    send_lag_s: float = 0.0  # From the due time until the driver started the call.
+    reconnect_count: int = 0
+    document: bytes = b""
+    digest: bytes = b""
+
+    @property
+    def latency_s(self) -> float:
+        return self.elapsed_s if self.status == PUBLISHED else math.inf
+
+
+@dataclass(frozen=True)
+class DriverOptions:
+    urls: Sequence[str]
+    ca_file: str | None
+    timeout_s: float  # Calls still open this long after the last due time are UNFINISHED.
+    worker_count: int = 1
+    max_in_flight: int | None = None  # None is open-loop.
+    keep_documents: bool = True
+
+
+def run_calls(
+    calls: Sequence[Call], options: DriverOptions, events: Sequence[Event] = ()
+) -> list[Outcome]:
+    """Send `calls`, which are sorted by due time, and return their outcomes in the same order."""
+    worker_count = max(min(options.worker_count, len(calls)), 1)
+    barrier = CONTEXT.Barrier(worker_count + 1)
+    deadline_s = max((call.due_s for call in calls), default=0) + options.timeout_s
+    with create_pool(worker_count, initializer=_initialize_worker, initargs=(barrier,)) as pool:
+        futures = [
+            pool.submit(_run_worker, calls[index::worker_count], options, deadline_s)
+            for index in range(worker_count)
+        ]
+        barrier.wait(_START_TIMEOUT_S)
+        start_time_s = time.monotonic()
+        for offset_s, action in events:
+            time.sleep(max(start_time_s + offset_s - time.monotonic(), 0))
+            action()
+        slices = [future.result() for future in futures]
+    return [slices[index % worker_count][index // worker_count] for index in range(len(calls))]
+
+
+_start_barrier: Barrier
+
+
+def _initialize_worker(barrier: Barrier) -> None:
+    global _start_barrier
+    _start_barrier = barrier
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    gc.disable()
+
+
+def _run_worker(calls: Sequence[Call], options: DriverOptions, deadline_s: float) -> list[Outcome]:
+    return uvloop.run(_drive_calls(calls, options, deadline_s))
+
+
+async def _drive_calls(
+    calls: Sequence[Call], options: DriverOptions, deadline_s: float
+) -> list[Outcome]:
+    context = ssl.create_default_context(cafile=options.ca_file) if options.ca_file else True
+    connector = aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=60)
+    outcomes = [Outcome() for _ in calls]
+    in_flight = asyncio.Semaphore(
+        math.ceil(options.max_in_flight / options.worker_count)
+        if options.max_in_flight
+        else len(calls)
+    )
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(), read_bufsize=1 << 20
+    ) as session:
+        await _open_connections(session, options.urls)
+        _start_barrier.wait(_START_TIMEOUT_S)
+        start_time_s = time.monotonic()
+        try:
+            async with asyncio.timeout(deadline_s), asyncio.TaskGroup() as tasks:
+                for call, outcome in zip(calls, outcomes, strict=True):
+                    due_time_s = start_time_s + call.due_s
+                    while (delay_s := due_time_s - time.monotonic()) > 0:
+                        await asyncio.sleep(delay_s)
+                    await in_flight.acquire()
+                    task = tasks.create_task(
+                        _send_call(session, options, call, outcome, due_time_s)
+                    )
+                    task.add_done_callback(lambda _: in_flight.release())
+        except TimeoutError:
+            pass  # The outcomes of the cancelled calls remain UNFINISHED.
+    return outcomes
+
+
+async def _open_connections(session: aiohttp.ClientSession, urls: Sequence[str]) -> None:
+    async def get_health(url: str) -> None:
+        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(2)) as response:
+            await response.read()
+
+    # A coordinator may be down; _send_call fails over to the next one.
+    await asyncio.gather(*map(get_health, [*urls] * _WARM_CONNECTION_COUNT), return_exceptions=True)
+
+
+async def _send_call(
+    session: aiohttp.ClientSession,
+    options: DriverOptions,
+    call: Call,
+    outcome: Outcome,
+    due_time_s: float,
+) -> None:
+    """Follow 202 by long-polling and a broken connection by failing over. Retry no error."""
+    outcome.send_lag_s = time.monotonic() - due_time_s
+    headers = {"Authorization": f"Bearer {call.token}", "Content-Type": "application/json"}
+    release_id = call.release_id
+    while True:
+        url = options.urls[(call.url_index + outcome.reconnect_count) % len(options.urls)]
+        if release_id:
+            exchange = session.get(
+                f"{url}/v1/releases/{release_id}?wait={_WAIT_S}", headers=headers
+            )
+        else:
+            exchange = session.post(
+                f"{url}/v1/releases?wait={_WAIT_S}", data=call.body, headers=headers
+            )
+        try:
+            async with exchange as response:
+                body = await response.read()
+        except aiohttp.ClientError as error:
+            outcome.detail = repr(error)
+            outcome.reconnect_count += 1
+            if outcome.reconnect_count >= len(options.urls):
+                await asyncio.sleep(_RECONNECT_DELAY_S)
+            continue
+        if response.status != 202:
+            break
+        outcome.detail = body.decode()
+        release_id = json.loads(body)["id"]
+    outcome.elapsed_s = time.monotonic() - due_time_s
+    if response.status == 200:
+        outcome.status, outcome.detail = PUBLISHED, ""
+        outcome.digest = hashlib.sha256(body).digest()
+        outcome.document = body if options.keep_documents else b""
+    else:
+        is_problem = response.content_type == "application/problem+json"
+        outcome.status = json.loads(body)["code"] if is_problem else f"http_{response.status}"
+        outcome.detail = body[:500].decode(errors="replace")

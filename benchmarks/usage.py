@@ -1,0 +1,28 @@
+"""CPU time of local replicas, child processes included, from /proc."""
+
+import os
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+
+def _read_process_tree(pid: int) -> Iterator[list[str]]:
+    """Yield the fields of /proc/PID/stat that follow the command name."""
+    try:
+        yield Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        children = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
+    except (FileNotFoundError, ProcessLookupError):
+        return  # The process or one of its threads has exited.
+    for child_pid in " ".join(children).split():
+        yield from _read_process_tree(int(child_pid))
+
+
+def read_cpu_seconds(nodes: list[dict[str, Any]]) -> Counter[str]:
+    """Return the CPU time of the `nodes` of `cluster status`, for "coordinator" and "site"."""
+    seconds: Counter[str] = Counter()
+    for node in nodes:
+        role = "coordinator" if node["group"] == "coordinator" else "site"
+        for fields in _read_process_tree(node["pid"]) if node["pid"] else ():
+            seconds[role] += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+    return seconds
