@@ -96,11 +96,19 @@ def test_corruption_is_never_served_as_a_value_or_as_absence(tmp_path):
         write_records(database, 1, records)
     path = tmp_path / "records.sqlite"
     intact = path.read_bytes()
+    readers = [
+        lambda database: {key: database.get(key) for key in records},
+        lambda database: dict(database.scan(b"", b"")),
+        lambda database: {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]},
+    ]
     detected_count = 0
+    cell_count_offsets = range(4096 + 4, len(intact), 4096)  # lowering one hides rows
     for trial in range(200):
         data = bytearray(intact)
         offset = random.randrange(100, len(data))
-        if trial % 5:
+        if trial < len(cell_count_offsets):
+            data[cell_count_offsets[trial]] //= 2
+        elif trial % 5:
             data[offset] ^= 1 << random.randrange(8)
         else:
             data[offset : offset + 512] = random.choice([bytes, random.randbytes])(512)
@@ -108,9 +116,8 @@ def test_corruption_is_never_served_as_a_value_or_as_absence(tmp_path):
         detected_count += 1
         with create_database(tmp_path) as database, suppress(DamagedState):
             assert database.open() == create_checkpoint(1)
-            assert {key: database.get(key) for key in records} == records
-            assert dict(database.scan(b"", b"")) == records
-            assert {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]} == records
+            for read_records in random.sample(readers, len(readers)):
+                assert read_records(database) == records
             detected_count -= 1
     assert detected_count > 80
 
@@ -130,8 +137,23 @@ def test_damage_is_reported_and_set_aside(tmp_path):
     assert list((tmp_path / "damaged").glob("*records.sqlite"))
 
 
+def test_version_1_is_upgraded(tmp_path):
+    with create_database(tmp_path) as database:
+        database.open()
+        write_records(database, 1, {b"old": b"1"})
+    with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
+        connection.executescript(
+            "DROP TABLE keys_copy; DROP INDEX revisions_copy; PRAGMA user_version = 1;"
+            "ALTER TABLE keys ADD key_checksum; ALTER TABLE contents ADD key_checksum;"
+        )
+    with create_database(tmp_path) as database:
+        database.open()
+        write_records(database, 2, {b"new": b"2"})
+        assert dict(database.scan(b"", b"")) == {b"old": b"1", b"new": b"2"}
+
+
 def test_newer_format_is_refused(tmp_path):
     with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 2"):
+        connection.execute("PRAGMA user_version = 3")
+    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 3"):
         database.open()

@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 from stickystats.consensus.messages import Checkpoint, Row
 
 ORDINAL_BITS = 24
+MAX_KEY_BYTES = 1024
 
 
 def get_first_revision(index: int) -> int:

@@ -4,7 +4,7 @@ import heapq
 from collections.abc import Iterator
 from operator import attrgetter
 
-from stickystats.consensus.disk import ORDINAL_BITS, Database, get_first_revision
+from stickystats.consensus.disk import MAX_KEY_BYTES, ORDINAL_BITS, Database, get_first_revision
 from stickystats.consensus.messages import Row
 
 ROW_OVERHEAD_BYTES = 200
@@ -29,6 +29,8 @@ class Overlay:
             )
         if not (isinstance(key, bytes) and isinstance(value, bytes)):
             raise TypeError(f"key and value must be bytes, got {type(key)} and {type(value)}")
+        if len(key) > MAX_KEY_BYTES:
+            raise ValueError(f"a key has at most {MAX_KEY_BYTES} bytes, got {len(key)}")
         self._active[key] = Row(self._revision, key, value)
         self._revision += 1
         self.size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES

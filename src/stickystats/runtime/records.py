@@ -1,8 +1,12 @@
 """The checkpoint and its records in SQLite.
 
 `contents` is ordered by revision, so values are appended and a state transfer is a range scan.
-`keys` is a narrow index into it, and the only table that takes random writes. Rows of `contents`
-past the checkpoint's index are staged: no key refers to them yet.
+`keys` is a narrow index into it. Rows of `contents` past the checkpoint's index are staged: no key
+refers to them yet.
+
+A checksum catches a changed row, but not a vanished one: a corrupt page header or key hides rows
+without any error, and a draw that seems absent is charged again. So the keys and the revisions are
+each stored in two B-trees, and every read compares them.
 """
 
 import sqlite3
@@ -11,43 +15,64 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import NoReturn
 
 import msgspec
 
-from stickystats.consensus.disk import get_first_revision
+from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
 from stickystats.runtime.log import set_aside_file, sync_directory
 
-DATABASE_VERSION = 1
+DATABASE_VERSION = 2
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
 ROWS_PER_STATEMENT = 128
-SCAN_PAGE_ROWS = 128
+SCAN_PAGE_ROWS = 64
+SCAN_PAGE_BYTES = 256 * 1024
 ROW_OVERHEAD_BYTES = 64
 
 _SCHEMA = f"""
 BEGIN;
-CREATE TABLE keys (key BLOB PRIMARY KEY, revision INTEGER, key_checksum INTEGER) WITHOUT ROWID;
-CREATE TABLE contents (
-    revision INTEGER PRIMARY KEY, key BLOB, key_checksum INTEGER, checksum INTEGER, value BLOB
-);
+CREATE TABLE contents (revision INTEGER PRIMARY KEY, key BLOB, checksum INTEGER, value BLOB);
+CREATE INDEX revisions_copy ON contents (revision);
+CREATE TABLE keys (key BLOB PRIMARY KEY, revision INTEGER) WITHOUT ROWID;
+CREATE TABLE keys_copy (key BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, checksum INTEGER, body BLOB);
 PRAGMA user_version = {DATABASE_VERSION};
 COMMIT;
 """
-_SELECT_NEXT_KEYS = "SELECT * FROM keys WHERE key >= ? ORDER BY key LIMIT ?"
-_SELECT_PREVIOUS_KEY = "SELECT * FROM keys WHERE key < ? ORDER BY key DESC LIMIT 1"
+_UPGRADE_FROM_VERSION_1 = """
+BEGIN;
+ALTER TABLE contents DROP COLUMN key_checksum;
+ALTER TABLE keys DROP COLUMN key_checksum;
+CREATE INDEX revisions_copy ON contents (revision);
+CREATE TABLE keys_copy (key BLOB PRIMARY KEY) WITHOUT ROWID;
+INSERT INTO keys_copy SELECT key FROM keys;
+PRAGMA user_version = 2;
+COMMIT;
+"""
+# One statement is one snapshot, so a concurrent checkpoint cannot make the two copies differ.
+_SELECT_RANGE = """
+SELECT * FROM (
+    SELECT keys.key, keys.revision, checksum, value FROM keys LEFT JOIN contents USING (revision)
+    WHERE keys.key >= ?1 AND keys.key < ?2 ORDER BY keys.key LIMIT ?3)
+UNION ALL
+SELECT * FROM (
+    SELECT key, NULL, NULL, NULL FROM keys_copy WHERE key >= ?1 AND key < ?2 ORDER BY key LIMIT ?3)
+"""
 _PUBLISH_STAGED_ROWS = (
     """DELETE FROM contents WHERE revision IN (
         SELECT keys.revision FROM contents AS staged CROSS JOIN keys USING (key)
         WHERE staged.revision >= ?)""",
-    """INSERT OR REPLACE INTO keys SELECT key, revision, key_checksum FROM contents
+    """INSERT OR REPLACE INTO keys SELECT key, revision FROM contents
         WHERE revision >= ? ORDER BY key, revision""",
+    "INSERT OR IGNORE INTO keys_copy SELECT key FROM contents WHERE revision >= ? ORDER BY key",
 )
 # A transfer stages a key twice if the leader overwrites it in the meantime.
 _DELETE_SUPERSEDED_ROWS = """DELETE FROM contents WHERE revision >= ?
     AND revision != (SELECT revision FROM keys WHERE keys.key = contents.key)"""
+# A corrupt cell can change its type.
+_DATABASE_ERRORS = (sqlite3.Error, TypeError, AttributeError, UnicodeDecodeError)
 _CORRUPTION_CODES = {
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -57,8 +82,8 @@ _CORRUPTION_CODES = {
 }
 
 
-def _compute_key_checksum(key: bytes, revision: int) -> int:
-    return zlib.crc32(key, zlib.crc32(revision.to_bytes(8, signed=True)))
+def _compute_checksum(revision: int, key: bytes, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(revision.to_bytes(8, signed=True) + key))
 
 
 class RecordDatabase:
@@ -94,6 +119,8 @@ class RecordDatabase:
             (version,) = writer.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 writer.executescript(_SCHEMA)
+            elif version == 1:
+                writer.executescript(_UPGRADE_FROM_VERSION_1)
             else:
                 check_format_version(str(self._path), version, DATABASE_VERSION)
             # Syncs a transaction that a killed process left in the page cache.
@@ -104,7 +131,7 @@ class RecordDatabase:
                 if zlib.crc32(body) != checksum:
                     self._raise_damage("the checkpoint fails its checksum")
                 self._checkpoint = msgspec.msgpack.decode(body, type=Checkpoint)
-            if self._checkpoint is None and writer.execute(_SELECT_NEXT_KEYS, (b"", 1)).fetchall():
+            if self._checkpoint is None and writer.execute("SELECT 1 FROM keys LIMIT 1").fetchall():
                 self._raise_damage("the checkpoint is missing")
         sync_directory(self._path.parent)
         self._is_open = True
@@ -136,7 +163,6 @@ class RecordDatabase:
         raise error
 
     def _translate_error(self, error: Exception) -> NoReturn:
-        """A corrupt cell can change type, so `TypeError` and `AttributeError` count as damage."""
         code = getattr(error, "sqlite_errorcode", None)
         is_misuse = isinstance(error, sqlite3.ProgrammingError)
         if not is_misuse and (code and code & 0xFF) in _CORRUPTION_CODES:
@@ -147,68 +173,47 @@ class RecordDatabase:
     def _detect_damage(self) -> Iterator[None]:
         try:
             yield
-        except (sqlite3.Error, TypeError, AttributeError, UnicodeDecodeError) as error:
+        except _DATABASE_ERRORS as error:
             self._translate_error(error)
 
-    def _read_keys(self, first_key: bytes, row_count: int) -> list[tuple[bytes, int, int]]:
-        """Return verified index rows from `first_key` on.
+    def _read_range(
+        self, first_key: bytes, end_key: bytes, row_count: int
+    ) -> list[tuple[bytes, bytes]]:
+        """Return at most `row_count` verified records with `first_key` <= key < `end_key`."""
+        records, copied_keys = [], []
+        try:
+            rows = self._reader.execute(_SELECT_RANGE, (first_key, end_key, row_count)).fetchall()
+            for key, revision, checksum, value in rows:
+                if revision is None:
+                    copied_keys.append(key)
+                else:
+                    self._verify_row(revision, key, checksum, value)
+                    records.append((key, value))
+        except _DATABASE_ERRORS as error:
+            self._translate_error(error)
+        if copied_keys != [key for key, _ in records]:
+            self._raise_damage("the two key indexes differ")
+        return records
 
-        A search that a corrupt key misleads ends beside that key, or between two keys that are
-        out of order. So absence is believed only after both neighbours verify.
-        """
-        rows = self._reader.execute(_SELECT_NEXT_KEYS, (first_key, row_count)).fetchall()
-        previous_rows = []
-        if not rows or rows[0][0] != first_key:
-            previous_rows = self._reader.execute(_SELECT_PREVIOUS_KEY, (first_key,)).fetchall()
-        for key, revision, key_checksum in rows + previous_rows:
-            if _compute_key_checksum(key, revision) != key_checksum:
-                self._raise_damage(f"the key of revision {revision} fails its checksum")
-        if (rows and rows[0][0] < first_key) or (
-            previous_rows and previous_rows[0][0] >= first_key
-        ):
-            self._raise_damage("the key index is out of order")
-        return rows
-
-    def _read_value(self, revision: int, key_checksum: int) -> bytes:
-        rows = self._reader.execute(
-            "SELECT checksum, value FROM contents WHERE revision = ?", (revision,)
-        ).fetchall()
-        if not rows or zlib.crc32(rows[0][1], key_checksum) != rows[0][0]:
-            self._raise_damage(f"the value of revision {revision} is missing or fails its checksum")
-        value: bytes = rows[0][1]
-        return value
+    def _verify_row(self, revision: int, key: bytes, checksum: int, value: bytes | None) -> None:
+        if value is None or _compute_checksum(revision, key, value) != checksum:
+            self._raise_damage(f"the record of revision {revision} fails its checksum")
 
     def get(self, key: bytes) -> bytes | None:
-        assert isinstance(key, bytes)
-        with self._detect_damage(), self._hold_snapshot():
-            rows = self._read_keys(key, 1)
-            return self._read_value(*rows[0][1:]) if rows and rows[0][0] == key else None
+        records = self._read_range(key, key + b"\0", 1)
+        return records[0][1] if records else None
 
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
-        first_key, row_count = prefix + start, 4
+        end_key = prefix + b"\xff" * (MAX_KEY_BYTES + 1)
+        first_key, row_count = prefix + start, 1
         while True:
-            with self._detect_damage(), self._hold_snapshot():
-                rows = self._read_keys(first_key, row_count)
-                page = [
-                    (key, self._read_value(revision, key_checksum))
-                    for key, revision, key_checksum in rows
-                    if key.startswith(prefix)
-                ]
+            page = self._read_range(first_key, end_key, row_count)
             yield from page
             if len(page) < row_count:
                 return
             first_key = page[-1][0] + b"\0"
-            is_small = sum(len(value) for _, value in page) < 1 << 20
-            row_count = min(2 * row_count, SCAN_PAGE_ROWS) if is_small else 4
-
-    @contextmanager
-    def _hold_snapshot(self) -> Iterator[None]:
-        """Keep a concurrent checkpoint from deleting a value between its key's read and its own."""
-        self._reader.execute("SAVEPOINT snapshot")
-        try:
-            yield
-        finally:
-            self._reader.execute("RELEASE snapshot")
+            is_small = sum(len(value) for _, value in page) < SCAN_PAGE_BYTES
+            row_count = min(4 * row_count, SCAN_PAGE_ROWS) if is_small else 1
 
     def set_pinned(self, is_pinned: bool) -> None:
         with self._detect_damage():
@@ -226,11 +231,10 @@ class RecordDatabase:
 
     def _replace_staged_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
-        parameters: list[tuple[Any, ...]] = []
-        for row in rows:
-            key_checksum = _compute_key_checksum(row.key, row.revision)
-            checksum = zlib.crc32(row.value, key_checksum)
-            parameters.append((row.revision, row.key, key_checksum, checksum, row.value))
+        parameters = [
+            (row.revision, row.key, _compute_checksum(row.revision, row.key, row.value), row.value)
+            for row in rows
+        ]
         # Power-of-two row counts bound the number of cached statements.
         start, count = 0, ROWS_PER_STATEMENT
         while start < len(parameters):
@@ -238,7 +242,7 @@ class RecordDatabase:
                 count //= 2
                 continue
             self._writer.execute(
-                "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?,?)"] * count),
+                "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?)"] * count),
                 list(chain.from_iterable(parameters[start : start + count])),
             )
             start += count
@@ -272,18 +276,27 @@ class RecordDatabase:
     ) -> tuple[list[Row], Checkpoint | None]:
         rows: list[Row] = []
         size_bytes = 0
+        end_revision, checkpoint = self._get_first_staged_revision(), self._checkpoint
         with self._detect_damage():
             cursor = self._writer.execute(
-                "SELECT revision, key, checksum, value FROM contents "
+                "SELECT * FROM contents NOT INDEXED "
                 "WHERE revision >= ? AND revision < ? ORDER BY revision",
-                (first_revision, self._get_first_staged_revision()),
+                (first_revision, end_revision),
             )
             for revision, key, checksum, value in cursor:
-                if zlib.crc32(value, _compute_key_checksum(key, revision)) != checksum:
-                    self._raise_damage(f"the value of revision {revision} fails its checksum")
+                self._verify_row(revision, key, checksum, value)
                 rows.append(Row(revision, key, value))
                 size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES
                 if size_bytes >= max_bytes:
-                    cursor.close()
-                    return rows, None
-        return rows, self._checkpoint
+                    end_revision, checkpoint = revision + 1, None
+                    break
+            cursor.close()
+            expected = self._writer.execute(
+                "SELECT count(*), coalesce(sum(revision % 1000003), 0) "
+                "FROM contents INDEXED BY revisions_copy WHERE revision >= ? AND revision < ?",
+                (first_revision, end_revision),
+            ).fetchone()
+        # The sum catches a corrupt cell pointer, which repeats one row in place of another.
+        if expected != (len(rows), sum(row.revision % 1000003 for row in rows)):
+            self._raise_damage(f"records from revision {first_revision} on are missing")
+        return rows, checkpoint
