@@ -9,15 +9,17 @@ from urllib.parse import quote, urlsplit
 
 import pytest
 
+from stickystats import Client
+from stickystats.client.errors import ConfigurationError
 from stickystats.coordinator.api.requests import BYTES_PER_TOKEN, REQUEST_BURST
 from stickystats.protocol.document import verify_document
-from stickystats.protocol.roster import Member, Roster
 from stickystats.query.limits import MAX_BODY_BYTES
 from tests.support.api import (
     build_count,
     check_answers,
     check_problem,
     create_analyst,
+    fetch_roster,
     map_concurrently,
 )
 from tests.support.network import Response, start_network
@@ -62,15 +64,7 @@ def test_document_has_every_kind_of_statistic_and_verifies(network):
     document = response.json()
     assert [axis["column"] for axis in document["statistics"][1]["axes"]] == ["age", "sex"]
 
-    fields = network.call_api("GET", f"/v1/rosters/{document['roster']}").json()
-    members = tuple(
-        Member(
-            item["name"], bytes.fromhex(item["signing_key"]), bytes.fromhex(item["exchange_key"])
-        )
-        for item in fields["members"]
-    )
-    lineage = bytes.fromhex(fields["lineage"])
-    verify_document(response.body, Roster(fields["dataset"], lineage, fields["version"], members))
+    verify_document(response.body, fetch_roster(network))
 
 
 def test_largest_histogram(network):
@@ -284,3 +278,15 @@ def test_rate_limit_applies_per_analyst_and_not_to_administrators(network):
         check_problem(response, 429, "rate_limited")
     assert network.call_api("POST", "/v1/releases", body, create_analyst(network)).status == 200
     assert {response.status for response in send_burst(network.token)} == {200}
+
+
+def test_api_over_tls(create_network):
+    network = create_network(
+        site_count=1, replica_count=1, coordinator_count=1, hosts=["127.0.0.1"]
+    )
+    network.publish_all()
+    assert all(url.startswith("https://") for url in network.urls.values())
+    release = network.create_client().release("patients", [build_count(1)])
+    check_answers(network, ([build_count(1)], network.get_release(release.id)))
+    with pytest.raises(ConfigurationError, match="ca_file"):
+        Client(list(network.urls.values()), network.token).get_release(release.id)

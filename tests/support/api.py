@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from decimal import Decimal
 
 from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.protocol.roster import Member, Roster
 from tests.support.network import wait_until
 from tests.support.oracle import Oracle, check_document
 
@@ -64,6 +65,17 @@ def create_analyst(network, **fields):
     response = network.call_api("POST", "/v1/analysts", {"name": uuid.uuid4().hex, **fields})
     assert response.status == 200, response.body
     return response.json()["token"]
+
+
+def fetch_roster(network):
+    """Return the dataset's active roster, as the API publishes it."""
+    roster_id = network.call_api("GET", f"/v1/datasets/{network.dataset}").json()["roster"]
+    fields = network.call_api("GET", f"/v1/rosters/{roster_id}").json()
+    members = tuple(
+        Member(item["name"], *(bytes.fromhex(item[key]) for key in ("signing_key", "exchange_key")))
+        for item in fields["members"]
+    )
+    return Roster(fields["dataset"], bytes.fromhex(fields["lineage"]), fields["version"], members)
 
 
 def map_concurrently(function, items):

@@ -38,6 +38,8 @@ CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
 # Long-polls stay short, because their length bounds the time to detect a paused coordinator.
 FIRST_WAIT_S = 1.0
 POLL_WAIT_S = 5.0
+# A call that issues a token is not idempotent, so it outlasts the server's own timeouts.
+CREDENTIALS_WAIT_S = 6.0
 
 T = TypeVar("T")
 ProgressCallback = Callable[[Pending], None]
@@ -214,6 +216,7 @@ class Client:
             method,
             path,
             None if fields is None else msgspec.json.encode(fields),
+            wait_s=CREDENTIALS_WAIT_S if method == "POST" else 0.0,
             deadline_s=time.monotonic() + self.retry_timeout_s,
         )
         return _decode_response(response, response_type)

@@ -7,23 +7,31 @@ import time
 from collections.abc import Coroutine
 from typing import Any
 
+import msgspec
+
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.application import create_application
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
-from stickystats.coordinator.commands import decode_genesis
+from stickystats.coordinator.commands import Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.host import Host
+from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.transport import Transport
 
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 0.5
 ORIGIN_SIZE_BYTES = 16
+# An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
+SUBMIT_METHOD = "submit_command"
+
+_decode_command = msgspec.msgpack.Decoder(Command).decode
 
 
 class CoordinatorService:
@@ -35,6 +43,7 @@ class CoordinatorService:
         self._transport = Transport(config)
         self._host = Host(config, self._transport, self._create_coordinator)
         self._backend = Backend(config.name, self._host)
+        self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
 
     async def run(self) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
@@ -69,6 +78,19 @@ class CoordinatorService:
         loop = asyncio.get_running_loop()
         coordinator.on_registry_change = lambda: loop.call_soon(update_site_authorities)
         return coordinator
+
+    async def _submit_operator_command(self, payload: bytes) -> bytes:
+        command = _decode_command(payload)
+        if isinstance(command, Admit):
+            raise RpcError("a release is requested through the HTTP API, which validates it")
+        try:
+            await self._backend.wait_for_read_barrier()
+            outcome = await self._backend.submit_command(command)
+        except Problem as problem:
+            raise NotLeader(problem.detail) from None
+        if outcome.refusal is not None:
+            raise RpcError(outcome.refusal.detail)
+        return b""
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)

@@ -46,7 +46,7 @@ class _ConnectionHandler(web.RequestHandler):
         return super().handle_error(request, status, exc if status >= 500 else None, message)
 
 
-def _create_tls_context(config: NodeConfig, host: str) -> ssl.SSLContext | None:
+def create_api_tls_context(config: NodeConfig, host: str) -> ssl.SSLContext | None:
     if config.api_certificate_file is not None:
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(config.api_certificate_file, config.api_key_file)
@@ -70,7 +70,7 @@ async def serve_application(
     if config.api_address is None:
         raise ConfigError(f"coordinator {config.name} has no api_address")
     host, port = config.get_bind_address(config.api_address)
-    tls_context = _create_tls_context(config, host)
+    tls_context = create_api_tls_context(config, host)
     runner = web.AppRunner(
         application, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
     )
