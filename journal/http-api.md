@@ -66,3 +66,10 @@ and then from a sample taken once a second.
 Its kernel still accepts connections, so to a client it looks like a long-poll. The client uses
 short polls (1 s, then 5 s) plus an allowance of 2 s that doubles after each timeout. The
 alternative, probing `/healthz` on a second connection during each wait, was not built.
+
+## Large documents
+
+The first version wrote each document whole, so every slow reader could hold a private copy. Now the
+readers of a document over 128 KiB share one copy, written in chunks, and the number of such
+documents in flight is bounded. 100 connections that requested a 1.5 MB document and read nothing
+added 3 MB. The first version was not measured.

@@ -11,6 +11,7 @@ import pytest
 
 from stickystats import Client
 from stickystats.client.errors import ConfigurationError
+from stickystats.coordinator.api.documents import CHUNK_BYTES, MAX_TRANSFERS_PER_ANALYST
 from stickystats.coordinator.api.requests import BYTES_PER_TOKEN, REQUEST_BURST
 from stickystats.protocol.document import verify_document
 from stickystats.query.limits import MAX_BODY_BYTES
@@ -74,6 +75,22 @@ def test_largest_histogram(network):
     response = network.request_release(statistics)
     check_answers(network, (statistics, response))
     assert len(response.json()["statistics"][0]["pooled"]) == 20_000
+    release_id = response.json()["id"]
+    bodies = map_concurrently(lambda _: network.get_release(release_id).body, range(20))
+    assert set(bodies) == {response.body}
+
+
+def test_more_large_documents_than_the_transfer_limit_all_arrive(network):
+    axes = [{"column": "zip3", "edges": list(range(1000))}, {"column": "sex"}]
+    token = create_analyst(network)
+
+    def request_document(index):
+        statistics = [{"kind": "histogram", "by": axes, "rho": "1"}, build_count(index)]
+        return network.request_release(statistics, token=token)
+
+    responses = map_concurrently(request_document, range(2 * MAX_TRANSFERS_PER_ANALYST))
+    assert all(item.status == 200 and len(item.body) > CHUNK_BYTES for item in responses)
+    assert len({item.json()["id"] for item in responses}) == len(responses)
 
 
 def test_dataset_description(network):

@@ -8,9 +8,11 @@ from aiohttp import web
 
 from stickystats.coordinator.admission import STALE_SCHEMA
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.documents import DocumentSender
 from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.requests import (
     Authenticator,
+    Caller,
     get_idempotency_key,
     get_wait_s,
     parse_id,
@@ -23,18 +25,13 @@ from stickystats.coordinator.commands import Admit
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.coordinator.state import Refused, Request
 from stickystats.coordinator.worker import CanonicalRequest, run_canonicalization
-from stickystats.protocol.document import expand_document
 from stickystats.query.errors import quote_input
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import decode_request
 
 REQUEST_CACHE_BYTES = 8 << 20
-DOCUMENT_CACHE_BYTES = 16 << 20
 MAX_CANONICALIZING_BYTES = 32 << 20
-MAX_INLINE_EXPANSION_BYTES = 64 << 10
 MAX_SCHEMA_RETRIES = 3
-
-_DOCUMENT_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
 
 
 class _Target(msgspec.Struct):
@@ -82,7 +79,7 @@ class ReleaseHandlers:
         self._pool = pool
         self._requests: SizedCache[tuple[bytes, int], CanonicalRequest]
         self._requests = SizedCache(REQUEST_CACHE_BYTES)
-        self._documents: SizedCache[bytes, bytes] = SizedCache(DOCUMENT_CACHE_BYTES)
+        self._documents = DocumentSender(backend)
         self._canonicalizing_bytes = 0
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -91,7 +88,7 @@ class ReleaseHandlers:
             web.get("/v1/releases/{id}", self.get_release),
         ]
 
-    async def create_release(self, request: web.Request) -> web.Response:
+    async def create_release(self, request: web.Request) -> web.StreamResponse:
         start_s = asyncio.get_running_loop().time()
         caller = await self._authenticator.authenticate_caller(request)
         deadline_s = start_s + get_wait_s(request)
@@ -99,18 +96,21 @@ class ReleaseHandlers:
         release_id = await self._admit_request(
             caller.name, await read_body(request), idempotency_key
         )
-        while isinstance(result := await self._wait_for_response(release_id, deadline_s), Redirect):
+        while isinstance(
+            result := await self._wait_for_response(request, caller, release_id, deadline_s),
+            Redirect,
+        ):
             release_id = result.release_id
         return result
 
-    async def get_release(self, request: web.Request) -> web.Response:
+    async def get_release(self, request: web.Request) -> web.StreamResponse:
         start_s = asyncio.get_running_loop().time()
-        await self._authenticator.authenticate_caller(request)
+        caller = await self._authenticator.authenticate_caller(request)
         deadline_s = start_s + get_wait_s(request)
         release_id = parse_id(request.match_info["id"])
         if release_id is None:
             raise Problem("not_found", "a release id has 64 hexadecimal digits")
-        result = await self._wait_for_response(release_id, deadline_s)
+        result = await self._wait_for_response(request, caller, release_id, deadline_s)
         if not isinstance(result, Redirect):
             return result
         new_id = self._backend.machine.admission.resolve_release_id(result.release_id)
@@ -185,16 +185,16 @@ class ReleaseHandlers:
         if machine.admission.check_idempotency_key(command) is not None:
             return None  # A new key is bound to its snapshot in the log.
         release_id = get_release_id(network_id, canonical.statistic_ids)
-        is_saved = self._documents.get(release_id) or isinstance(
+        is_saved = self._documents.is_cached(release_id) or isinstance(
             machine.archive.get_release(release_id), Saved
         )
         return release_id if is_saved else None
 
     async def _wait_for_response(
-        self, release_id: bytes, deadline_s: float
-    ) -> web.Response | Redirect:
-        if (document := self._documents.get(release_id)) is not None:
-            return web.Response(body=document, headers=_DOCUMENT_HEADERS)
+        self, request: web.Request, caller: Caller, release_id: bytes, deadline_s: float
+    ) -> web.StreamResponse | Redirect:
+        if (response := self._documents.get_cached_response(release_id)) is not None:
+            return response
         waiting_for: list[str] | None = None
         while isinstance(release := self._backend.machine.get_release(release_id), Request):
             if waiting_for is not None:
@@ -208,16 +208,4 @@ class ReleaseHandlers:
             raise convert_refusal(release.refusal)
         if isinstance(release, Redirect):
             return release
-        document = await self._load_document(release_id, release)
-        return web.Response(body=document, headers=_DOCUMENT_HEADERS)
-
-    async def _load_document(self, release_id: bytes, saved: Saved) -> bytes:
-        if (document := self._documents.get(release_id)) is not None:
-            return document
-        stored = self._backend.machine.archive.get_document(saved)
-        if len(stored) <= MAX_INLINE_EXPANSION_BYTES:
-            document = expand_document(stored)
-        else:
-            document = await asyncio.to_thread(expand_document, stored)
-        self._documents.put(release_id, document, len(document))
-        return document
+        return await self._documents.send_document(request, caller, release_id, release)
