@@ -105,19 +105,18 @@ def validate_sources(
     """Run every check of `site publish`, and store nothing."""
     from stickystats.store import ingest
 
-    if schema_file is not None and dataset is None:
-        schema, temporary_directory = load_schema(schema_file), None
-    elif schema_file is None and dataset is not None and len(paths) > 1:
-        temporary_directory, *paths = paths
-        schema = steward.get_schema(temporary_directory, dataset, timeout_s)
-    else:
-        raise typer.BadParameter(
-            "expected either `SITE_DIRECTORY --dataset NAME PATH...` or `--schema FILE PATH...`"
-        )
     with show_progress() as progress:
-        report = ingest.validate_sources(
-            schema, paths, options, progress.update_load, temporary_directory
-        )
+        if schema_file is not None and dataset is None:
+            schema = load_schema(schema_file)
+            report = ingest.validate_sources(schema, paths, options, progress.update_load)
+        elif schema_file is None and dataset is not None and len(paths) > 1:
+            report = steward.validate_snapshot(
+                paths[0], dataset, paths[1:], options, timeout_s, progress.update_load
+            )
+        else:
+            raise typer.BadParameter(
+                "expected either `SITE_DIRECTORY --dataset NAME PATH...` or `--schema FILE PATH...`"
+            )
     _print_load_report(report)
 
 

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
 from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.query.schema import Schema, decode_schema
+from stickystats.query.schema import decode_schema
 from stickystats.runtime.config import ConfigError, load_group_config
 from stickystats.runtime.rpc import GroupClient, RpcError, RpcUnavailable
 from stickystats.site import commands, methods
@@ -172,6 +172,22 @@ def publish_snapshot(
     return Publication(report, is_rebinding, is_readable, upload_failures, erase_failures)
 
 
+def validate_snapshot(
+    site_directory: Path | str,
+    dataset: str,
+    sources: Sequence[Path],
+    options: LoadOptions | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+    on_load_progress: ProgressCallback | None = None,
+) -> "LoadReport":
+    """Check `sources` against the latest schema version that the site has approved."""
+    from stickystats.store.ingest import validate_sources
+
+    schema = decode_schema(get_dataset_status(site_directory, dataset, timeout_s).schemas[-1])
+    with _create_build_directory(Path(site_directory)) as build_directory:
+        return validate_sources(schema, sources, options, on_load_progress, build_directory)
+
+
 def retire_snapshot(
     site_directory: Path | str, dataset: str, snapshot: str, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> dict[str, str]:
@@ -188,13 +204,6 @@ def get_dataset_status(
 ) -> DatasetStatus:
     with StewardClient(site_directory, timeout_s) as client:
         return client.call_leader(methods.GetDataset(dataset))
-
-
-def get_schema(
-    site_directory: Path | str, dataset: str, timeout_s: float = DEFAULT_TIMEOUT_S
-) -> Schema:
-    """Return the latest schema version that the site has approved."""
-    return decode_schema(get_dataset_status(site_directory, dataset, timeout_s).schemas[-1])
 
 
 def get_budget(
