@@ -33,6 +33,13 @@ from stickystats.cluster.processes import remove_witnesses
 
 DEFAULT_PHASES = ["peak", "drain", "capacity", "repeats", "baseline"]
 _MAX_PRINTED_FAILURE_COUNT = 10
+# (summary field, report line, key in that line, ratio field, key in the baseline's line)
+_SUMMARY_FIELDS = [
+    ("p50_ms", "peak", "p50_ms", "p50_speedup", "p50_ms"),
+    ("p99_ms", "peak", "p99_ms", "p99_speedup", "p99_ms"),
+    ("drain_per_s", "drain", "rate_per_s", "drain_speedup", "rate_per_s"),
+    ("max_rate_per_s", "capacity", "max_rate_per_s", "rate_speedup", "rate_per_s"),
+]
 
 
 def load_scenarios() -> dict[str, ModuleType]:
@@ -139,20 +146,13 @@ def run_phases(session: Session) -> None:
 
 def summarize_report(report: Report) -> dict[str, Any]:
     """Return the main figures, and their ratios to the baseline (above 1 is better)."""
-    get = report.get_field
-    fields = {
-        "p50_ms": get("peak", "p50_ms"),
-        "p99_ms": get("peak", "p99_ms"),
-        "drain_per_s": get("drain", "rate_per_s"),
-        "max_rate_per_s": get("capacity", "max_rate_per_s"),
-    }
-    ratios = {
-        "p50_speedup": (get("baseline", "p50_ms"), fields["p50_ms"]),
-        "p99_speedup": (get("baseline", "p99_ms"), fields["p99_ms"]),
-        "drain_speedup": (fields["drain_per_s"], get("baseline", "rate_per_s")),
-        "rate_speedup": (fields["max_rate_per_s"], get("baseline", "rate_per_s")),
-    }
-    return fields | {name: a / b if a and b else None for name, (a, b) in ratios.items()}
+    fields = {}
+    for name, line, key, ratio_name, baseline_key in _SUMMARY_FIELDS:
+        if line in report.lines:
+            value = fields[name] = report.get_field(line, key)
+            if value and (baseline := report.get_field("baseline", baseline_key)):
+                fields[ratio_name] = baseline / value if key.endswith("_ms") else value / baseline
+    return fields
 
 
 def write_json(session: Session, path: Path) -> None:

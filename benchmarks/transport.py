@@ -24,7 +24,7 @@ from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.transport import Transport
 
-ROUND_COUNT = 100
+ROUND_COUNT = 30
 PAYLOAD_BYTES = 300
 
 
