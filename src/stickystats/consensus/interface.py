@@ -21,7 +21,7 @@ class Records(Protocol):
     def get(self, key: bytes) -> bytes | None: ...
 
     def put(self, key: bytes, value: bytes) -> None:
-        """Insert or overwrite `key`. Valid only inside `Application.apply`."""
+        """Insert or overwrite `key` (at most 1 KiB). Valid only inside `Application.apply`."""
 
     def scan(self, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
         """Yield the records under `prefix` with key >= `prefix + start`, in key order.

@@ -39,13 +39,19 @@ class Log:
         start = self._offsets[max(after_index - base_index, 0)]
         return self._offsets[max(through_index - base_index, 0)] - start
 
-    def get_entries(self, after_index: int, max_bytes: int | None = None) -> list[Entry]:
+    def get_entries(self, after_index: int, max_bytes: int) -> list[Entry]:
         """Return the entries after `after_index`, up to the one that reaches `max_bytes`."""
         start = after_index - self.base_index
         assert start >= 0
-        if max_bytes is None:
-            return self._entries[start:]
         return self._entries[start : bisect_left(self._offsets, self._offsets[start] + max_bytes)]
+
+    def get_suffix(self, after_index: int) -> tuple[int, int, list[Entry]]:
+        """Return `after_index`, its term, and every entry after it."""
+        return (
+            after_index,
+            self.get_term(after_index),
+            self._entries[after_index - self.base_index :],
+        )
 
     def find_possible_match(self, index: int, term: int) -> int:
         """Return the last index <= `index` whose term is <= `term`, but at least `base_index`."""

@@ -249,9 +249,7 @@ class Raft:
             self.vote,
             self.commit_index,
             self.required_index,
-            after_index,
-            log.get_term(after_index),
-            log.get_entries(after_index),
+            *log.get_suffix(after_index),
         )
 
     def complete_batch(self, batch: Batch) -> None:

@@ -151,9 +151,7 @@ class Recovery:
             self.vote,
             self.commit_index,
             self.required_index,
-            after_index,
-            log.get_term(after_index),
-            log.get_entries(after_index),
+            *log.get_suffix(after_index),
         )
         self.writer.write_batch(self.batch)
         for old_number in numbers if self.damage else ():

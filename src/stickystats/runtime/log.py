@@ -4,17 +4,11 @@ import os
 import time
 from pathlib import Path
 
+from stickystats.store.manifest import sync_path
+
 SEGMENT_SUFFIX = ".log"
 # A write into zero-filled blocks changes no metadata, so its sync needs no journal commit.
 PADDING_BYTES = 256 * 1024
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(directory: Path) -> None:
@@ -22,14 +16,14 @@ def create_directory(directory: Path) -> None:
     if not directory.is_dir():
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)
+        sync_path(directory.parent)
 
 
 def set_aside_file(path: Path, damaged_directory: Path) -> None:
     create_directory(damaged_directory)
     path.rename(damaged_directory / f"{time.time_ns()}-{path.name}")
-    sync_directory(damaged_directory)
-    sync_directory(path.parent)
+    sync_path(damaged_directory)
+    sync_path(path.parent)
 
 
 class SegmentFiles:
@@ -61,7 +55,7 @@ class SegmentFiles:
             self._descriptor = os.open(self._get_path(number), os.O_WRONLY | os.O_CREAT, 0o600)
             self._number = number
             self._size_bytes = os.fstat(self._descriptor).st_size
-            sync_directory(self._directory)
+            sync_path(self._directory)
 
     def write(self, number: int, offset: int, data: bytes) -> None:
         self._open_segment(number)
@@ -82,7 +76,7 @@ class SegmentFiles:
 
     def delete(self, number: int) -> None:
         self._get_path(number).unlink()
-        sync_directory(self._directory)
+        sync_path(self._directory)
 
     def save_copy(self, number: int) -> None:
         path = self._get_path(number).with_suffix(".torn")

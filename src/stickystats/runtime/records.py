@@ -22,7 +22,8 @@ import msgspec
 from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.runtime.log import set_aside_file, sync_directory
+from stickystats.runtime.log import set_aside_file
+from stickystats.store.manifest import sync_path
 
 DATABASE_VERSION = 2
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
@@ -133,7 +134,7 @@ class RecordDatabase:
                 self._checkpoint = msgspec.msgpack.decode(body, type=Checkpoint)
             if self._checkpoint is None and writer.execute("SELECT 1 FROM keys LIMIT 1").fetchall():
                 self._raise_damage("the checkpoint is missing")
-        sync_directory(self._path.parent)
+        sync_path(self._path.parent)
         self._is_open = True
         return self._checkpoint
 
@@ -144,7 +145,7 @@ class RecordDatabase:
 
     def mark_damaged(self) -> None:
         self._marker_path.touch(mode=0o600)
-        sync_directory(self._path.parent)
+        sync_path(self._path.parent)
 
     def set_aside(self) -> None:
         self.mark_damaged()
@@ -154,7 +155,7 @@ class RecordDatabase:
             if path.exists():
                 set_aside_file(path, self._damaged_directory)
         self._marker_path.unlink()
-        sync_directory(self._path.parent)
+        sync_path(self._path.parent)
 
     def _raise_damage(self, reason: str) -> NoReturn:
         error = DamagedState(f"{self._path} is damaged: {reason}")

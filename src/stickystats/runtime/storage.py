@@ -67,5 +67,6 @@ class DiskThread:
         try:
             while job := self._jobs.get():
                 self._on_result(job, job.run())
+                del job  # an idle thread must not keep the rows of its last checkpoint alive
         except Exception as error:
             self._on_error(error)
