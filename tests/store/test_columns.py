@@ -151,6 +151,8 @@ def test_ambiguous_value_stops_the_load_despite_invalid_null(
         ('type = "category", values = ["female"]', ["femal"], "nearest: 'female'"),
         ('type = "category", values = ["ab", "AB"]', ["Ab"], "exact spelling"),
         (CODES, ["E11", "I10|1X"], r"row 2.*'1X' does not match the pattern"),
+        ('type = "codes"', ["I10", "E11;I10"], "row 2.*'E11;I10' looks like several codes"),
+        ('type = "codes"', ["['I10']"], "looks like several codes"),
         ('type = "codes"', ["NA"], "pass --null 'NA'"),
     ],
 )
@@ -182,6 +184,11 @@ def test_booleans_and_categories_ignore_case(tmp_path):
 )
 def test_codes_are_normalized_sorted_and_distinct(tmp_path, values):
     assert load_column(tmp_path, CODES, values, invalid="null") == [["E11", "N184"], [], []]
+
+
+def test_unusual_codes_load_where_the_source_is_explicit(tmp_path):
+    assert load_column(tmp_path, 'type = "codes"', ["a, b|"]) == [["a, b"]]
+    assert load_column(tmp_path, 'type = "codes"', pa.array([["NA", "a;b"]])) == [["NA", "a;b"]]
 
 
 def test_integer_codes_load_as_text(tmp_path):

@@ -17,6 +17,7 @@ VARIANTS = {
     "spaces": CLEAN_CSV.replace(",", " , "),
     "yes_no": CLEAN_CSV.replace("true", "Yes").replace("false", "No"),
     "header_words": CLEAN_CSV.replace("last_visit", "Last Visit"),
+    "float_keys": CLEAN_CSV.replace("\n1,34", "\n1.0,34.0"),
     "title_rows": 'Patients, by age\n"Exported\ntoday",,\n\n' + CLEAN_CSV,
     "empty_rows": CLEAN_CSV.replace("\n", "\n\n,,,,,,\n,,\n  \n"),
     "extra_columns": CLEAN_CSV.replace("\n", ',"a\nb",\n'),
@@ -52,6 +53,7 @@ def test_gzip_file_loads(tmp_path):
     ("text", "message"),
     [
         ("", "is empty"),
+        (CLEAN_CSV + "Total,105,,,2024-01-31,,\n", "line 5.*summary row"),
         ("\n".join(ROWS), "no header"),
         (CLEAN_CSV.replace("smoker", "smokes"), r"missing columns: 'smoker' \(found 'smokes'\)"),
         (CLEAN_CSV.replace("\n", ",age\n"), "'age' appears more than once"),

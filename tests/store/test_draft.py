@@ -50,6 +50,13 @@ def test_one_extreme_patient_adds_remarks_but_no_bound_or_value(tmp_path):
     assert "intersex" not in text
 
 
+def test_header_is_found_despite_long_code_lists_and_a_padded_title(tmp_path):
+    rows = [f"{index},{index},{'|'.join('A' * (index + 1))}" for index in range(40)]
+    path = write_csv(tmp_path, "\n".join(["Export,,", "id,age,codes", *rows]))
+    schema = parse_schema(draft_schema([path]))
+    assert [column.name for column in schema.columns] == ["age", "codes"]
+
+
 def test_unknown_key_is_refused(tmp_path):
     with pytest.raises(LoadError, match="--key 'mrn' is not one of the columns"):
         draft_schema([write_source(tmp_path)], key="mrn")

@@ -56,7 +56,7 @@ def _create_load_options(
         int, _create_option("--threads", "COUNT", "Worker threads.")
     ] = _DEFAULTS.threads,
     memory_limit_mib: Annotated[
-        int, _create_option("--memory-limit", "MIB", "Sorts beyond this spill to disk.")
+        int, _create_option("--memory-limit", "MIB", "Memory for batches and query buffers.")
     ] = _DEFAULTS.memory_limit_bytes >> 20,
 ) -> LoadOptions:
     fields: dict[str, Any] = {  # LoadOptions validates these.

@@ -6,7 +6,7 @@ import numpy.typing as npt
 from stickystats.query.schema import Column
 from stickystats.query.statistic import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis
 from stickystats.store.encoding import get_null_ordinal
-from stickystats.store.selection import Bitmap, Selector
+from stickystats.store.selection import Bitmap, Selector, unpack_block
 
 MAX_LOOKUP_ORDINAL = 1 << 16
 
@@ -40,10 +40,6 @@ def _count_rows(bitmap: Bitmap) -> int:
     return int(np.bitwise_count(bitmap).sum(dtype=np.int64))
 
 
-def _unpack_block(bitmap: Bitmap, rows: range) -> npt.NDArray[np.bool_]:
-    return np.unpackbits(bitmap[rows.start // 8 :], count=len(rows)).view(np.bool_)
-
-
 def _sum_rows(
     selector: Selector,
     statistic: Statistic,
@@ -57,24 +53,22 @@ def _sum_rows(
     # Rows that are not counted go to one extra cell.
     sums = np.zeros((statistic.values_per_cell, cell_count + 1), np.int64)
     for rows in selector.iterate_blocks():
-        selected = np.flatnonzero(_unpack_block(cohort, rows))
-        if len(selected) == 0:
-            continue
-        cells = np.zeros(len(selected), np.int64)
+        is_selected = unpack_block(cohort, rows)
+        cells = np.zeros(np.count_nonzero(is_selected), np.int64)
         for axis in statistic.axes:
             if not isinstance(axis, CasesAxis):
-                ordinals = selector.read_ordinals(axis.column, rows).take(selected)
+                ordinals = selector.gather_ordinals(statistic.where, axis.column, rows)
                 column = selector.schema.get_column(axis.column)
                 cells *= axis.cell_count
                 cells += _get_axis_cells(axis, column, ordinals, cell_count)
         cells *= case_count
         for bit, bitmap in enumerate(case_bits):
-            cells += _unpack_block(bitmap, rows).take(selected).astype(np.int64) << bit
+            cells += unpack_block(bitmap, rows).compress(is_selected).astype(np.int64) << bit
         np.minimum(cells, cell_count, out=cells)
         if (measure := statistic.measure) is None:
             sums[0] += np.bincount(cells, minlength=cell_count + 1)
             continue
-        ordinals = selector.read_ordinals(measure.column, rows).take(selected)
+        ordinals = selector.gather_ordinals(statistic.where, measure.column, rows)
         terms = _get_terms(statistic, measure, selector.schema.get_column(measure.column), ordinals)
         for total, term in zip(sums, terms, strict=True):
             np.add.at(total, cells, term)

@@ -17,6 +17,7 @@ from stickystats.store.values import AmbiguousValue, Conventions, InvalidValue, 
 
 CODE_SEPARATOR = "|"
 MAX_CACHED_VALUES = 200_000
+_SUMMARY_LABELS = ("total", "Total", "TOTAL", "Totals", "Total:", "Grand Total", "Sum", "Average")
 
 # Results of parsing that are not an ordinal or a code id.
 _ABSENT, _INVALID, _AMBIGUOUS = -1, -2, -3
@@ -92,7 +93,7 @@ def _describe_value_error(text: str, error: ValueError, can_remove: bool) -> str
 
 
 def normalize_keys(array: pa.Array, name: str, null_tokens: frozenset[str]) -> pa.Array:
-    """Return the keys as trimmed text, so that 7 in Parquet and in CSV are the same key."""
+    """Return the keys as trimmed text, so that 7, 7.0 and "7" are the same key."""
     if pa.types.is_floating(array.type):
         array = pc.if_else(pc.is_nan(array), None, array)
         try:
@@ -101,7 +102,16 @@ def normalize_keys(array: pa.Array, name: str, null_tokens: frozenset[str]) -> p
             raise ColumnTypeError("a floating-point key must hold integers") from None
     if array.type == pa.uuid():
         array = pa.array([key and str(key) for key in array.to_pylist()], pa.string())
-    keys = pc.utf8_trim_whitespace(convert_to_text(array)).fill_null("")
+    keys = convert_to_text(array).fill_null("")
+    if not pa.types.is_integer(array.type):
+        keys = pc.utf8_trim_whitespace(keys)
+        if pc.match_substring(keys, ".0").true_count:
+            keys = pc.replace_substring_regex(keys, r"^(-?\d+)\.0+$", r"\1")
+        is_summary = pc.is_in(keys, pa.array(_SUMMARY_LABELS))
+        if is_summary.true_count:
+            row_index = pc.index(is_summary, True).as_py()
+            label = keys[row_index].as_py()
+            raise RowError(row_index, name, f"{label!r} marks a summary row; remove the row")
     is_null = pc.equal(keys, "")
     if null_tokens:
         is_null = pc.or_(is_null, pc.is_in(keys, pa.array(null_tokens, pa.string())))
@@ -202,6 +212,7 @@ class CodesNormalizer:
     def __init__(self, column: Column, conventions: Conventions, remove_invalid: bool) -> None:
         self._column = column
         self._null_tokens = conventions.null_tokens
+        self._trusts_any_code = conventions.is_list or column.pattern is not None
         self._remove_invalid = remove_invalid
         self._cache: dict[str, str | int] = {}
 
@@ -251,7 +262,7 @@ class CodesNormalizer:
         text = text.strip()
         if not text or text in self._null_tokens:
             return ""
-        if not self._column.pattern and text in ("NA", "N/A", "#N/A", "NULL", "null", "\\N"):
+        if not self._trusts_any_code and text in ("NA", "N/A", "#N/A", "NULL", "null", "\\N"):
             # Loaded as a code, NA would match the prefix N*.
             raise InvalidValue("is not a code unless the column declares a pattern that allows it")
         code = normalize_code(self._column, text)

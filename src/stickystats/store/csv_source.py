@@ -8,6 +8,7 @@ import codecs
 import csv
 import io
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
@@ -28,7 +29,7 @@ MAX_BLOCK_BYTES = 16 << 20
 
 class CsvSource(Source):
     def __init__(self, path: Path, expected_names: Sequence[str], options: LoadOptions) -> None:
-        """`expected_names` identify the header; without them it is the first widest line."""
+        """`expected_names` identify the header; without them its width does."""
         self.name = str(path)
         self._options = options
         is_utf8 = codecs.lookup(options.encoding).name in ("utf-8", "utf-8-sig")
@@ -159,17 +160,21 @@ class CsvSource(Source):
         """Return the delimiter, last line number and fields of the best candidate for a header."""
         lines = list(itertools.islice(self._iterate_lines(), MAX_HEADER_LINE))
         expected = set(map(fold_name, expected_names))
-        best_score, best = (0, 0), None
+        best_score, best = (0, 0, 0), None
         for delimiter in [self._options.delimiter] if self._options.delimiter else DELIMITERS:
             reader = csv.reader(lines, delimiter=delimiter)
             try:
-                for fields in reader:
-                    names = [fold_name(field) for field in fields if field.strip()]
-                    score = (len(expected.intersection(names)), len(names))
-                    if score > best_score:
-                        best_score, best = score, (delimiter, reader.line_num, fields)
+                records = [(reader.line_num, fields) for fields in reader]
             except csv.Error:
                 continue  # With a wrong delimiter, a field can exceed the parser's limit.
+            # The right delimiter gives most lines one width, and a title fills few of its fields.
+            width_counts = Counter(len(fields) for _, fields in records if len(fields) > 1)
+            for line, fields in records:
+                names = [fold_name(field) for field in fields if field.strip()]
+                frequency = width_counts[len(fields)] if 2 * len(names) > len(fields) else 0
+                score = (len(expected.intersection(names)), frequency, len(fields))
+                if names and score > best_score:
+                    best_score, best = score, (delimiter, line, fields)
         if best is None:
             raise LoadError(f"{self.name} is empty: it needs at least a header line")
         if expected and best_score[0] == 0:

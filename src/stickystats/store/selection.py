@@ -33,11 +33,12 @@ MAX_CACHE_BYTES = 32 << 20
 MAX_SQL_RANGES = 32  # Per query: DuckDB compares a row with one range after another.
 
 Bitmap = npt.NDArray[np.uint8]  # The most significant bit of byte 0 is row 0. Padding bits are 0.
+Ordinals = npt.NDArray[np.unsignedinteger]
 Ranges = list[tuple[int, int]]
 
 
 class Selector:
-    """Selects rows for one evaluation, and caches the bitmaps that its statistics share."""
+    """Selects rows for one evaluation, and caches what its statistics share."""
 
     def __init__(
         self,
@@ -53,6 +54,8 @@ class Selector:
         self._all_rows: Bitmap = np.full(-(-self._row_count // 8), 0xFF, np.uint8)
         self._all_rows[-1:] <<= -self._row_count % 8
         self._cache: OrderedDict[Predicate, Bitmap] = OrderedDict()
+        self._gathered: dict[tuple[Predicate, str, range], Ordinals] = {}
+        self._gathered_bytes = 0
 
     def select_rows(self, predicate: Predicate) -> Bitmap:
         """The result is shared: callers must not modify it."""
@@ -68,7 +71,19 @@ class Selector:
         for start in range(0, self._row_count, BLOCK_ROWS):
             yield range(start, min(start + BLOCK_ROWS, self._row_count))
 
-    def read_ordinals(self, column_name: str, rows: range) -> npt.NDArray[np.unsignedinteger]:
+    def gather_ordinals(self, cohort: Predicate, column_name: str, rows: range) -> Ordinals:
+        """Return a column's ordinals for those of `rows` that are in `cohort`."""
+        key = (cohort, column_name, rows)
+        ordinals = self._gathered.get(key)
+        if ordinals is None:
+            is_selected = unpack_block(self.select_rows(cohort), rows)
+            ordinals = self._read_ordinals(column_name, rows).compress(is_selected)
+            if self._gathered_bytes + ordinals.nbytes <= MAX_CACHE_BYTES:
+                self._gathered[key] = ordinals
+                self._gathered_bytes += ordinals.nbytes
+        return ordinals
+
+    def _read_ordinals(self, column_name: str, rows: range) -> Ordinals:
         name = self._sql_names[column_name]
         result: Any = self._connection.execute(
             f"SELECT {name} FROM store.patients WHERE row_id >= {rows.start:d} "
@@ -137,7 +152,7 @@ class Selector:
         """Evaluate a long list by binary search: a value is in a range after an odd bound count."""
         bounds = (np.array(self._get_ordinal_ranges(leaf)) + np.array([0, 1])).ravel()
         parts = [
-            np.packbits(bounds.searchsorted(self.read_ordinals(leaf.column, rows), "right") & 1)
+            np.packbits(bounds.searchsorted(self._read_ordinals(leaf.column, rows), "right") & 1)
             for rows in self.iterate_blocks()
         ]
         return np.concatenate(parts)
@@ -167,6 +182,10 @@ class Selector:
         for condition in conditions:
             bitmap |= self._query_bitmap(self._sql_names[leaf.column], condition)
         return bitmap
+
+
+def unpack_block(bitmap: Bitmap, rows: range) -> npt.NDArray[np.bool_]:
+    return np.unpackbits(bitmap[rows.start // 8 :], count=len(rows)).view(np.bool_)
 
 
 def _format_range(sql_name: str, low: int, high: int) -> str:

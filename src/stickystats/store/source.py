@@ -9,10 +9,17 @@ from dataclasses import dataclass
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
 from stickystats.store import spelling
-from stickystats.store.columns import encode_dictionary, is_text_type
+from stickystats.store.columns import (
+    CODE_SEPARATOR,
+    encode_dictionary,
+    is_list_type,
+    is_text_type,
+    quote_value,
+)
 from stickystats.store.options import DecimalSeparator, LoadError, LoadOptions
 from stickystats.store.values import Conventions
 
@@ -133,9 +140,31 @@ def infer_conventions(
             (options.date_order or spelling.find_date_order(texts.get(column.name, ())))
             if column.type == "date"
             else None,
+            is_list_type(sample[names[column.name]].type),
         )
         for column in schema.columns
     }
+
+
+def check_code_separators(
+    source: Source, schema: Schema, names: dict[str, str], sample: SourceBatch
+) -> None:
+    """Refuse lists such as `E11;I10`, each of which would load as one code that nobody finds."""
+    for column in schema.columns:
+        array = sample.table[names[column.name]]
+        if column.type != "codes" or column.pattern or not _holds_text(array.type):
+            continue
+        texts = array.cast(pa.string())
+        if pc.any(pc.match_substring(texts, CODE_SEPARATOR)).as_py():
+            continue
+        index = pc.index(pc.match_substring_regex(texts, r"\w[;,] ?\w|^[\[{]"), True).as_py()
+        if index >= 0:
+            raise LoadError(
+                f"{source.locate_record(int(sample.record_indexes[index]))}, column "
+                f"{column.name!r}: {quote_value(texts[index].as_py())} looks like several codes; "
+                f"separate them with {CODE_SEPARATOR!r}, or if it is one code, append "
+                f"{CODE_SEPARATOR!r} to it"
+            )
 
 
 def _holds_text(data_type: pa.DataType) -> bool:

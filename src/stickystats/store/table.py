@@ -24,7 +24,13 @@ from stickystats.store.columns import (
 )
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
-from stickystats.store.source import Source, SourceBatch, infer_conventions, match_columns
+from stickystats.store.source import (
+    Source,
+    SourceBatch,
+    check_code_separators,
+    infer_conventions,
+    match_columns,
+)
 
 MAX_ROWS = 1_000_000_000
 # A schema's column names cannot contain "#".
@@ -155,6 +161,7 @@ def _iterate_tasks(
             if batch.table.num_rows == 0:
                 continue
             if not normalizers:
+                check_code_separators(source, schema, names, batch)
                 conventions = infer_conventions(source, schema, names, batch.table, options)
                 for column in schema.columns:
                     normalizer = CodesNormalizer if column.type == "codes" else ScalarNormalizer

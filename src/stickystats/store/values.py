@@ -28,6 +28,7 @@ class Conventions(msgspec.Struct, frozen=True):
     null_tokens: frozenset[str] = frozenset()
     decimal_separator: DecimalSeparator | None = None
     date_order: DateOrder | None = None
+    is_list: bool = False  # Codes arrive as lists, not as separated text.
 
 
 class ValueParser:

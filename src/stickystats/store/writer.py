@@ -7,12 +7,14 @@ from pathlib import Path
 import duckdb
 import msgspec
 import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 
 from stickystats.store.encoding import get_ordinal_dtype
 from stickystats.store.layout import DATABASE_NAME, ROW_GROUP_ROWS, VOCABULARIES_NAME, get_sql_names
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
-from stickystats.store.table import NormalizedTable
+from stickystats.store.parallel import map_in_order
+from stickystats.store.table import NormalizedTable, Run
 
 _POSTINGS_SCHEMA = pa.schema({"code_id": pa.int32(), "row_id": pa.int32()})
 
@@ -39,7 +41,7 @@ def write_store(
             connection.from_arrow(_read_rows(table, sql_names)).create("patients")
             on_progress(Progress("write", 1, step_count))
             for step, name in enumerate(table.vocabularies, 2):
-                postings = _iterate_postings(table, name, work_directory / "postings")
+                postings = _iterate_postings(table, name, work_directory / "postings", options)
                 reader = pa.RecordBatchReader.from_batches(_POSTINGS_SCHEMA, postings)
                 connection.from_arrow(reader).create(sql_names[name])
                 on_progress(Progress("write", step, step_count))
@@ -70,8 +72,19 @@ def _read_rows(table: NormalizedTable, sql_names: dict[str, str]) -> pa.RecordBa
     return pa.RecordBatchReader.from_batches(schema, iterate_batches())
 
 
+def _sort_postings(
+    run: Run, column_name: str, code_count: int
+) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.int32]]:
+    """Return the run's row count per code, and its row indexes in order of code."""
+    lengths, ids = run.get_codes(column_name)
+    # NumPy's stable sort of 16-bit integers is a radix sort.
+    order = np.argsort(ids.astype(np.min_scalar_type(code_count)), kind="stable")
+    rows = np.repeat(np.arange(len(lengths), dtype=np.int32), lengths)
+    return np.bincount(ids, minlength=code_count), rows.take(order)
+
+
 def _iterate_postings(
-    table: NormalizedTable, column_name: str, path: Path
+    table: NormalizedTable, column_name: str, path: Path, options: LoadOptions
 ) -> Iterator[pa.RecordBatch]:
     """Yield (code_id, row_id) in order, by a counting sort into a memory-mapped file."""
     code_count = len(table.vocabularies[column_name])
@@ -79,8 +92,9 @@ def _iterate_postings(
         return
     totals = np.zeros(code_count, np.int64)
     for run in table.runs:
-        totals += np.bincount(run.get_codes(column_name)[1], minlength=code_count)
-    ends = np.cumsum(totals)
+        local_ids, ids = run.batch[column_name].flatten().to_numpy(), run.code_ids[column_name]
+        totals[ids] += np.bincount(local_ids, minlength=len(ids))
+    ends: npt.NDArray[np.int64] = np.cumsum(totals)
     with path.open("w+b") as file:
         path.unlink()
         # A write to an unallocated page of a full disk would raise SIGBUS.
@@ -89,18 +103,17 @@ def _iterate_postings(
         row_ids = np.memmap(file, np.int32, "r+", shape=int(ends[-1]))
     cursors = ends - totals
     first_row = 0
-    for run in table.runs:
-        lengths, ids = run.get_codes(column_name)
-        counts = np.bincount(ids, minlength=code_count)
-        # NumPy's stable sort of 16-bit integers is a radix sort.
-        order = np.argsort(ids.astype(np.min_scalar_type(code_count)), kind="stable")
-        rows = np.repeat(np.arange(first_row, first_row + len(lengths), dtype=np.int32), lengths)
-        shifts = cursors - (np.cumsum(counts) - counts)
-        row_ids[np.repeat(shifts, counts) + np.arange(len(ids))] = rows.take(order)
+    sorted_runs = map_in_order(
+        lambda run: _sort_postings(run, column_name, code_count), table.runs, options.threads
+    )
+    for run, (counts, rows) in zip(table.runs, sorted_runs, strict=True):
+        positions = np.repeat(cursors - (np.cumsum(counts) - counts), counts)
+        positions += np.arange(len(rows))
+        row_ids[positions] = rows + first_row
         cursors += counts
-        first_row += len(lengths)
+        first_row += run.batch.num_rows
     for start in range(0, len(row_ids), ROW_GROUP_ROWS):
         stop = start + ROW_GROUP_ROWS
-        lengths = np.diff(np.clip(ends, start, stop), prepend=start)
+        lengths = np.diff(np.clip(ends, start, stop), prepend=start).astype(np.int64)
         code_ids = np.repeat(np.arange(code_count, dtype=np.int32), lengths)
         yield pa.record_batch([code_ids, row_ids[start:stop]], schema=_POSTINGS_SCHEMA)
