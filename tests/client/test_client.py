@@ -15,7 +15,6 @@ import pytest
 from stickystats import Cases, Client, Count, Edges, Histogram, Mean, Release
 from stickystats.client import connections, errors
 from stickystats.client.statistics import encode_request
-from stickystats.client.tables import write_csv
 
 DOCUMENT = {
     "format": 1,
@@ -233,7 +232,7 @@ def test_newer_document_format_is_refused():
 
 def test_csv_keeps_labels_as_text_and_numbers_as_numbers():
     file = io.StringIO()
-    write_csv(Release(json.dumps(DOCUMENT).encode()), file)
+    Release(json.dumps(DOCUMENT).encode()).to_table(include_sites=True).write_csv(file)
     assert file.getvalue().splitlines() == [
         "statistic,kind,ward,estimate,low,high,site-01",
         "0,histogram,'=1+1,7,1,13,7",

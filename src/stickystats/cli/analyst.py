@@ -1,193 +1,203 @@
-"""The analyst's commands: request and read releases, and list datasets."""
+"""The analyst's commands that request releases, and the list of datasets."""
 
-import sys
-from collections.abc import Callable
+from dataclasses import dataclass, replace
 from typing import Annotated
 
 import msgspec
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client, print_json
-from stickystats.cli.output import print_release, print_table
-from stickystats.client.client import Client
+from stickystats.cli.client_options import (
+    EXIT_REFUSED,
+    ConfigOption,
+    JsonOption,
+    open_client,
+    print_json,
+)
+from stickystats.cli.output import print_estimate, print_table
+from stickystats.cli.shared_options import Connection, Output, SitesOption, expand_option_groups
 from stickystats.client.errors import InvalidRequest
-from stickystats.client.release import Release
-from stickystats.client.statistics import Axis, Cases, Count, Edges, Histogram, Mean, Variance
-from stickystats.client.tables import write_csv
+from stickystats.client.resources import DatasetSite
+from stickystats.client.statistics import (
+    Axis,
+    Cases,
+    Count,
+    Edges,
+    Histogram,
+    Mean,
+    Statistic,
+    StatisticOptions,
+    Variance,
+)
+from stickystats.client.tables import Value
 
 app = typer.Typer()
 
 Dataset = Annotated[str, typer.Argument(help="The dataset's name.")]
-Column = Annotated[str, typer.Argument(help="An integer or decimal column.")]
-Where = Annotated[str | None, typer.Option(help='A SQL condition, such as "age >= 65".')]
-Epsilon = Annotated[str | None, typer.Option(help="The cost in epsilon (discrete Laplace).")]
-Rho = Annotated[str | None, typer.Option(help="The cost in rho (discrete Gaussian).")]
-By = Annotated[
-    list[str] | None,
-    typer.Option(metavar="COLUMN[=EDGE,...]", help="An axis, such as sex or age=0,18,65,121."),
-]
-Case = Annotated[
-    list[str] | None, typer.Option(metavar="WHERE", help="One cell of a cases axis; repeatable.")
-]
-Lower = Annotated[str | None, typer.Option(help="The lower clamp; default: the schema's.")]
-Upper = Annotated[str | None, typer.Option(help="The upper clamp; default: the schema's.")]
-Snapshot = Annotated[str | None, typer.Option(help="A network snapshot id; default: current.")]
-Purpose = Annotated[str | None, typer.Option(help="Free text for the sites' audit trails.")]
-Timeout = Annotated[
-    float | None, typer.Option("--timeout", min=0, help="Seconds to wait; default: no limit.")
-]
-Csv = Annotated[bool, typer.Option("--csv", help="Print CSV, with every site's values.")]
-Sites = Annotated[bool, typer.Option("--sites", help="Add every site's values to the table.")]
 
 
-class _RequestFile(msgspec.Struct, forbid_unknown_fields=True):
+class _Request(msgspec.Struct, forbid_unknown_fields=True):
     dataset: str
     statistics: list[dict[str, object]]
     snapshot: str | None = None
     purpose: str | None = None
 
 
-def _parse_axes(by: list[str] | None, cases: list[str] | None) -> list[Axis] | None:
-    axes: list[Axis] = []
-    for text in by or ():
-        column, separator, edges = text.partition("=")
-        edge_list = [edge.strip() for edge in edges.split(",")]
-        axes.append(Edges(column, edge_list) if separator else column)
-    if cases:
-        axes.append(Cases(cases))
-    return axes or None
+@dataclass(frozen=True)
+class _StatisticOptions:
+    where: Annotated[str | None, typer.Option(help='A SQL condition, such as "age >= 65".')] = None
+    epsilon: Annotated[str | None, typer.Option(help="The cost in epsilon (Laplace).")] = None
+    rho: Annotated[str | None, typer.Option(help="The cost in rho (Gaussian).")] = None
+    margin: Annotated[
+        str | None, typer.Option(help="Instead of a cost: the pooled 95% half-width, such as 200.")
+    ] = None
+
+    def get_fields(self) -> StatisticOptions:
+        return StatisticOptions(
+            where=self.where, epsilon=self.epsilon, rho=self.rho, margin=self.margin
+        )
 
 
-def _select_printer(
-    as_json: bool, as_csv: bool, include_sites: bool
-) -> Callable[[Release], object]:
-    """Called before the request, so that a usage error costs no budget."""
-    if as_json and as_csv:
-        raise typer.BadParameter("--json and --csv exclude each other")
-    if as_json:
-        return lambda release: sys.stdout.buffer.write(release.document)
-    if as_csv:
-        return lambda release: write_csv(release, sys.stdout)
-    return lambda release: print_release(release, include_sites)
+@dataclass(frozen=True)
+class _AxisOptions:
+    by: Annotated[
+        list[str] | None,
+        typer.Option(metavar="COLUMN[=EDGE,...]", help="An axis, such as sex or age=0,18,65,121."),
+    ] = None
+    case: Annotated[
+        list[str] | None,
+        typer.Option(metavar="WHERE", help="One cell of a cases axis; repeatable."),
+    ] = None
+
+    def parse_axes(self) -> list[Axis] | None:
+        axes: list[Axis] = []
+        for text in self.by or ():
+            column, separator, edges = text.partition("=")
+            edge_list = [edge.strip() for edge in edges.split(",")]
+            axes.append(Edges(column, edge_list) if separator else column)
+        if self.case:
+            axes.append(Cases(self.case))
+        return axes or None
+
+
+@dataclass(frozen=True)
+class _RequestOptions:
+    is_estimate: Annotated[
+        bool, typer.Option("--estimate", help="Show the cost and margins, and charge nothing.")
+    ] = False
+    snapshot: Annotated[
+        str | None, typer.Option(help="A network snapshot id; default: current.")
+    ] = None
+    purpose: Annotated[str | None, typer.Option(help="Free text for the sites' audit trails.")] = (
+        None
+    )
+    include_sites: SitesOption = False
+
+
+def _submit_request(
+    dataset: str,
+    statistics: list[Statistic],
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    if options.is_estimate and (output.as_csv or output.plot_path):
+        raise typer.BadParameter("--estimate excludes --csv and --plot")
+    with open_client(connection.config, connection.timeout_s) as client:
+        if not options.is_estimate:
+            release = client.release(
+                dataset, statistics, snapshot=options.snapshot, purpose=options.purpose
+            )
+            output.write_release(release, options.include_sites)
+            return
+        client.purpose = options.purpose
+        estimate = client.estimate(dataset, statistics, snapshot=options.snapshot)
+    (print_json if output.as_json else print_estimate)(estimate)
+    if estimate.refusals:
+        raise typer.Exit(EXIT_REFUSED)
 
 
 @app.command("count")
+@expand_option_groups
 def request_count(
     dataset: Dataset,
-    where: Where = None,
-    epsilon: Epsilon = None,
-    rho: Rho = None,
-    snapshot: Snapshot = None,
-    purpose: Purpose = None,
-    timeout_s: Timeout = None,
-    include_sites: Sites = False,
-    as_json: JsonOption = False,
-    as_csv: Csv = False,
-    config: ConfigOption = None,
+    statistic: _StatisticOptions,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
 ) -> None:
     """Count the rows that satisfy a condition."""
-    printer = _select_printer(as_json, as_csv, include_sites)
-    statistic = Count(where=where, epsilon=epsilon, rho=rho)
-    with open_client(config, timeout_s) as client:
-        printer(client.release(dataset, [statistic], snapshot=snapshot, purpose=purpose))
+    _submit_request(dataset, [Count(**statistic.get_fields())], options, output, connection)
 
 
 @app.command("histogram")
+@expand_option_groups
 def request_histogram(
     dataset: Dataset,
-    by: By = None,
-    case: Case = None,
-    where: Where = None,
-    epsilon: Epsilon = None,
-    rho: Rho = None,
-    snapshot: Snapshot = None,
-    purpose: Purpose = None,
-    timeout_s: Timeout = None,
-    include_sites: Sites = False,
-    as_json: JsonOption = False,
-    as_csv: Csv = False,
-    config: ConfigOption = None,
+    axis_options: _AxisOptions,
+    statistic: _StatisticOptions,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
 ) -> None:
     """Count rows per cell of up to three axes."""
-    printer = _select_printer(as_json, as_csv, include_sites)
-    axes = _parse_axes(by, case)
+    axes = axis_options.parse_axes()
     if axes is None:
         raise typer.BadParameter("a histogram needs --by or --case")
-    statistic = Histogram(axes, where=where, epsilon=epsilon, rho=rho)
-    with open_client(config, timeout_s) as client:
-        printer(client.release(dataset, [statistic], snapshot=snapshot, purpose=purpose))
+    histogram = Histogram(axes, **statistic.get_fields())
+    _submit_request(dataset, [histogram], options, output, connection)
 
 
 @app.command("variance", help="Estimate the variance of a column.")
 @app.command("mean", help="Estimate the mean of a column.")
+@expand_option_groups
 def request_moment(
     context: typer.Context,
     dataset: Dataset,
-    column: Column,
-    lower: Lower = None,
-    upper: Upper = None,
-    by: By = None,
-    case: Case = None,
-    where: Where = None,
-    epsilon: Epsilon = None,
-    rho: Rho = None,
-    snapshot: Snapshot = None,
-    purpose: Purpose = None,
-    timeout_s: Timeout = None,
-    include_sites: Sites = False,
-    as_json: JsonOption = False,
-    as_csv: Csv = False,
-    config: ConfigOption = None,
+    column: Annotated[str, typer.Argument(help="An integer or decimal column.")],
+    *,
+    lower: Annotated[
+        str | None, typer.Option(help="The lower clamp; default: the schema's.")
+    ] = None,
+    upper: Annotated[
+        str | None, typer.Option(help="The upper clamp; default: the schema's.")
+    ] = None,
+    axis_options: _AxisOptions,
+    statistic: _StatisticOptions,
+    expected_count: Annotated[
+        int | None, typer.Option(help="The rows per cell that --margin should assume.")
+    ] = None,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
 ) -> None:
-    printer = _select_printer(as_json, as_csv, include_sites)
     kind = Variance if context.command.name == "variance" else Mean
-    axes = _parse_axes(by, case)
-    statistic = kind(column, lower, upper, axes, where=where, epsilon=epsilon, rho=rho)
-    with open_client(config, timeout_s) as client:
-        printer(client.release(dataset, [statistic], snapshot=snapshot, purpose=purpose))
-
-
-def _submit_request_file(client: Client, body: bytes) -> Release:
-    try:
-        # Decimals stay text, so that no float touches a cost.
-        request = msgspec.json.Decoder(_RequestFile, float_hook=str).decode(body)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InvalidRequest(f"the request file is invalid: {error}") from None
-    return client.release(
-        request.dataset, request.statistics, snapshot=request.snapshot, purpose=request.purpose
-    )
+    fields: StatisticOptions = {**statistic.get_fields(), "expected_count": expected_count}
+    moment = kind(column, lower, upper, axis_options.parse_axes(), **fields)
+    _submit_request(dataset, [moment], options, output, connection)
 
 
 @app.command("release")
+@expand_option_groups
 def request_release(
     request_file: Annotated[
         typer.FileBinaryRead, typer.Argument(help="A JSON request, or - for standard input.")
     ],
-    timeout_s: Timeout = None,
-    include_sites: Sites = False,
-    as_json: JsonOption = False,
-    as_csv: Csv = False,
-    config: ConfigOption = None,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
 ) -> None:
     """Request several statistics atomically, from a JSON file."""
-    printer = _select_printer(as_json, as_csv, include_sites)
-    with open_client(config, timeout_s) as client:
-        printer(_submit_request_file(client, request_file.read()))
-
-
-@app.command("show")
-def show_release(
-    release_id: Annotated[str, typer.Argument(help="The release's id.")],
-    timeout_s: Timeout = None,
-    include_sites: Sites = False,
-    as_json: JsonOption = False,
-    as_csv: Csv = False,
-    config: ConfigOption = None,
-) -> None:
-    """Print a saved release, or wait for a pending one."""
-    printer = _select_printer(as_json, as_csv, include_sites)
-    with open_client(config, timeout_s) as client:
-        printer(client.get_release(release_id))
+    try:
+        # Decimals stay text, so that no float touches a cost.
+        request = msgspec.json.Decoder(_Request, float_hook=str).decode(request_file.read())
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidRequest(f"the request file is invalid: {error}") from None
+    options = replace(
+        options,
+        snapshot=options.snapshot or request.snapshot,
+        purpose=options.purpose or request.purpose,
+    )
+    _submit_request(request.dataset, list(request.statistics), options, output, connection)
 
 
 @app.command("datasets")
@@ -201,10 +211,18 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
     for dataset in datasets:
         print(f"{dataset.name}: snapshot {dataset.snapshot or 'not published by every site'}")
         print(f"columns: {', '.join(dataset.schema['columns'])}")
-        rows = [
-            [site.name, site.snapshot, *map(str, msgspec.structs.astuple(site.budget))]
-            for site in dataset.sites
-        ]
-        header = ["site", "snapshot", "unit", "total", "charged", "reserved"]
-        print_table(header, rows, text_count=3)
+        header = ["site", "snapshot", "unit", "total", "charged", "reserved", "as (epsilon, delta)"]
+        print_table(header, map(_describe_site, dataset.sites), text_count=3)
         print()
+
+
+def _describe_site(site: DatasetSite) -> list[Value]:
+    budget, approximate = site.budget, site.budget.approximate
+    amounts = [f"{amount:f}" for amount in (budget.total, budget.charged, budget.reserved)]
+    guarantee = None
+    if approximate is not None:
+        guarantee = (
+            f"{approximate.charged_epsilon:.3g} of {approximate.total_epsilon:.3g}, "
+            f"{approximate.delta:g}"
+        )
+    return [site.name, site.snapshot, budget.unit, *amounts, guarantee]

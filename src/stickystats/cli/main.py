@@ -14,9 +14,10 @@ COMMAND_MODULES = {
     "site": "site",
     "schema": "schema",
     "analyst": "administration",
+    "derive": "derive",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("analyst", "demo")
+TOP_LEVEL_MODULES = ("analyst", "releases", "demo")
 
 
 def create_app(command: str | None = None) -> typer.Typer:

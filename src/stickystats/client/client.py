@@ -9,7 +9,7 @@ import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import msgspec
 
@@ -21,7 +21,15 @@ from stickystats.client.errors import (
     UnsupportedFormat,
 )
 from stickystats.client.release import Release
-from stickystats.client.resources import Analyst, Credentials, Dataset, Pending
+from stickystats.client.resources import (
+    Analyst,
+    CatalogueEntry,
+    CataloguePage,
+    Credentials,
+    Dataset,
+    Pending,
+    ReleaseEstimate,
+)
 from stickystats.client.statistics import (
     Axes,
     Count,
@@ -40,6 +48,7 @@ FIRST_WAIT_S = 1.0
 POLL_WAIT_S = 5.0
 # A call that issues a token is not idempotent, so it outlasts the server's own timeouts.
 CREDENTIALS_WAIT_S = 6.0
+MAX_PAGE_SIZE = 100
 
 T = TypeVar("T")
 ProgressCallback = Callable[[Pending], None]
@@ -167,6 +176,32 @@ class Client:
         headers = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
         return self._wait_for_release("POST", "/v1/releases", body, headers)
 
+    def estimate(
+        self, dataset: str, statistics: Sequence[Statistic], *, snapshot: str | None = None
+    ) -> ReleaseEstimate:
+        """Return the cost, margins and expected refusals of `release`, without charging."""
+        snapshot = snapshot or self._pinned_snapshots.get(dataset)
+        body = encode_request(dataset, statistics, snapshot, self.purpose)
+        return self._call("POST", "/v1/estimates", ReleaseEstimate, msgspec.Raw(body))
+
+    def search(
+        self, text: str = "", *, dataset: str | None = None, limit: int = 50
+    ) -> list[CatalogueEntry]:
+        """Return up to `limit` saved releases whose descriptions match `text`, newest first."""
+        entries: list[CatalogueEntry] = []
+        before: int | None = None
+        while len(entries) < limit:
+            page_size = min(limit - len(entries), MAX_PAGE_SIZE)
+            fields = {"search": text, "dataset": dataset, "limit": page_size, "before": before}
+            query = urlencode(
+                {key: value for key, value in fields.items() if value not in (None, "")}
+            )
+            page = self._call("GET", f"/v1/releases?{query}", CataloguePage)
+            entries += page.releases
+            if (before := page.next) is None:
+                break
+        return entries
+
     def get_release(self, release_id: str) -> Release:
         """Return a saved release, or wait for a pending one."""
         return self._wait_for_release("GET", _build_path("releases", release_id))
@@ -211,6 +246,9 @@ class Client:
         """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
         return self._call("DELETE", _build_path("analysts", name, "token"), Analyst)
 
+    def _fetch_roster(self, roster_id: str) -> bytes:
+        return msgspec.json.encode(self.get_roster(roster_id))
+
     def _call(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
         response = self._pool.send_request(
             method,
@@ -243,7 +281,7 @@ class Client:
                 deadline_s=min(deadline_s, now_s + self.retry_timeout_s),
             )
             if response.status == 200:
-                return Release(response.body)
+                return Release(response.body, self._fetch_roster)
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
             if response.status == 202:
                 if time.monotonic() >= deadline_s:

@@ -1,6 +1,8 @@
 """The client's exceptions: one class per problem `code` of the HTTP API."""
 
 from collections.abc import Sequence
+from importlib import import_module
+from typing import Any
 
 import msgspec
 
@@ -15,6 +17,14 @@ class ConfigurationError(ClientError):
 
 class UnsupportedFormat(ClientError):
     """A response is not in a format that this version reads."""
+
+
+class VerificationFailed(ClientError):
+    """A document was altered, or is not signed by the sites of the given roster."""
+
+
+class MissingDependency(ClientError, ImportError):
+    """A package of the optional extra `analysis` is not installed."""
 
 
 class ReleasePending(ClientError):
@@ -109,6 +119,16 @@ class _Problem(msgspec.Struct):
     code: str
     detail: str
     sites: tuple[str, ...] = ()
+
+
+def import_optional(module_name: str) -> Any:
+    """Import a module of the extra `analysis`, or raise `MissingDependency`."""
+    try:
+        return import_module(module_name)
+    except ModuleNotFoundError as error:
+        raise MissingDependency(
+            f"{error}; data frames and plots need: pip install 'stickystats[analysis]'"
+        ) from error
 
 
 def decode_problem(status: int, body: bytes) -> ApiError:

@@ -1,17 +1,23 @@
 """A release document: its exact bytes, and typed access to its contents."""
 
-import itertools
-from collections.abc import Iterator
-from functools import cached_property
-from typing import Any, NamedTuple
+import html
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
-from stickystats.client.errors import UnsupportedFormat
+from stickystats.client.errors import ConfigurationError, UnsupportedFormat
+from stickystats.client.resources import Verification
+from stickystats.client.result import EncodedResult, Estimate, Result
+from stickystats.client.tables import Column, Table, Value
+
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.figure import Figure
 
 DOCUMENT_FORMAT = 1
-
-Label = str | bool | int | float | None
 
 
 class Site(msgspec.Struct, frozen=True):
@@ -21,93 +27,65 @@ class Site(msgspec.Struct, frozen=True):
     signature: str
 
 
-class ResultAxis(msgspec.Struct, frozen=True):
-    """The labels of one axis. A `cases` axis has no column."""
-
-    labels: list[Label]
-    column: str | None = None
-
-    @property
-    def name(self) -> str:
-        return self.column or "case"
-
-
-class Estimate(msgspec.Struct, frozen=True, gc=False):
-    """A pooled value and the 95% interval for its noise; `None` where it is undefined."""
-
-    estimate: int | float | None
-    low: int | float | None
-    high: int | float | None
-
-
-class SiteValues(msgspec.Struct, frozen=True):
-    values: list[int | float | None]
-    sums: list[list[int]] | None = None
-
-
-class Cell(NamedTuple):
-    cell_index: int
-    labels: tuple[Label, ...]
-    pooled: Estimate
-
-
-class Result(msgspec.Struct, frozen=True):
-    """One released statistic. `pooled` and each site's `values` are row-major over `axes`."""
-
-    definition: dict[str, Any]
-    axes: list[ResultAxis]
-    sites: dict[str, SiteValues]
-    pooled: list[Estimate]
-
-    @property
-    def kind(self) -> str:
-        return str(self.definition["kind"])
-
-    def iterate_cells(self) -> Iterator[Cell]:
-        labels = itertools.product(*(axis.labels for axis in self.axes))
-        for index, (cell_labels, pooled) in enumerate(zip(labels, self.pooled, strict=True)):
-            yield Cell(index, cell_labels, pooled)
-
-
 class _Version(msgspec.Struct):
     format: int
 
 
-class _Document(msgspec.Struct):
+class _Document(_Version):
     id: str
     dataset: str
     snapshot: str
     roster: str
     sites: list[Site]
-    statistics: list[msgspec.Raw]
+    statistics: list[EncodedResult]
 
 
 class Release:
-    """A saved release. `document` is the same for every analyst and every coordinator."""
+    """A saved release. `document` is the same for every analyst and every coordinator.
 
-    def __init__(self, document: bytes) -> None:
-        try:
-            version = msgspec.json.decode(document, type=_Version).format
-            if version > DOCUMENT_FORMAT:
-                raise UnsupportedFormat(
-                    f"the document has format {version} and this client reads format "
-                    f"{DOCUMENT_FORMAT}; upgrade stickystats"
-                )
-            fields = msgspec.json.decode(document, type=_Document)
-        except msgspec.DecodeError as error:
-            raise UnsupportedFormat(f"not a release document: {error}") from None
+    `statistics` holds the results in the request's order. `fetch_roster` maps a roster id to the
+    roster's JSON, for `verify`.
+    """
+
+    def __init__(self, document: bytes, fetch_roster: Callable[[str], bytes] | None = None) -> None:
+        fields = _decode_document(document)
         self.document = document
         self.id = fields.id
         self.dataset = fields.dataset
         self.snapshot = fields.snapshot
         self.roster = fields.roster
         self.sites = fields.sites
-        self._encoded_statistics = fields.statistics
+        self.statistics = list(map(Result, fields.statistics))
+        self._fetch_roster = fetch_roster
 
-    @cached_property
-    def statistics(self) -> list[Result]:
-        """The results, in the request's order. Decoded on first use."""
-        return [msgspec.json.decode(encoded, type=Result) for encoded in self._encoded_statistics]
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        return cls(Path(path).read_bytes())
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the document's exact bytes, which verification needs."""
+        Path(path).write_bytes(self.document)
+
+    def save_roster(self, path: str | os.PathLike[str]) -> None:
+        """Write the coordinator's copy of this release's roster, for offline verification."""
+        Path(path).write_bytes(self._get_coordinator_roster())
+
+    def verify(
+        self, roster: str | os.PathLike[str] | bytes | None = None, *, roster_id: str | None = None
+    ) -> Verification:
+        """Check every site's signature and every derived value, or raise `VerificationFailed`.
+
+        `roster` is a saved roster (its path or bytes); by default the coordinator supplies it.
+        A coordinator could forge a roster together with a document, so only a `roster_id` from a
+        site's steward shows that the keys are the sites' own.
+        """
+        from stickystats.client.verification import verify_release  # It imports NumPy.
+
+        if roster is None:
+            roster = self._get_coordinator_roster()
+        elif not isinstance(roster, bytes):
+            roster = Path(roster).read_bytes()
+        return verify_release(self.document, roster, roster_id)
 
     @property
     def pooled(self) -> Estimate:
@@ -117,14 +95,97 @@ class Release:
             raise ValueError(f"the release has {cell_count} cells; use statistics[index].pooled")
         return self.statistics[0].pooled[0]
 
+    def to_table(self, include_sites: bool = False) -> Table:
+        """Return one row per statistic and cell. An axis that a statistic lacks is left empty."""
+        return self._join_tables([result.to_table(include_sites) for result in self.statistics])
+
+    def to_pandas(self, per_site: bool = False) -> "pandas.DataFrame":
+        """Return one row per statistic and cell, or with `per_site` per cell and site."""
+        tables = [
+            result.to_site_table() if per_site else result.to_table() for result in self.statistics
+        ]
+        return self._join_tables(tables).to_pandas()
+
+    def plot(self, per_site: bool | None = None) -> "Figure":
+        """Return a figure with one panel per statistic; see `Result.plot`."""
+        from stickystats.client.plots import plot_tables
+
+        return plot_tables([result.get_plot_table(per_site) for result in self.statistics])
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Release) and other.document == self.document
 
     def __hash__(self) -> int:
         return hash(self.id)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Pickle the document alone: `fetch_roster` refers to the client and its token."""
+        return type(self), (self.document,)
+
     def __repr__(self) -> str:
+        return f"<{self._describe_release()}>"
+
+    def _repr_html_(self) -> str:
+        tables = "".join(result._repr_html_() for result in self.statistics)
+        return f"<div><p>{html.escape(self._describe_release())}</p>{tables}</div>"
+
+    def _describe_release(self) -> str:
         return (
-            f"<Release {self.id[:12]} of {self.dataset!r}: {len(self._encoded_statistics)} "
-            f"statistics from {len(self.sites)} sites>"
+            f"Release {self.id[:12]} of {self.dataset!r}: {len(self.statistics)} "
+            f"statistics from {len(self.sites)} sites"
+        )
+
+    def _get_coordinator_roster(self) -> bytes:
+        if self._fetch_roster is None:
+            raise ConfigurationError(
+                "this release has no client to fetch its roster; pass a saved roster to verify()"
+            )
+        return self._fetch_roster(self.roster)
+
+    def _join_tables(self, tables: list[Table]) -> Table:
+        label_names = dict.fromkeys(name for table in tables for name in _get_label_columns(table))
+        indexes: list[Value] = []
+        kinds: list[Value] = []
+        labels: dict[str, list[Value]] = {name: [] for name in label_names}
+        values: list[list[Value]] = [[] for _ in tables[0].values]
+        for index, (result, table) in enumerate(zip(self.statistics, tables, strict=True)):
+            indexes += [index] * len(table)
+            kinds += [result.kind] * len(table)
+            own_labels = _get_label_columns(table)
+            for name, column in labels.items():
+                column += own_labels.get(name) or [""] * len(table)
+            for column, (_, own_values) in zip(values, table.values, strict=True):
+                column += own_values
+        return Table(
+            self._describe_release(),
+            [Column(*item) for item in [("statistic", indexes), ("kind", kinds), *labels.items()]],
+            [
+                Column(own.name, column)
+                for own, column in zip(tables[0].values, values, strict=True)
+            ],
+        )
+
+
+def _get_label_columns(table: Table) -> dict[str, Any]:
+    return {name: column.values for name, column in zip(table.header, table.labels, strict=False)}
+
+
+def _decode_document(document: bytes) -> _Document:
+    try:
+        try:
+            fields = msgspec.json.decode(document, type=_Document)
+        except msgspec.ValidationError:
+            _check_version(msgspec.json.decode(document, type=_Version))
+            raise
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UnsupportedFormat(f"not a release document: {error}") from None
+    _check_version(fields)
+    return fields
+
+
+def _check_version(fields: _Version) -> None:
+    if fields.format > DOCUMENT_FORMAT:
+        raise UnsupportedFormat(
+            f"the document has format {fields.format} and this client reads format "
+            f"{DOCUMENT_FORMAT}; upgrade stickystats"
         )

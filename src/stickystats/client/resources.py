@@ -13,11 +13,20 @@ class Pending(msgspec.Struct, frozen=True):
     waiting_for: tuple[str, ...]
 
 
-class Budget(msgspec.Struct, frozen=True):
+class ApproximateBudget(msgspec.Struct, frozen=True):
+    """A budget in rho, stated as (epsilon, delta)."""
+
+    delta: float
+    total_epsilon: float
+    charged_epsilon: float
+
+
+class Budget(msgspec.Struct, frozen=True, omit_defaults=True):
     unit: str
     total: Decimal
     charged: Decimal
     reserved: Decimal
+    approximate: ApproximateBudget | None = None
 
 
 class DatasetSite(msgspec.Struct, frozen=True):
@@ -34,6 +43,76 @@ class Dataset(msgspec.Struct, frozen=True):
     snapshot: str | None
     roster: str
     sites: list[DatasetSite]
+
+
+class StatisticEstimate(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`cost` is in the budget's unit. A margin is the half-width of the 95% noise interval."""
+
+    definition: dict[str, Any]
+    description: str
+    cost: Decimal | None
+    is_charged: bool
+    margin: int | float | None
+    site_margin: int | float | None
+    epsilon: Decimal | None = None
+    rho: Decimal | None = None
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    code: str
+    detail: str
+    sites: tuple[str, ...] = ()
+
+
+class ReleaseEstimate(msgspec.Struct, frozen=True):
+    """What a request would cost now: `cost` is the amount of `unit` that is still to pay."""
+
+    id: str
+    snapshot: str
+    saved: bool
+    unit: str
+    cost: Decimal
+    statistics: list[StatisticEstimate]
+    refusals: list[Refusal]
+
+
+class CatalogueStatistic(msgspec.Struct, frozen=True):
+    kind: str
+    description: str
+
+
+class CatalogueEntry(msgspec.Struct, frozen=True):
+    """A saved release. `Client.get_release(id)` reads it at no cost."""
+
+    number: int
+    id: str
+    dataset: str
+    snapshot: str
+    statistics: list[CatalogueStatistic]
+
+
+class CataloguePage(msgspec.Struct, frozen=True):
+    releases: list[CatalogueEntry]
+    next: int | None
+
+
+class Verification(msgspec.Struct, frozen=True):
+    """A successful verification. `is_roster_confirmed`: the caller gave the roster's id."""
+
+    roster_id: str
+    site_names: tuple[str, ...]
+    is_roster_confirmed: bool
+
+    def __str__(self) -> str:
+        summary = (
+            f"The signatures of all {len(self.site_names)} sites match roster {self.roster_id}."
+        )
+        if self.is_roster_confirmed:
+            return summary
+        return (
+            f"{summary}\nThe roster is not confirmed: a coordinator could forge it together with "
+            "the document. Compare its id with one from a site's steward."
+        )
 
 
 class Quota(msgspec.Struct, frozen=True):

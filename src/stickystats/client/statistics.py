@@ -28,11 +28,17 @@ Axes = Axis | Sequence[Axis]
 
 
 class StatisticOptions(TypedDict):
-    """The keyword arguments that all statistics share. Exactly one cost is required."""
+    """The keyword arguments that all statistics share.
+
+    Exactly one of `epsilon`, `rho` and `margin` (the pooled 95% half-width) is required. The margin
+    of a mean also needs `expected_count`, the number of rows in a cell.
+    """
 
     where: NotRequired[str | None]
     epsilon: NotRequired[Number | None]
     rho: NotRequired[Number | None]
+    margin: NotRequired[Number | None]
+    expected_count: NotRequired[int | None]
 
 
 class _Statistic(
@@ -41,6 +47,8 @@ class _Statistic(
     where: str | None = None
     epsilon: Number | None = None
     rho: Number | None = None
+    margin: Number | None = None
+    expected_count: int | None = None
 
 
 class Count(_Statistic, frozen=True):

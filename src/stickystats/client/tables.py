@@ -1,53 +1,203 @@
-"""A release as rows of plain values, for tables and CSV."""
+"""A table of estimates with intervals, and its renderings: text, HTML, CSV, JSON and pandas."""
 
 import csv
-from collections.abc import Iterator
-from typing import TextIO
+import datetime
+import html
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, NamedTuple, TextIO
 
-from stickystats.client.release import Label, Release, Result
+import msgspec
 
-Value = str | int | float | None
+from stickystats.client.errors import import_optional
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r")
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.figure import Figure
+
+Value = str | int | float | datetime.date | None
+
+TABLE_FORMAT = 1
+MAX_PREVIEW_ROWS = 40
+INTERVAL_COLUMNS = ("estimate", "low", "high")
+
+_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 
 
-def format_label(label: Label) -> str:
-    if label is None:
-        return "null"
-    return str(label).lower() if isinstance(label, bool) else str(label)
+class Column(NamedTuple):
+    name: str
+    values: Sequence[Value]
 
 
-def get_header(result: Result, include_sites: bool) -> list[str]:
-    site_names = list(result.sites) if include_sites else []
-    return [*(axis.name for axis in result.axes), "estimate", "low", "high", *site_names]
+@dataclass(frozen=True, repr=False)
+class Table:
+    """`labels` identify the rows. `values` start with `estimate`, `low` and `high`.
 
+    A table with one row per site has the same table over all sites in `pooled`.
+    """
 
-def iterate_rows(result: Result, include_sites: bool) -> Iterator[list[Value]]:
-    """Yield one row per cell, in the order of `get_header`."""
-    site_values = [site.values for site in result.sites.values()] if include_sites else []
-    for index, labels, pooled in result.iterate_cells():
-        yield [
-            *map(format_label, labels),
-            *(pooled.estimate, pooled.low, pooled.high),
-            *(values[index] for values in site_values),
+    title: str
+    labels: Sequence[Column]
+    values: Sequence[Column]
+    includes_sampling_error: bool = False
+    is_additive: bool = False
+    pooled: "Table | None" = None
+
+    @property
+    def header(self) -> list[str]:
+        """The column names. A label's name gets `_` appended if another column has that name."""
+        names = make_unique([column.name for column in (*self.values, *self.labels)])
+        return names[len(self.values) :] + names[: len(self.values)]
+
+    @property
+    def interval_note(self) -> str:
+        if self.includes_sampling_error:
+            return "95% intervals for noise and sampling error"
+        return "95% intervals for noise only, without sampling error"
+
+    def __len__(self) -> int:
+        return len(self.values[0].values)
+
+    def __getitem__(self, name: str) -> Sequence[Value]:
+        return dict(zip(self.header, self._get_columns(), strict=True))[name]
+
+    def to_records(self) -> list[dict[str, Value]]:
+        header = self.header
+        rows = zip(*self._get_columns(), strict=True)
+        return [dict(zip(header, row, strict=True)) for row in rows]
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return one row per cell. `attrs` holds the title and what the intervals include."""
+        numpy, pandas = import_optional("numpy"), import_optional("pandas")
+        columns: list[Any] = [column.values for column in self.labels]
+        for _, values in self.values:
+            types = set(map(type, values))
+            dtype = "int64" if types == {int} else "object" if datetime.date in types else "float64"
+            columns.append(numpy.array(values, dtype=dtype))
+        frame = pandas.DataFrame(dict(zip(self.header, columns, strict=True)), copy=False)
+        frame.attrs.update(title=self.title, includes_sampling_error=self.includes_sampling_error)
+        return frame
+
+    def to_json(self) -> bytes:
+        return msgspec.json.encode(
+            {
+                "format": TABLE_FORMAT,
+                "title": self.title,
+                "includes_sampling_error": self.includes_sampling_error,
+                "rows": self.to_records(),
+            }
+        )
+
+    def write_csv(self, file: TextIO) -> None:
+        """Write the table. A spreadsheet reads every label and column name as text."""
+        labels = [
+            [_escape_formula(format_label(label)) for label in column.values]
+            for column in self.labels
         ]
+        # With "\r" in the terminator, the writer quotes a label that contains either line break.
+        writer = csv.writer(file, lineterminator="\r\n")
+        writer.writerow(map(_escape_formula, self.header))
+        writer.writerows(zip(*labels, *(column.values for column in self.values), strict=True))
+
+    def to_text(self, max_rows: int | None = None) -> str:
+        columns = self._format_columns(max_rows)
+        table = align_columns(self.header, columns, len(self.labels))
+        return "\n".join([format_value(self.title), table, self._describe_rows(max_rows)])
+
+    def to_html(self, max_rows: int | None = None) -> str:
+        def format_row(tag: str, texts: Iterable[str]) -> str:
+            cells = (
+                f'<{tag} style="text-align:{"left" if index < len(self.labels) else "right"}">'
+                f"{html.escape(text)}</{tag}>"
+                for index, text in enumerate(texts)
+            )
+            return f"<tr>{''.join(cells)}</tr>"
+
+        rows = zip(*self._format_columns(max_rows), strict=True)
+        # The classes keep a notebook from typesetting text between two dollar signs.
+        return (
+            '<div class="tex2jax_ignore mathjax_ignore">'
+            f"<p><b>{html.escape(self.title)}</b></p>"
+            f"<table><thead>{format_row('th', self.header)}</thead>"
+            f"<tbody>{''.join(format_row('td', row) for row in rows)}</tbody></table>"
+            f"<p><small>{self._describe_rows(max_rows)}</small></p></div>"
+        )
+
+    def plot(self) -> "Figure":
+        """Return a bar chart of pooled counts, or a forest plot of anything else."""
+        from stickystats.client.plots import plot_tables
+
+        return plot_tables([self])
+
+    def __str__(self) -> str:
+        return self.to_text()
+
+    def __repr__(self) -> str:
+        return self.to_text(MAX_PREVIEW_ROWS)
+
+    def _repr_html_(self) -> str:
+        return self.to_html(MAX_PREVIEW_ROWS)
+
+    def _get_columns(self) -> list[Sequence[Value]]:
+        return [column.values for column in (*self.labels, *self.values)]
+
+    def _format_columns(self, max_rows: int | None) -> list[list[str]]:
+        labels = [list(map(format_label, column.values[:max_rows])) for column in self.labels]
+        values = [column.values[:max_rows] for column in self.values]
+        return [format_column(column) for column in (*labels, *values)]
+
+    def _describe_rows(self, max_rows: int | None) -> str:
+        if max_rows is not None and len(self) > max_rows:
+            return f"({self.interval_note}; first {max_rows} of {len(self):,} rows)"
+        return f"({self.interval_note})"
+
+
+def make_unique(names: Sequence[str]) -> list[str]:
+    """Append underscores to each name that repeats an earlier one."""
+    unique_names: dict[str, None] = {}
+    for name in names:
+        while name in unique_names:
+            name += "_"
+        unique_names[name] = None
+    return list(unique_names)
+
+
+def format_label(label: Value) -> str:
+    return "null" if label is None else str(label)
+
+
+def format_value(value: Value) -> str:
+    if value is None:
+        return "-"
+    if isinstance(value, int):
+        return f"{value:,}"
+    if isinstance(value, float):
+        return f"{value:,.6g}" if abs(value) < 1e5 else f"{value:,.1f}"
+    # Labels and names come from other users, and must not carry terminal control sequences.
+    text = str(value)
+    return text if text.isprintable() else ascii(text)
+
+
+def format_column(values: Sequence[Value]) -> list[str]:
+    """Format each distinct value once: labels and small noisy counts repeat many times."""
+    texts = {value: format_value(value) for value in set(values)}
+    return list(map(texts.__getitem__, values))
+
+
+def align_columns(header: Sequence[str], columns: Sequence[Sequence[str]], text_count: int) -> str:
+    """Return a text table, with the first `text_count` columns aligned left, the others right."""
+    names = list(map(format_value, header))
+    widths = [
+        max(len(name), max(map(len, texts), default=0))
+        for name, texts in zip(names, columns, strict=True)
+    ]
+    template = "  ".join(
+        f"%{'-' if index < text_count else ''}{width}s" for index, width in enumerate(widths)
+    )
+    rows = [tuple(names), tuple("-" * width for width in widths), *zip(*columns, strict=True)]
+    return "\n".join([(template % row).rstrip() for row in rows])
 
 
 def _escape_formula(text: str) -> str:
     """Keep a spreadsheet from evaluating `text`."""
-    return f"'{text}" if text.startswith(_FORMULA_PREFIXES) else text
-
-
-def write_csv(release: Release, file: TextIO) -> None:
-    """Write one row per statistic and cell. An axis that a statistic lacks is left empty."""
-    axis_names = sorted({axis.name for result in release.statistics for axis in result.axes})
-    site_names = [site.name for site in release.sites]
-    writer = csv.writer(file, lineterminator="\n")
-    header = ["statistic", "kind", *axis_names, "estimate", "low", "high", *site_names]
-    writer.writerow(map(_escape_formula, header))
-    for index, result in enumerate(release.statistics):
-        own_names = [axis.name for axis in result.axes]
-        for row in iterate_rows(result, include_sites=True):
-            labels = dict(zip(own_names, row, strict=False))
-            cells = (_escape_formula(str(labels.get(name, ""))) for name in axis_names)
-            writer.writerow([index, result.kind, *cells, *row[len(own_names) :]])
+    return f"'{text}" if text.lstrip(" ").startswith(_FORMULA_PREFIXES) else text

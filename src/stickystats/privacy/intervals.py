@@ -66,7 +66,7 @@ def estimate_means(sums: NDArray[Any], cost: Cost, sensitivity: int, site_count:
     """Estimate means, as offsets from `lower` in units, from pooled `sums` of shape (cells, 2)."""
     radius = _get_noise_radius(cost, sensitivity, site_count)
     low, high = _solve_fieller(_split_columns(sums), [1.0, 0.0], radius)
-    return _clip_interval(get_mean_fractions(sums), low, high, 1.0).multiply(sensitivity)
+    return clip_interval(get_mean_fractions(sums), low, high, 1.0).multiply(sensitivity)
 
 
 def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int) -> Moments:
@@ -74,7 +74,7 @@ def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int
     radius = _get_noise_radius(cost, width * width, site_count)
     columns = _split_columns(sums)
     center = _get_center(columns, _get_positive_total(columns))
-    mean = _clip_interval(center, *_solve_fieller(columns, [0.5, 1.0, 0.0], radius), 1.0)
+    mean = clip_interval(center, *_solve_fieller(columns, [0.5, 1.0, 0.0], radius), 1.0)
 
     # The squared deviation from a fixed center is a ratio of linear forms, as a mean is. The true
     # center is unknown and moves both that ratio and its noise, so the interval is the hull over
@@ -83,7 +83,7 @@ def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int
     for bound in (mean.low, mean.high):
         other_low, other_high = _solve_fieller(columns, _get_deviation_weights(bound), radius)
         low, high = np.minimum(low, other_low), np.maximum(high, other_high)
-    variance = _clip_interval(get_variance_fractions(sums), low, high, _MAX_UNIT_VARIANCE)
+    variance = clip_interval(get_variance_fractions(sums), low, high, _MAX_UNIT_VARIANCE)
     return Moments(
         mean.multiply(width),
         variance.multiply(width * width),
@@ -157,7 +157,7 @@ def _solve_fieller(
     return weight_mean + (product - root) / leading, weight_mean + (product + root) / leading
 
 
-def _clip_interval(
+def clip_interval(
     estimate: FloatArray, low: FloatArray, high: FloatArray, maximum: float
 ) -> Estimates:
     """Clip to [0, maximum]; `fmax` and `fmin` turn a NaN bound into the end of that range."""

@@ -29,18 +29,27 @@ _NORMAL_QUANTILE = Decimal("1.95996399")
 # From here on, a sum of discrete Gaussians is a discrete Gaussian to a relative error near 1e-17.
 _MIN_SMOOTH_VARIANCE = 4
 _PROBABILITY_BITS = 31
+# No roster is larger, so only totals over cells use the normal approximation, and no document.
+_MAX_EXACT_TERM_COUNT = 1000
 
 
 @lru_cache(maxsize=4096)
 def get_sum_margin(cost: Cost, sensitivity: int, site_count: int) -> int:
     """Return an integer m with P(|sum of `site_count` noise values| <= m) >= 0.95.
 
-    It is the smallest such integer, or for the Gaussian at most 1 above it.
+    It is the smallest such integer, or for the Gaussian at most 1 above it. Beyond 1,000 values it
+    is the normal approximation, widened by 0.1% for the remaining excess kurtosis.
     """
     if site_count < 1:
         raise ValueError(f"site_count={site_count} must be positive")
     parameter = get_distribution(cost, sensitivity).parameter
     with decimal.localcontext(_CONTEXT):
+        if site_count > _MAX_EXACT_TERM_COUNT:
+            variance = _convert_to_decimal(parameter)
+            if cost.unit == "epsilon":
+                ratio = (-1 / variance).exp()
+                variance = 2 * ratio / (1 - ratio) ** 2
+            return math.ceil(Decimal("1.001") * _NORMAL_QUANTILE * (variance * site_count).sqrt())
         if cost.unit == "epsilon":
             return _find_laplace_margin(_convert_to_decimal(parameter), site_count)
         if parameter < _MIN_SMOOTH_VARIANCE:

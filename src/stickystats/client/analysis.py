@@ -1,0 +1,279 @@
+"""Post-processing of one released statistic. It needs no network and costs no budget.
+
+Every site adds independent noise to every integer. So each table is built from sums over sites
+and cells, and its intervals follow from the number of noise terms in a sum.
+"""
+
+import datetime
+from collections.abc import Sequence
+from dataclasses import replace
+from math import prod
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from stickystats.client.result import EncodedResult, Grouping, Selection, expand_labels
+from stickystats.client.tables import INTERVAL_COLUMNS, Column, Table, Value, format_label
+from stickystats.privacy import derived
+from stickystats.privacy.derived import Noise
+from stickystats.privacy.intervals import Estimates, FloatArray
+from stickystats.query.statistic import CasesAxis, EdgesAxis, decode_statistic
+
+ALL_ROWS_LABEL = "all rows"
+
+_EPOCH = datetime.date(1970, 1, 1)
+
+
+class _Groups(NamedTuple):
+    """`sums` has shape (groups, cells of the inner axis, values per cell)."""
+
+    axes: list[Column]
+    sums: FloatArray
+    noise: Noise
+
+
+class Analysis:
+    def __init__(self, encoded: EncodedResult, axis_names: Sequence[str]) -> None:
+        self._statistic = statistic = decode_statistic(bytes(encoded.definition))
+        self._axes, self._axis_names = encoded.axes, list(axis_names)
+        self._site_names = list(encoded.sites)
+        # Without their inner brackets, the sums decode as one list instead of one per cell.
+        site_texts = [
+            b"[%b]" % bytes(site.sums if statistic.measure else site.values).translate(None, b"[]")
+            for site in encoded.sites.values()
+        ]
+        decode = msgspec.json.Decoder(list[int]).decode
+        self._values = np.array(
+            [np.fromiter(decode(text), np.int64) for text in site_texts], dtype=np.float64
+        ).reshape(-1, *(axis.cell_count for axis in statistic.axes), statistic.values_per_cell)
+
+    def get_totals(self, grouping: Grouping) -> Table:
+        groups = self._sum_groups(grouping)
+        counts = derived.estimate_counts(groups.sums[:, 0], groups.noise)
+        measure = self._statistic.measure
+        title = f"rows with a value of {measure.column}" if measure else "rows"
+        table = _build_table(title, groups.axes, counts, is_additive=True)
+        if grouping.get("per_site"):
+            return replace(table, pooled=self.get_totals(_pool_sites(grouping)))
+        return table
+
+    def get_attrition(self, names: Sequence[str] | None, grouping: Grouping) -> Table:
+        if not (self._axes and isinstance(self._statistic.axes[-1], CasesAxis)):
+            raise ValueError("an attrition table needs a statistic with a cases axis")
+        if self._axis_names[-1] in grouping.get("only", {}):
+            raise ValueError("`only` cannot restrict the cases axis of an attrition table")
+        cases = self._axes[-1].labels[:-1]
+        if names is not None and (isinstance(names, str) or len(names) != len(cases)):
+            raise ValueError(f"names must be a list of {len(cases)} names, one per case")
+        groups = self._sum_groups(grouping, self._axis_names[-1])
+        # Each step sums only the cells that remain, which has less noise than a subtraction.
+        remaining_sums = np.cumsum(groups.sums[:, ::-1], axis=1)[:, ::-1]
+        steps = [
+            derived.estimate_counts(sums, groups.noise.repeat(len(cases) + 1 - index))
+            for index, sums in enumerate(remaining_sums.swapaxes(0, 1))
+        ]
+        excluded = [
+            np.insert(array, 0, np.nan, axis=1)
+            for array in derived.estimate_counts(groups.sums[:, :-1], groups.noise)
+        ]
+        axes = [*groups.axes, Column("step", [ALL_ROWS_LABEL, *(names or cases)])]
+        title = "rows that remain after each exclusion"
+        table = _build_table(title, axes, _stack_estimates(steps), is_additive=True)
+        excluded_columns = [
+            Column(name, _convert_values(array, is_integer=True))
+            for name, array in zip(
+                ("excluded", "excluded_low", "excluded_high"), excluded, strict=True
+            )
+        ]
+        return replace(table, values=[*table.values, *excluded_columns])
+
+    def get_proportions(
+        self, axis_name: str, cells: Selection, sampling_error: bool, grouping: Grouping
+    ) -> Table:
+        groups = self._sum_groups(grouping, axis_name)
+        counts, noise = derived.convert_to_counts(groups.sums, groups.noise)
+        indexes = self._get_selected_indexes(axis_name, grouping)
+        labels = self._axes[self._get_axis_index(axis_name)].display_labels
+        if part_indexes := self._resolve_cells(axis_name, cells):
+            if not set(part_indexes) <= set(indexes):
+                raise ValueError(f"cells={cells!r} are outside the cells that `only` selects")
+            parts = counts[:, np.isin(indexes, part_indexes)].sum(axis=1, keepdims=True)
+            names = " or ".join(format_label(labels[index]) for index in part_indexes)
+            title, axes = f"proportion with {axis_name}: {names}", groups.axes
+        else:
+            parts, title = counts, f"proportion by {axis_name}"
+            axes = [*groups.axes, Column(axis_name, [labels[index] for index in indexes])]
+        part_size = len(part_indexes) or 1
+        estimates = derived.estimate_proportions(
+            parts,
+            counts.sum(axis=1, keepdims=True),
+            noise.get_radius(part_size),
+            noise.get_radius(len(indexes) - part_size),
+            sampling_error,
+        )
+        table = _build_table(title, axes, estimates, sampling_error)
+        if grouping.get("per_site") and part_indexes:
+            pooled = self.get_proportions(axis_name, cells, sampling_error, _pool_sites(grouping))
+            return replace(table, pooled=pooled)
+        return table
+
+    def get_quantiles(
+        self,
+        axis_name: str,
+        probabilities: Sequence[float],
+        sampling_error: bool,
+        grouping: Grouping,
+    ) -> Table:
+        axis = self._statistic.axes[self._get_axis_index(axis_name)]
+        if not isinstance(axis, EdgesAxis):
+            raise ValueError(f"quantiles need an axis with edges, and {axis_name!r} has none")
+        if axis_name in grouping.get("only", {}):
+            raise ValueError(f"`only` cannot restrict {axis_name!r}, the axis of the quantiles")
+        if len(probabilities) == 0 or not all(0 < value < 1 for value in probabilities):
+            raise ValueError(f"probabilities={probabilities!r} must lie strictly between 0 and 1")
+        groups = self._sum_groups(grouping, axis_name)
+        counts, noise = derived.convert_to_counts(
+            groups.sums[:, : len(axis.edges) - 1], groups.noise
+        )
+        edges = np.array(axis.edges, dtype=np.float64)
+        units = derived.estimate_quantiles(counts, edges, probabilities, noise, sampling_error)
+        values = [
+            Column(name, [_convert_units(value, axis) for value in array.ravel().tolist()])
+            for name, array in zip(INTERVAL_COLUMNS, units, strict=True)
+        ]
+        axes = [*groups.axes, Column("quantile", list(map(float, probabilities)))]
+        return Table(f"quantiles of {axis_name}", expand_labels(axes), values, sampling_error)
+
+    def get_moments(self, moment: str, sampling_error: bool, grouping: Grouping) -> Table:
+        """`moment` is "mean", "variance" or "standard deviation"."""
+        measure, kind = self._statistic.measure, self._statistic.kind
+        if measure is None or (moment != "mean" and kind != "variance"):
+            needed = "'mean' or 'variance'" if moment == "mean" else "'variance'"
+            raise ValueError(f"a {moment} needs a statistic of kind {needed}, not {kind!r}")
+        groups = self._sum_groups(grouping)
+        sums, width = groups.sums[:, 0], measure.upper - measure.lower
+        if kind == "mean":
+            units = derived.estimate_means(sums, groups.noise, sampling_error)
+        else:
+            means, deviations = derived.estimate_moments(sums, groups.noise, width, sampling_error)
+            units = means if moment == "mean" else deviations
+        origin = measure.lower if moment == "mean" else 0
+        power = 2 if moment == "variance" else 1
+        estimates = Estimates(*(((array + origin) / 10**measure.scale) ** power for array in units))
+        table = _build_table(
+            f"{moment} of {measure.column}", groups.axes, estimates, sampling_error
+        )
+        if grouping.get("per_site"):
+            pooled = self.get_moments(moment, sampling_error, _pool_sites(grouping))
+            return replace(table, pooled=pooled)
+        return table
+
+    def _sum_groups(self, grouping: Grouping, inner_name: str | None = None) -> _Groups:
+        """Sum over the sites and all axes, except those in `grouping` and the inner axis."""
+        if unknown_names := grouping.keys() - Grouping.__annotations__.keys():
+            raise TypeError(f"unexpected keyword arguments: {', '.join(sorted(unknown_names))}")
+        by = grouping.get("by", ())
+        group_names = [by] if isinstance(by, str) else list(by)
+        kept_names = [*group_names, *([] if inner_name is None else [inner_name])]
+        if len(set(kept_names)) < len(kept_names):
+            raise ValueError(f"an axis is used twice in {kept_names}")
+        values = self._values
+        for name in grouping.get("only", {}):
+            indexes = self._get_selected_indexes(name, grouping)
+            values = values.take(indexes, axis=1 + self._get_axis_index(name))
+
+        axes, dimensions = [], [1 + self._get_axis_index(name) for name in kept_names]
+        for name in group_names:
+            labels = self._axes[self._get_axis_index(name)].display_labels
+            indexes = self._get_selected_indexes(name, grouping)
+            axes.append(Column(name, [labels[index] for index in indexes]))
+        if grouping.get("per_site"):
+            axes.append(Column("site", self._site_names))
+            dimensions.insert(len(group_names), 0)
+        summed = [index for index in range(values.ndim - 1) if index not in dimensions]
+        group_count = prod(len(axis.values) for axis in axes)
+        term_count = prod(values.shape[index] for index in summed)
+        value_count = values.shape[-1]
+        values = values.transpose(*summed, *dimensions, -1)
+        sums = values.sum(axis=tuple(range(len(summed)))).reshape(group_count, -1, value_count)
+        statistic = self._statistic
+        return _Groups(axes, sums, Noise(statistic.cost, statistic.sensitivity, term_count))
+
+    def _get_axis_index(self, name: str) -> int:
+        if name not in self._axis_names:
+            raise ValueError(f"the statistic has no axis {name!r}; its axes are {self._axis_names}")
+        return self._axis_names.index(name)
+
+    def _get_selected_indexes(self, name: str, grouping: Grouping) -> list[int]:
+        only = grouping.get("only", {})
+        if name not in only:
+            return list(range(len(self._axes[self._get_axis_index(name)].labels)))
+        if not (indexes := self._resolve_cells(name, only[name])):
+            raise ValueError(f"`only` selects no cell of axis {name!r}")
+        return indexes
+
+    def _resolve_cells(self, name: str, cells: Selection) -> list[int]:
+        """Return the indexes of `cells`, each once: a repeated cell would repeat its noise."""
+        axis = self._axes[self._get_axis_index(name)]
+        labels = axis.display_labels
+        # Two cases can have the same label, and then only the first of them holds rows.
+        label_indexes: dict[object, int] = {
+            label: index for index, label in reversed(list(enumerate(labels)))
+        }
+        if axis.column is None:
+            label_indexes[None] = len(labels) - 1
+            label_indexes.update({key: i for i in range(len(labels)) for key in (i, str(i))})
+        if None in label_indexes:
+            label_indexes.setdefault("null", label_indexes[None])
+        is_single = isinstance(cells, str | int | None)
+        selectors: Any = [cells] if is_single else cells
+        indexes = []
+        for selector in selectors:
+            key = str(selector).lower() if isinstance(selector, bool) else selector
+            if key not in label_indexes:
+                raise ValueError(
+                    f"axis {name!r} has no cell {selector!r}; its labels start with {labels[:8]}"
+                )
+            indexes.append(label_indexes[key])
+        return list(dict.fromkeys(indexes))
+
+
+def _pool_sites(grouping: Grouping) -> Grouping:
+    return {**grouping, "per_site": False}
+
+
+def _stack_estimates(columns: Sequence[Estimates]) -> Estimates:
+    return Estimates(*(np.stack(arrays, axis=1) for arrays in zip(*columns, strict=True)))
+
+
+def _build_table(
+    title: str,
+    axes: Sequence[Column],
+    estimates: Estimates,
+    includes_sampling_error: bool = False,
+    is_additive: bool = False,
+) -> Table:
+    values = [
+        Column(name, _convert_values(array, is_integer=is_additive))
+        for name, array in zip(INTERVAL_COLUMNS, estimates, strict=True)
+    ]
+    return Table(title, expand_labels(axes), values, includes_sampling_error, is_additive)
+
+
+def _convert_values(array: NDArray[Any], is_integer: bool) -> list[Value]:
+    is_undefined = np.isnan(array.ravel())
+    numbers = np.where(is_undefined, 0, array.ravel())
+    values: list[Value] = (numbers.astype(np.int64) if is_integer else numbers).tolist()
+    for index in np.flatnonzero(is_undefined).tolist():
+        values[index] = None
+    return values
+
+
+def _convert_units(units: float, axis: EdgesAxis) -> Value:
+    if np.isnan(units):
+        return None
+    if axis.type == "date":
+        return _EPOCH + datetime.timedelta(days=int(units))
+    return int(units) if axis.type == "integer" else float(units / 10**axis.scale)

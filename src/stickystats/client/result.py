@@ -1,0 +1,220 @@
+"""One released statistic: its values, and the tables that follow from them at no cost."""
+
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
+from math import prod
+from typing import TYPE_CHECKING, Any, NamedTuple, NotRequired, TypedDict, Unpack
+
+import msgspec
+
+from stickystats.client.tables import INTERVAL_COLUMNS, Column, Table, make_unique
+
+if TYPE_CHECKING:
+    import pandas
+    from matplotlib.figure import Figure
+
+    from stickystats.client.analysis import Analysis
+
+CASES_AXIS_NAME = "case"
+NO_CASE_LABEL = "otherwise"
+QUARTILES = (0.25, 0.5, 0.75)
+
+Label = str | None
+# A label; None for the null cell or the cell for no case; or an index on a cases axis.
+Selector = str | bool | int | None
+Selection = Selector | Sequence[Selector]
+
+
+class Grouping(TypedDict):
+    """`by` names the axes to keep; the others are summed. `only` restricts axes to some cells."""
+
+    by: NotRequired[str | Sequence[str]]
+    only: NotRequired[Mapping[str, Selection]]
+    per_site: NotRequired[bool]
+
+
+class ResultAxis(msgspec.Struct, frozen=True):
+    """The labels of one axis. A `cases` axis has no column."""
+
+    labels: list[Label]
+    column: str | None = None
+
+    @property
+    def display_labels(self) -> list[Label]:
+        return self.labels if self.column else [*self.labels[:-1], NO_CASE_LABEL]
+
+
+class Estimate(msgspec.Struct, frozen=True, gc=False):
+    """A pooled value and the 95% interval for its noise; `None` where it is undefined."""
+
+    estimate: int | float | None
+    low: int | float | None
+    high: int | float | None
+
+
+class SiteValues(msgspec.Struct, frozen=True):
+    values: list[int | float | None]
+    sums: list[list[int]] | None = None
+
+
+class Cell(NamedTuple):
+    cell_index: int
+    labels: tuple[Label, ...]
+    pooled: Estimate
+
+
+class EncodedSite(msgspec.Struct, gc=False):
+    values: msgspec.Raw
+    sums: msgspec.Raw = msgspec.Raw(b"null")
+
+
+class EncodedResult(msgspec.Struct):
+    """The sites' values are most of a document, and are decoded only when they are used."""
+
+    definition: msgspec.Raw
+    axes: list[ResultAxis]
+    sites: dict[str, EncodedSite]
+    pooled: msgspec.Raw
+
+
+_decode_values = msgspec.json.Decoder(list[int | float | None]).decode
+_decode_sums = msgspec.json.Decoder(list[list[int]] | None).decode
+
+
+class Result:
+    """One released statistic. `pooled` and each site's `values` are row-major over `axes`."""
+
+    def __init__(self, encoded: EncodedResult) -> None:
+        self._encoded = encoded
+        self.axes = encoded.axes
+        self.axis_names = make_unique([axis.column or CASES_AXIS_NAME for axis in self.axes])
+
+    @cached_property
+    def definition(self) -> dict[str, Any]:
+        return msgspec.json.decode(self._encoded.definition, type=dict[str, Any])
+
+    @cached_property
+    def pooled(self) -> list[Estimate]:
+        return msgspec.json.decode(self._encoded.pooled, type=list[Estimate])
+
+    @cached_property
+    def sites(self) -> dict[str, SiteValues]:
+        return {
+            name: SiteValues(_decode_values(site.values), _decode_sums(site.sums))
+            for name, site in self._encoded.sites.items()
+        }
+
+    @property
+    def kind(self) -> str:
+        return str(self.definition["kind"])
+
+    @property
+    def title(self) -> str:
+        definition = self.definition
+        subject = f" of {definition['column']}" if "column" in definition else ""
+        costs = [f"{unit} {definition[unit]}" for unit in ("epsilon", "rho") if unit in definition]
+        return ", ".join([self.kind + subject, *costs])
+
+    def iterate_cells(self) -> Iterator[Cell]:
+        labels = itertools.product(*(axis.labels for axis in self.axes))
+        for index, (cell_labels, pooled) in enumerate(zip(labels, self.pooled, strict=True)):
+            yield Cell(index, cell_labels, pooled)
+
+    def to_table(self, include_sites: bool = False) -> Table:
+        """Return the pooled cells as released, and optionally one column of values per site."""
+        values = [
+            Column(name, [getattr(cell, name) for cell in self.pooled]) for name in INTERVAL_COLUMNS
+        ]
+        if include_sites:
+            sites = self._encoded.sites
+            values += [Column(name, _decode_values(site.values)) for name, site in sites.items()]
+        axes = [
+            Column(name, axis.display_labels)
+            for name, axis in zip(self.axis_names, self.axes, strict=True)
+        ]
+        is_additive = self.kind in ("count", "histogram")
+        return Table(self.title, expand_labels(axes), values, is_additive=is_additive)
+
+    def to_site_table(self) -> Table:
+        """Return one row per cell and site, each with the interval for that site's noise."""
+        grouping: Grouping = {"by": self.axis_names, "per_site": True}
+        if self.kind in ("mean", "variance"):
+            return self._analysis.get_moments(self.kind, False, grouping)
+        return self.get_totals(**grouping)
+
+    def to_pandas(self, per_site: bool = False) -> "pandas.DataFrame":
+        return (self.to_site_table() if per_site else self.to_table()).to_pandas()
+
+    def plot(self, per_site: bool | None = None) -> "Figure":
+        """Plot the pooled cells, or a forest plot of the sites (the default without axes)."""
+        return self.get_plot_table(per_site).plot()
+
+    def get_plot_table(self, per_site: bool | None) -> Table:
+        is_per_site = not self.axes if per_site is None else per_site
+        return self.to_site_table() if is_per_site else self.to_table()
+
+    def get_totals(self, **grouping: Unpack[Grouping]) -> Table:
+        """Return row counts. For a mean or variance, they count the rows that have a value."""
+        return self._analysis.get_totals(grouping)
+
+    def get_attrition(
+        self, names: Sequence[str] | None = None, **grouping: Unpack[Grouping]
+    ) -> Table:
+        """Return the rows that remain after each case, read as an exclusion criterion."""
+        return self._analysis.get_attrition(names, grouping)
+
+    def get_proportions(
+        self,
+        axis: str,
+        cells: Selection = (),
+        *,
+        sampling_error: bool = False,
+        **grouping: Unpack[Grouping],
+    ) -> Table:
+        """Return the share of `cells` (default: of each cell) of `axis`, within each group."""
+        return self._analysis.get_proportions(axis, cells, sampling_error, grouping)
+
+    def get_quantiles(
+        self,
+        axis: str,
+        probabilities: Sequence[float] = QUARTILES,
+        *,
+        sampling_error: bool = False,
+        **grouping: Unpack[Grouping],
+    ) -> Table:
+        """Return quantiles of the non-null values that lie within the edges of `axis`."""
+        return self._analysis.get_quantiles(axis, probabilities, sampling_error, grouping)
+
+    def get_means(self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]) -> Table:
+        """Return means of the clamped values, from a mean or a variance."""
+        return self._analysis.get_moments("mean", sampling_error, grouping)
+
+    def get_standard_deviations(
+        self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]
+    ) -> Table:
+        """Return standard deviations of the clamped values, from a variance."""
+        return self._analysis.get_moments("standard deviation", sampling_error, grouping)
+
+    @cached_property
+    def _analysis(self) -> "Analysis":
+        from stickystats.client.analysis import Analysis  # It imports NumPy.
+
+        return Analysis(self._encoded, self.axis_names)
+
+    def __repr__(self) -> str:
+        return repr(self.to_table())
+
+    def _repr_html_(self) -> str:
+        return self.to_table()._repr_html_()
+
+
+def expand_labels(axes: Sequence[Column]) -> list[Column]:
+    """Return one column per axis, with one row per cell in row-major order."""
+    sizes = [len(axis.values) for axis in axes]
+    columns = []
+    for index, (name, labels) in enumerate(axes):
+        repeat_count = prod(sizes[index + 1 :])
+        block = [label for label in labels for _ in range(repeat_count)]
+        columns.append(Column(name, block * prod(sizes[:index])))
+    return columns

@@ -1,0 +1,158 @@
+"""Estimates and 95% intervals from sums of released integers, optionally with sampling error.
+
+Sampling error treats the rows as independent draws from a larger population. No result of this
+module appears in a document.
+"""
+
+import math
+from collections.abc import Sequence
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+
+from stickystats.privacy import intervals
+from stickystats.privacy.amounts import Cost
+from stickystats.privacy.intervals import Estimates, FloatArray
+from stickystats.privacy.tails import get_sum_margin
+
+_NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)
+# Below this row count, a sample's own standard deviation is too unreliable for an interval.
+_MIN_NORMAL_ROW_COUNT = 30
+
+
+class Noise(NamedTuple):
+    """The noise in a sum of `term_count` released integers."""
+
+    cost: Cost
+    sensitivity: int
+    term_count: int
+
+    def repeat(self, factor: int) -> "Noise":
+        return self._replace(term_count=self.term_count * factor)
+
+    def get_radius(self, sum_count: int) -> float:
+        """Bound 95% of the noise in the total of `sum_count` such sums, in rows.
+
+        Tails become thinner as terms are added, so the margin of the next lower power of two
+        scales up to a bound, and a histogram needs only a logarithmic number of exact margins.
+        """
+        if sum_count == 0:
+            return 0.0
+        exact_count = 1 << (sum_count.bit_length() - 1)
+        margin = get_sum_margin(*self.repeat(exact_count))
+        return (margin + 1) * math.sqrt(sum_count / exact_count) / self.sensitivity
+
+
+def convert_to_counts(sums: FloatArray, noise: Noise) -> tuple[FloatArray, Noise]:
+    """Return row counts and their noise. The last dimension of `sums` holds a cell's integers."""
+    return sums.sum(axis=-1) / noise.sensitivity, noise.repeat(sums.shape[-1])
+
+
+def estimate_counts(sums: FloatArray, noise: Noise) -> Estimates:
+    """Return whole, unclipped row counts."""
+    counts, noise = convert_to_counts(sums, noise)
+    margin = get_sum_margin(*noise) / noise.sensitivity
+    return Estimates(np.rint(counts), np.floor(counts - margin), np.ceil(counts + margin))
+
+
+def estimate_proportions(
+    parts: FloatArray,
+    totals: FloatArray,
+    part_radius: FloatArray | float,
+    rest_radius: FloatArray | float,
+    sampling_error: bool,
+) -> Estimates:
+    """Estimate parts / totals, where the part and the rest (total - part) have independent noise.
+
+    A proportion p is accepted if (part - p * total)**2 is at most
+    ((1 - p) * part_radius)**2 + (p * rest_radius)**2 + z**2 * total * p * (1 - p).
+    This is Fieller's interval without the last (sampling) term, and Wilson's with it alone.
+    """
+    totals = np.where(totals > 0, totals, np.nan)
+    rests, part_term, rest_term = totals - parts, part_radius**2, rest_radius**2
+    sampling_term = _NORMAL_QUANTILE**2 * totals * sampling_error
+    leading = totals**2 - part_term - rest_term
+    leading = np.where(leading > 0, leading + sampling_term, np.nan)
+    center = parts * totals - part_term + sampling_term / 2
+    # The discriminant is expanded, because its two products cancel for large totals.
+    discriminant = part_term * (rests**2 - rest_term) + rest_term * parts**2
+    discriminant += sampling_term * (parts * rests + sampling_term / 4)
+    root = np.sqrt(np.maximum(discriminant, 0.0))
+    estimate = np.clip(parts / totals, 0.0, 1.0)
+    low, high = (center - root) / leading, (center + root) / leading
+    return intervals.clip_interval(estimate, low, high, 1.0)
+
+
+def estimate_quantiles(
+    counts: FloatArray,
+    edges: FloatArray,
+    probabilities: Sequence[float],
+    noise: Noise,
+    sampling_error: bool,
+) -> Estimates:
+    """Return arrays (groups, probabilities), in units, from `counts` of shape (groups, bins).
+
+    The interval spans every bin that the intervals of the cumulative proportions allow, so it
+    holds for any distribution within a bin. Only the estimate interpolates.
+    """
+    bin_count = counts.shape[1]
+    radii = np.array([noise.get_radius(size) for size in range(bin_count + 1)])
+    cumulative = np.pad(np.cumsum(counts, axis=1), ((0, 0), (1, 0)))
+    cdf = estimate_proportions(cumulative, cumulative[:, -1:], radii, radii[::-1], sampling_error)
+    # Sorting makes the noisy distribution function monotone, without a bias to either side.
+    monotone_cdf = np.sort(cdf.estimate, axis=1)
+    group_indexes = np.arange(len(counts))
+    columns = []
+    for probability in probabilities:
+        first_bins = np.argmax(cdf.high[:, 1:] >= probability, axis=1)
+        last_bins = bin_count - 1 - np.argmax(cdf.low[:, -2::-1] <= probability, axis=1)
+        low, high = edges[first_bins], edges[last_bins + 1] - 1
+        bins = np.argmax(monotone_cdf[:, 1:] >= probability, axis=1)
+        below, above = monotone_cdf[group_indexes, bins], monotone_cdf[group_indexes, bins + 1]
+        offsets = (probability - below) / (above - below) * (edges[bins + 1] - edges[bins])
+        columns.append((np.clip(edges[bins] + np.ceil(offsets) - 1, low, high), low, high))
+    return Estimates(*np.array(columns).transpose(1, 2, 0))
+
+
+def estimate_means(sums: FloatArray, noise: Noise, sampling_error: bool) -> Estimates:
+    """Return offsets from the lower clamp, in units, from `sums` of shape (groups, 2).
+
+    The sums do not reveal the spread, so the sampling error is that of the widest distribution
+    with this mean: all rows at the two clamps.
+    """
+    if not sampling_error:
+        return intervals.estimate_means(sums, *noise)
+    fractions, radius = sums / noise.sensitivity, noise.get_radius(1)
+    estimates = estimate_proportions(fractions[:, 0], fractions.sum(axis=1), radius, radius, True)
+    return estimates.multiply(noise.sensitivity)
+
+
+def estimate_moments(
+    sums: FloatArray, noise: Noise, width: int, sampling_error: bool
+) -> tuple[Estimates, Estimates]:
+    """Return means (from the lower clamp) and standard deviations from `sums` (groups, 3)."""
+    means, _, deviations = intervals.estimate_moments(sums, noise.cost, width, noise.term_count)
+    if not sampling_error:
+        return means, deviations
+    row_counts = np.maximum(convert_to_counts(sums, noise)[0], 1.0)
+    # The correction makes the normal quantile Student's, with the divisor count - 1.
+    scale = _NORMAL_QUANTILE * (1 + 2 / row_counts) / np.sqrt(row_counts)
+    spread = np.where(row_counts < _MIN_NORMAL_ROW_COUNT, width / 2, deviations.high)
+    # The fourth moment is not released. It is at most the variance times the largest squared
+    # deviation, which bounds a standard deviation's standard error by distance / (2 sqrt(count)).
+    distance = np.maximum(means.high, width - means.low)
+    return (
+        _widen_interval(means, scale * spread, width),
+        _widen_interval(deviations, scale * distance / 2, width / 2),
+    )
+
+
+def _widen_interval(estimates: Estimates, margin: FloatArray, maximum: float) -> Estimates:
+    """Add an independent error of half-width `margin` to each side, in quadrature."""
+    estimate, low, high = estimates
+    low, high = (
+        estimate - np.hypot(estimate - low, margin),
+        estimate + np.hypot(high - estimate, margin),
+    )
+    return intervals.clip_interval(estimate, low, high, maximum)
