@@ -9,12 +9,11 @@ from bisect import bisect_left, bisect_right
 from functools import cache
 from pathlib import Path
 
-import duckdb
 import numpy as np
 
 from benchmarks.sources import Source
 from stickystats.cluster.synthetic import SCHEMA_PATH
-from tests.support.oracle import Json, Oracle, parse_columns, quote_string
+from tests.support.oracle import Json, Oracle, connect_database, parse_columns, quote_string
 
 SCHEMA_TEXT = SCHEMA_PATH.read_text()
 COLUMNS = parse_columns(SCHEMA_TEXT)
@@ -39,7 +38,7 @@ def ensure_database(source: Source, directory: Path, thread_count: int) -> Path:
         if name not in _CODE_COLUMNS
     ]
     row_id = "file_row_number::INTEGER AS row_id"
-    with duckdb.connect(partial_path, config={"threads": thread_count}) as connection:
+    with connect_database(partial_path, thread_count=thread_count) as connection:
         connection.execute(
             f"CREATE TABLE source AS SELECT {row_id}, {', '.join(expressions)} FROM {parquet}"
         )
@@ -62,7 +61,7 @@ class NativeSite(Oracle):
 
     def __init__(self, path: Path) -> None:
         self.columns = COLUMNS
-        self.connection = duckdb.connect(path, read_only=True, config={"threads": 1})
+        self.connection = connect_database(path, read_only=True)
         self._vocabularies = {}
         for name in _CODE_COLUMNS:
             rows = self.connection.execute(f"SELECT code FROM {name}_vocabulary ORDER BY code_id")
