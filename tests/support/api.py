@@ -7,6 +7,8 @@ from decimal import Decimal
 
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.protocol.roster import Member, Roster
+from stickystats.site.commands import SetPolicy
+from stickystats.site.steward import StewardClient
 from tests.support.network import wait_until
 from tests.support.oracle import Oracle, check_document
 
@@ -65,6 +67,20 @@ def create_analyst(network, **fields):
     response = network.call_api("POST", "/v1/analysts", {"name": uuid.uuid4().hex, **fields})
     assert response.status == 200, response.body
     return response.json()["token"]
+
+
+def fetch_estimate(network, statistics, snapshot=None, **options):
+    body = {"dataset": network.dataset, "snapshot": snapshot, "statistics": statistics}
+    response = network.call_api("POST", "/v1/estimates", body, **options)
+    assert response.status == 200, response.body
+    return response.json()
+
+
+def set_policy(network, site, policy):
+    """Set a site's policy, and wait until the coordinator knows it."""
+    with StewardClient(network.directory / site) as client:
+        event_number = client.submit_command(SetPolicy(network.dataset, policy))
+        client.wait_for_coordinator(event_number, "the policy")
 
 
 def fetch_roster(network):

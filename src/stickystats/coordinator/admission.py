@@ -74,6 +74,14 @@ class Admission:
                 return record.network_snapshot_id
         return self._registry.resolve_network(command.dataset, command.network_snapshot_id)
 
+    def is_stale(self, command: Admit, network_snapshot_id: bytes) -> bool:
+        """Return whether `command` was canonicalised for another schema or site count."""
+        record = self._archive.get_network(network_snapshot_id).record
+        return record.dataset == command.dataset and (
+            record.schema_version != command.schema_version
+            or command.site_count not in (0, len(record.sites))
+        )
+
     def create_request(self, command: Admit, network_snapshot_id: bytes) -> Request:
         """Return the request for `command`, not yet admitted. Changes nothing."""
         dataset = self._registry.get_dataset(command.dataset)
@@ -100,9 +108,8 @@ class Admission:
         self._registry.get_analyst(command.analyst)
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)
-        record = self._archive.get_network(network_id).record
-        if record.dataset == command.dataset and record.schema_version != command.schema_version:
-            raise Refused(STALE_SCHEMA, "the schema changed during the request")
+        if self.is_stale(command, network_id):
+            raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
         new_key = self.check_idempotency_key(command)
         request = self.create_request(command, network_id)
         release_id = request.release_id

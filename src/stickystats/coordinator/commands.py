@@ -18,6 +18,7 @@ class Admit(Message, frozen=True, tag=1):
     costs: tuple[str, ...]  # As `format_cost`, one per definition.
     purpose: str = ""
     idempotency_key: str | None = None
+    site_count: int = 0  # For which margins were resolved to costs; 0 fits any roster.
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):

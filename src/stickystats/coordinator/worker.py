@@ -6,12 +6,23 @@ from functools import lru_cache
 import msgspec
 
 from stickystats.coordinator.pool import WorkerError, WorkerPool, serve_jobs
+from stickystats.coordinator.summaries import (
+    Forecast,
+    Summary,
+    forecast_statistic,
+    summarize_release,
+)
 from stickystats.privacy.amounts import format_cost
 from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.seal import InvalidReply
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.request import canonicalize_request, decode_request
+from stickystats.query.request import (
+    Pooling,
+    canonicalize_request,
+    decode_request,
+    read_expected_count,
+)
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import encode_statistic
 
@@ -29,11 +40,31 @@ class CanonicalRequest(msgspec.Struct, frozen=True, tag=True):
     definitions: tuple[bytes, ...]
     statistic_ids: tuple[bytes, ...]
     costs: tuple[str, ...]
+    expected_counts: tuple[int | None, ...]
 
 
 class _Canonicalize(msgspec.Struct, tag=True):
     body: bytes
     schema: bytes
+    pooling: Pooling
+
+
+class _Forecast(msgspec.Struct, tag=True):
+    request: CanonicalRequest
+    site_count: int
+
+
+class _Forecasts(msgspec.Struct, tag=True):
+    statistics: list[Forecast]
+
+
+class _Summarize(msgspec.Struct, tag=True):
+    releases: list[tuple[bytes, ...]]
+    terms: list[str]
+
+
+class _Summaries(msgspec.Struct, tag=True):
+    releases: list[list[Summary] | None]
 
 
 class _Assemble(msgspec.Struct, tag=True):
@@ -50,31 +81,47 @@ class _Failure(msgspec.Struct, tag=True):
 
 
 _ERROR_CLASSES = {"InvalidRequest": InvalidRequest, "TooLarge": TooLarge}
-_decode_job = msgspec.msgpack.Decoder(_Canonicalize | _Assemble).decode
-_decode_result = msgspec.msgpack.Decoder(CanonicalRequest | _Document | _Failure).decode
+_Job = _Canonicalize | _Assemble | _Forecast | _Summarize
+_Result = CanonicalRequest | _Document | _Forecasts | _Summaries | _Failure
+_decode_job = msgspec.msgpack.Decoder(_Job).decode
+_decode_result = msgspec.msgpack.Decoder(_Result).decode
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
 
 
-def _canonicalize_body(body: bytes, schema: bytes) -> CanonicalRequest:
+def _canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
     request = decode_request(body)
-    statistics = canonicalize_request(request, _decode_schema(schema))
+    statistics = canonicalize_request(request, _decode_schema(schema), pooling)
     definitions = tuple(map(encode_statistic, statistics))
     return CanonicalRequest(
         request.purpose,
         definitions,
         tuple(map(get_statistic_id, definitions)),
         tuple(format_cost(statistic.cost) for statistic in statistics),
+        tuple(map(read_expected_count, request.statistics)),
     )
+
+
+def _forecast_request(request: CanonicalRequest, site_count: int) -> list[Forecast]:
+    return [
+        forecast_statistic(definition, site_count, expected_count)
+        for definition, expected_count in zip(
+            request.definitions, request.expected_counts, strict=True
+        )
+    ]
 
 
 def _handle_job(payload: bytes) -> bytes:
     job = _decode_job(payload)
-    result: CanonicalRequest | _Document | _Failure
+    result: _Result
     try:
         if isinstance(job, _Assemble):
             result = _Document(assemble_document(job.job))
+        elif isinstance(job, _Forecast):
+            result = _Forecasts(_forecast_request(job.request, job.site_count))
+        elif isinstance(job, _Summarize):
+            result = _Summaries([summarize_release(item, job.terms) for item in job.releases])
         else:
-            result = _canonicalize_body(job.body, job.schema)
+            result = _canonicalize_body(job.body, job.schema, job.pooling)
     except (InvalidRequest, InvalidReply) as error:
         result = _Failure(type(error).__name__, str(error))
     except Exception:
@@ -82,20 +129,45 @@ def _handle_job(payload: bytes) -> bytes:
     return msgspec.msgpack.encode(result)
 
 
-async def _run_job(pool: WorkerPool, job: _Canonicalize | _Assemble, is_heavy: bool) -> object:
+async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool) -> object:
     result = _decode_result(await pool.run_job(msgspec.msgpack.encode(job), is_heavy=is_heavy))
     if isinstance(result, _Failure):
         raise _ERROR_CLASSES.get(result.error_name, WorkerError)(result.message)
     return result
 
 
-async def run_canonicalization(pool: WorkerPool, body: bytes, schema: bytes) -> CanonicalRequest:
+async def run_canonicalization(
+    pool: WorkerPool, body: bytes, schema: bytes, pooling: Pooling
+) -> CanonicalRequest:
     """Raises `InvalidRequest`, `TooLarge` or `WorkerError`."""
-    if len(body) <= MAX_INLINE_BODY_BYTES:
-        return _canonicalize_body(body, schema)
-    result = await _run_job(pool, _Canonicalize(body, schema), len(body) > HEAVY_BODY_BYTES)
+    # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
+    if len(body) <= MAX_INLINE_BODY_BYTES and all(
+        fields.get("margin") is None for fields in decode_request(body).statistics
+    ):
+        return _canonicalize_body(body, schema, pooling)
+    job = _Canonicalize(body, schema, pooling)
+    result = await _run_job(pool, job, len(body) > HEAVY_BODY_BYTES)
     assert isinstance(result, CanonicalRequest)
     return result
+
+
+async def run_forecast(
+    pool: WorkerPool, request: CanonicalRequest, site_count: int
+) -> list[Forecast]:
+    is_heavy = sum(map(len, request.definitions)) > HEAVY_BODY_BYTES
+    result = await _run_job(pool, _Forecast(request, site_count), is_heavy)
+    assert isinstance(result, _Forecasts)
+    return result.statistics
+
+
+async def run_summary(
+    pool: WorkerPool, releases: list[tuple[bytes, ...]], terms: list[str]
+) -> list[list[Summary] | None]:
+    """Return each release's summaries, or None for a release that does not match `terms`."""
+    is_heavy = sum(len(item) for release in releases for item in release) > HEAVY_BODY_BYTES
+    result = await _run_job(pool, _Summarize(releases, terms), is_heavy)
+    assert isinstance(result, _Summaries)
+    return result.releases
 
 
 async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:

@@ -6,7 +6,7 @@ The grid is frozen: another grid would turn a repeated request into a new, charg
 from bisect import bisect_left
 
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, format_cost
-from stickystats.privacy.intervals import get_count_margin
+from stickystats.privacy.tails import get_sum_margin
 
 # Ten preferred numbers per decade, in hundredths. Adjacent costs differ by at most 28%.
 _SIGNIFICANDS = (100, 125, 160, 200, 250, 320, 400, 500, 630, 800)
@@ -21,8 +21,8 @@ COST_GRID = tuple(
 )
 
 
-def resolve_margin(margin: int, unit: Unit, site_count: int) -> Cost:
-    """Return the cheapest cost on the grid whose pooled counts have a margin of at most `margin`.
+def resolve_margin(margin: int, unit: Unit, site_count: int, sensitivity: int = 1) -> Cost:
+    """Return the cheapest cost on the grid whose pooled sums have a margin of at most `margin`.
 
     Raises ValueError for a margin below 1: noise would then be absent from most counts.
     """
@@ -31,7 +31,7 @@ def resolve_margin(margin: int, unit: Unit, site_count: int) -> Cost:
     index = bisect_left(
         COST_GRID,
         True,
-        key=lambda amount: get_count_margin(Cost(unit, amount), site_count) <= margin,
+        key=lambda amount: get_sum_margin(Cost(unit, amount), sensitivity, site_count) <= margin,
     )
     if index == len(COST_GRID):
         raise ValueError(

@@ -12,6 +12,7 @@ MAX_AXES = 3
 MAX_CASES = 256
 MAX_DEFINITION_BYTES = 2 << 20
 MAX_PREDICATE_NODES = 8192
+MAX_EXPECTED_COUNT = 10**12
 # A variance sums values of up to (upper - lower)**2, which must not exceed 2**32.
 MAX_VARIANCE_WIDTH = 2**16
 

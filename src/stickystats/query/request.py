@@ -3,12 +3,13 @@
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from decimal import Decimal
+from fractions import Fraction
 from itertools import pairwise
-from typing import Any, get_args
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
-from stickystats.privacy.amounts import Cost, parse_amount
+from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, parse_amount
 from stickystats.query.errors import (
     InvalidRequest,
     TooLarge,
@@ -22,11 +23,13 @@ from stickystats.query.limits import (
     MAX_CASES,
     MAX_CELLS,
     MAX_CODE_PATTERNS,
+    MAX_EXPECTED_COUNT,
     MAX_PURPOSE_LENGTH,
     MAX_REQUEST_DEFINITION_BYTES,
     MAX_STATISTICS,
     MAX_WHERE_BYTES,
 )
+from stickystats.query.margins import resolve_cost
 from stickystats.query.parser import parse_where
 from stickystats.query.predicate import TRUE, Predicate
 from stickystats.query.schema import Column, Schema
@@ -52,14 +55,16 @@ __all__ = [
     "MAX_CODE_PATTERNS",
     "MAX_STATISTICS",
     "MAX_WHERE_BYTES",
+    "Pooling",
     "ReleaseRequest",
     "canonicalize_request",
     "decode_request",
+    "read_expected_count",
 ]
 
 _KINDS = get_args(Kind)
-_COUNT_FIELDS = ("kind", "where", "by", "epsilon", "rho")
-_MEASURE_FIELDS = (*_COUNT_FIELDS, "column", "lower", "upper")
+_COUNT_FIELDS = ("kind", "where", "by", "epsilon", "rho", "margin")
+_MEASURE_FIELDS = (*_COUNT_FIELDS, "column", "lower", "upper", "expected_count")
 _DECODER = msgspec.json.Decoder(float_hook=Decimal)
 
 
@@ -70,6 +75,13 @@ class ReleaseRequest(msgspec.Struct, frozen=True, kw_only=True):
     snapshot: str | None = None
     purpose: str = ""
     statistics: list[dict[str, Any]]
+
+
+class Pooling(NamedTuple):
+    """What the cost of a `margin` depends on: the budgets' unit and the snapshot's site count."""
+
+    unit: Unit
+    site_count: int
 
 
 def decode_request(body: bytes) -> ReleaseRequest:
@@ -92,10 +104,12 @@ def decode_request(body: bytes) -> ReleaseRequest:
     return request
 
 
-def canonicalize_request(request: ReleaseRequest, schema: Schema) -> list[Statistic]:
+def canonicalize_request(
+    request: ReleaseRequest, schema: Schema, pooling: Pooling | None = None
+) -> list[Statistic]:
     """Return the canonical statistics in request order. Raises InvalidRequest or TooLarge."""
     _check_request(request)
-    canonicalizer = _Canonicalizer(schema)
+    canonicalizer = _Canonicalizer(schema, pooling)
     statistics = []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
@@ -112,8 +126,20 @@ def canonicalize_request(request: ReleaseRequest, schema: Schema) -> list[Statis
     return statistics
 
 
+def read_expected_count(fields: dict[str, Any]) -> int | None:
+    """Return a statistic's `expected_count`, which is not part of its definition."""
+    count = fields.get("expected_count")
+    if count is None or (type(count) is int and 1 <= count <= MAX_EXPECTED_COUNT):
+        return count
+    raise InvalidRequest(
+        f"expected_count must be an integer from 1 to {MAX_EXPECTED_COUNT:,}, "
+        f"got {quote_input(count)}"
+    )
+
+
 class _Canonicalizer:
-    def __init__(self, schema: Schema) -> None:
+    def __init__(self, schema: Schema, pooling: Pooling | None) -> None:
+        self._pooling = pooling
         self._schema = schema
         self._simplifier = Simplifier(schema)
         # A baseline table repeats one cohort in every statistic.
@@ -126,13 +152,21 @@ class _Canonicalizer:
             raise InvalidRequest(f"{problem}; {suggest_name(quote_input(kind), _KINDS)}")
         has_measure = kind in ("mean", "variance")
         fields = _read_object(value, f"a {kind}", _MEASURE_FIELDS if has_measure else _COUNT_FIELDS)
-        cost = _read_cost(fields)
+        cost, margin = _read_accuracy(fields)
+        expected_count = read_expected_count(fields)
         measure = self._build_measure(fields) if has_measure else None
         where: Predicate = TRUE
         if "where" in fields:
             with _prefix_errors("where"):
                 where = self._build_predicate(fields["where"], measure)
-        return Statistic(kind, cost, where, self._build_axes(fields.get("by", [])), measure)
+        statistic = Statistic(kind, cost, where, self._build_axes(fields.get("by", [])), measure)
+        if margin is None:
+            return statistic
+        if self._pooling is None:
+            raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
+        check_invariants(statistic)
+        cost = resolve_cost(statistic, margin, expected_count, *self._pooling)
+        return msgspec.structs.replace(statistic, cost=cost)
 
     def _build_predicate(self, text: object, measure: Measure | None = None) -> Predicate:
         if not isinstance(text, str):
@@ -238,17 +272,20 @@ def _read_object(value: object, description: str, field_names: Iterable[str]) ->
     return {name: field for name, field in value.items() if field is not None}
 
 
-def _read_cost(fields: dict[str, Any]) -> Cost:
-    if ("epsilon" in fields) == ("rho" in fields):
-        raise InvalidRequest("a statistic takes exactly one of `epsilon` and `rho`")
-    unit: Any = "epsilon" if "epsilon" in fields else "rho"
-    value = fields[unit]
+def _read_accuracy(fields: dict[str, Any]) -> tuple[Cost, Fraction | None]:
+    """Return the cost and no margin, or else a provisional cost and the requested margin."""
+    names: list[Any] = [name for name in ("epsilon", "rho", "margin") if name in fields]
+    if len(names) != 1:
+        raise InvalidRequest("a statistic takes exactly one of `epsilon` and `rho`, or a `margin`")
+    name, value = names[0], fields[names[0]]
     if type(value) not in (str, int, Decimal):
-        raise InvalidRequest(f"{unit} must be a number or decimal string, got {quote_input(value)}")
+        raise InvalidRequest(f"{name} must be a number or decimal string, got {quote_input(value)}")
     try:
-        return Cost(unit, parse_amount(str(value), COST_DECIMAL_PLACES))
+        if name == "margin":
+            return Cost("rho", AMOUNT_SCALE), Fraction(parse_amount(str(value)), AMOUNT_SCALE)
+        return Cost(name, parse_amount(str(value), COST_DECIMAL_PLACES)), None
     except ValueError as error:
-        raise InvalidRequest(f"{unit}: {error}") from None
+        raise InvalidRequest(f"{name}: {error}") from None
 
 
 def _build_edges_axis(column: Column, values: object) -> EdgesAxis:

@@ -2,8 +2,9 @@
 
 from collections.abc import Sequence
 
-from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
+from stickystats.protocol.policy import check_draws, check_period_cap
 from stickystats.site.commands import RequestedDraw
 from stickystats.site.state import Dataset
 
@@ -24,27 +25,12 @@ def check_policy(
 ) -> Refusal | None:
     """Check the steward's limits. `added_cost` covers the draws not yet reserved or charged."""
     policy, unit = dataset.policy, dataset.unit
-    if policy.is_paused:
-        return Refusal("site_policy", "the steward has paused releases")
-    for draw in draws:
-        for column in draw.columns:
-            if column in policy.forbidden_columns:
-                return Refusal("site_policy", f"the steward forbids column {column}")
-        cap = policy.statistic_cap
-        if cap is not None and parse_amount(draw.cost) > parse_amount(cap):
-            detail = f"a statistic costs {unit} {draw.cost}, above the cap of {cap} per statistic"
-            return Refusal("site_policy", detail)
-    if policy.period_cap is not None and added_cost:
-        first_day = day - policy.period_days + 1
-        spent = sum(cost for when, cost in dataset.spending_by_day.items() if when >= first_day)
-        remaining = max(0, parse_amount(policy.period_cap) - spent)
-        if added_cost > remaining:
-            return Refusal(
-                "site_policy",
-                f"needs {unit} {format_amount(added_cost)}, but the cap of {policy.period_cap} "
-                f"per {policy.period_days} days has {format_amount(remaining)} left",
-            )
-    return None
+    refusal = check_draws(policy, unit, draws)
+    if refusal is not None or policy.period_cap is None:
+        return refusal
+    first_day = day - policy.period_days + 1
+    spent = sum(cost for when, cost in dataset.spending_by_day.items() if when >= first_day)
+    return check_period_cap(policy, unit, added_cost, spent)
 
 
 def check_budget(dataset: Dataset, added_cost: int) -> Refusal | None:

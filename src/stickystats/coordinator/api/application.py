@@ -7,7 +7,9 @@ from aiohttp.typedefs import Handler
 
 from stickystats.coordinator.api.analysts import AnalystHandlers
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
+from stickystats.coordinator.api.estimates import EstimateHandlers
 from stickystats.coordinator.api.releases import ReleaseHandlers
 from stickystats.coordinator.api.requests import Authenticator
 from stickystats.coordinator.api.responses import (
@@ -16,6 +18,7 @@ from stickystats.coordinator.api.responses import (
     create_json_response,
     create_problem_response,
 )
+from stickystats.coordinator.api.status import StatusHandlers
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.state import Refused
@@ -51,12 +54,15 @@ def create_application(backend: Backend, transport: Transport, pool: WorkerPool)
         return create_json_response({"status": "ready"})
 
     authenticator = Authenticator(backend)
-    waiting_sites = WaitingSites(backend, transport)
+    releases = ReleaseHandlers(backend, authenticator, WaitingSites(backend, transport), pool)
     # Older aiohttp versions treat the size as exclusive; `decode_request` has the exact limit.
     application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES + 1)
     application.add_routes(
         [
-            *ReleaseHandlers(backend, authenticator, waiting_sites, pool).get_routes(),
+            *releases.get_routes(),
+            *EstimateHandlers(backend, authenticator, releases, pool).get_routes(),
+            *CatalogueHandlers(backend, authenticator, pool).get_routes(),
+            *StatusHandlers(backend, authenticator).get_routes(),
             *DatasetHandlers(backend, authenticator).get_routes(),
             *AnalystHandlers(backend, authenticator).get_routes(),
             web.get("/healthz", get_liveness),

@@ -1,5 +1,6 @@
 """`/v1/datasets` and `/v1/rosters`."""
 
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -9,9 +10,20 @@ from stickystats.coordinator.api.analysts import describe_account
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.requests import Authenticator, parse_id
 from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.privacy.amounts import convert_rho
 from stickystats.query.errors import quote_input
 
 ROSTER_FORMAT = 1
+DEFAULT_DELTA = 1e-6
+
+
+def _get_delta(request: web.Request) -> float:
+    if (text := request.query.get("delta")) is None:
+        return DEFAULT_DELTA
+    with suppress(ValueError):
+        if 0 < (delta := float(text)) < 1:
+            return delta
+    raise Problem("invalid_request", f"`delta` must be between 0 and 1, got {quote_input(text)}")
 
 
 class DatasetHandlers:
@@ -28,12 +40,14 @@ class DatasetHandlers:
 
     async def list_datasets(self, request: web.Request) -> web.Response:
         await self._authenticator.authenticate_caller(request)
-        names = sorted(self._backend.machine.state.datasets)
-        return create_json_response({"datasets": list(map(self._describe_dataset, names))})
+        names, delta = sorted(self._backend.machine.state.datasets), _get_delta(request)
+        datasets = [self._describe_dataset(name, delta) for name in names]
+        return create_json_response({"datasets": datasets})
 
     async def get_dataset(self, request: web.Request) -> web.Response:
         await self._authenticator.authenticate_caller(request)
-        return create_json_response(self._describe_dataset(request.match_info["name"]))
+        name = request.match_info["name"]
+        return create_json_response(self._describe_dataset(name, _get_delta(request)))
 
     async def get_roster(self, request: web.Request) -> web.Response:
         await self._authenticator.authenticate_caller(request)
@@ -61,7 +75,7 @@ class DatasetHandlers:
             }
         )
 
-    def _describe_dataset(self, name: str) -> dict[str, Any]:
+    def _describe_dataset(self, name: str, delta: float) -> dict[str, Any]:
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
@@ -73,15 +87,23 @@ class DatasetHandlers:
             "schema": msgspec.Raw(dataset.schemas[schema_version - 1]),
             "snapshot": None if network_id is None else network_id.hex(),
             "roster": dataset.roster_id.hex(),
-            "sites": [self._describe_site(site, name) for site in site_names],
+            "sites": [self._describe_site(site, name, delta) for site in site_names],
         }
 
-    def _describe_site(self, site: str, dataset_name: str) -> dict[str, Any]:
+    def _describe_site(self, site: str, dataset_name: str, delta: float) -> dict[str, Any]:
         registry = self._backend.machine.registry
         dataset, view = registry.get_dataset(dataset_name), registry.get_view(site, dataset_name)
-        account = describe_account(dataset.totals.get(site, 0), dataset.accounts.get(site))
-        return {
+        total, account = dataset.totals.get(site, 0), dataset.accounts.get(site)
+        fields: dict[str, Any] = {
             "name": site,
             "snapshot": None if view is None else view.current_snapshot,
-            "budget": {"unit": dataset.unit, **account},
+            "budget": {"unit": dataset.unit, **describe_account(total, account)},
+            "policy": None if view is None else msgspec.structs.asdict(view.policy),
         }
+        if dataset.unit == "rho":
+            fields["approximate"] = {
+                "delta": delta,
+                "total_epsilon": convert_rho(total, delta),
+                "charged_epsilon": convert_rho(account.charged if account else 0, delta),
+            }
+        return fields

@@ -27,7 +27,7 @@ from stickystats.coordinator.state import Refused, Request
 from stickystats.coordinator.worker import CanonicalRequest, run_canonicalization
 from stickystats.query.errors import quote_input
 from stickystats.query.identity import get_release_id
-from stickystats.query.request import decode_request
+from stickystats.query.request import Pooling, decode_request
 
 REQUEST_CACHE_BYTES = 8 << 20
 MAX_CANONICALIZING_BYTES = 32 << 20
@@ -77,7 +77,7 @@ class ReleaseHandlers:
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
         self._pool = pool
-        self._requests: SizedCache[tuple[bytes, int], CanonicalRequest]
+        self._requests: SizedCache[tuple[bytes, int, int], CanonicalRequest]
         self._requests = SizedCache(REQUEST_CACHE_BYTES)
         self._documents = DocumentSender(backend)
         self._canonicalizing_bytes = 0
@@ -124,22 +124,27 @@ class ReleaseHandlers:
     async def build_command(
         self, analyst: str, body: bytes, idempotency_key: str | None = None
     ) -> tuple[Admit, CanonicalRequest]:
-        """Canonicalize `body` under the schema of the network snapshot that it resolves to."""
+        """Canonicalize `body` for the schema and site count of the snapshot that it resolves to."""
         dataset_name, pinned_id = _read_target(body)
         machine = self._backend.machine
-        schemas = machine.registry.get_dataset(dataset_name).schemas
+        dataset = machine.registry.get_dataset(dataset_name)
+        schemas = dataset.schemas
         command = Admit(analyst, dataset_name, pinned_id, 0, (), (), "", idempotency_key)
         try:
             record = machine.archive.get_network(machine.admission.resolve_network(command)).record
         except Refused:
             # An invalid request gets its own error, not one that invites a retry.
-            await self._canonicalize_body(body, schemas, len(schemas))
+            site_count = len(machine.archive.get_roster(dataset.roster_id).members)
+            pooling = Pooling(dataset.unit, site_count)
+            await self._canonicalize_body(body, schemas, len(schemas), pooling)
             raise
         version = record.schema_version if record.dataset == dataset_name else len(schemas)
-        canonical = await self._canonicalize_body(body, schemas, version)
+        pooling = Pooling(dataset.unit, len(record.sites))
+        canonical = await self._canonicalize_body(body, schemas, version, pooling)
         command = msgspec.structs.replace(
             command,
             schema_version=version,
+            site_count=pooling.site_count,
             definitions=canonical.definitions,
             costs=canonical.costs,
             purpose=canonical.purpose,
@@ -147,16 +152,16 @@ class ReleaseHandlers:
         return command, canonical
 
     async def _canonicalize_body(
-        self, body: bytes, schemas: list[bytes], version: int
+        self, body: bytes, schemas: list[bytes], version: int, pooling: Pooling
     ) -> CanonicalRequest:
-        cache_key = (sha256(body).digest(), version)
+        cache_key = (sha256(body).digest(), version, pooling.site_count)
         if (canonical := self._requests.get(cache_key)) is not None:
             return canonical
         if self._canonicalizing_bytes + len(body) > MAX_CANONICALIZING_BYTES:
             raise Problem("unavailable", "too many large requests are being parsed")
         self._canonicalizing_bytes += len(body)
         try:
-            canonical = await run_canonicalization(self._pool, body, schemas[version - 1])
+            canonical = await run_canonicalization(self._pool, body, schemas[version - 1], pooling)
         finally:
             self._canonicalizing_bytes -= len(body)
         size_bytes = len(canonical.purpose) + sum(len(item) + 200 for item in canonical.definitions)
@@ -180,7 +185,7 @@ class ReleaseHandlers:
         """Return the id if `command` is a repeat that would change nothing, so needs no entry."""
         machine = self._backend.machine
         network_id = machine.admission.resolve_network(command)
-        if machine.archive.get_network(network_id).record.schema_version != command.schema_version:
+        if machine.admission.is_stale(command, network_id):
             return None
         if machine.admission.check_idempotency_key(command) is not None:
             return None  # A new key is bound to its snapshot in the log.

@@ -94,6 +94,17 @@ def get_wait_s(request: web.Request) -> float:
     return float(text)
 
 
+def get_integer_parameter(
+    request: web.Request, name: str, default: int, minimum: int, maximum: int
+) -> int:
+    if not (text := request.query.get(name)):
+        return default
+    if not re.fullmatch("[0-9]{1,19}", text) or not minimum <= int(text) <= maximum:
+        detail = f"`{name}` must be an integer from {minimum} to {maximum}, got {quote_input(text)}"
+        raise Problem("invalid_request", detail)
+    return int(text)
+
+
 def get_idempotency_key(request: web.Request) -> str | None:
     key = request.headers.get("Idempotency-Key")
     if key is None or (0 < len(key) <= MAX_IDEMPOTENCY_KEY_LENGTH and key.isprintable()):

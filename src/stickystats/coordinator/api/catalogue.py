@@ -1,0 +1,105 @@
+"""`GET /v1/releases`: the saved releases, newest first, searched with bounded work per call."""
+
+import asyncio
+from typing import Any
+
+from aiohttp import web
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.requests import Authenticator, get_integer_parameter
+from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.coordinator.archive import CatalogueEntry
+from stickystats.coordinator.pool import WorkerPool
+from stickystats.coordinator.worker import run_summary
+
+DEFAULT_LIMIT = 50
+MAX_LIMIT = 200
+MAX_NUMBER = 2**62
+MAX_SEARCH_LENGTH = 200
+# The event loop reads one batch at a time, and a worker decodes and filters it.
+BATCH_SIZE = 128
+BATCH_SIZE_BYTES = 256 << 10
+MAX_SCANNED_ENTRIES = 2048
+MAX_SCANNED_BYTES = 2 << 20
+MAX_RUNNING_SCANS = 2
+MAX_QUEUED_SCANS = 64
+
+
+class CatalogueHandlers:
+    def __init__(self, backend: Backend, authenticator: Authenticator, pool: WorkerPool) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+        self._pool = pool
+        self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
+        self._scan_count = 0
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [web.get("/v1/releases", self.list_releases)]
+
+    async def list_releases(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_caller(request)
+        limit = get_integer_parameter(request, "limit", DEFAULT_LIMIT, 1, MAX_LIMIT)
+        before = get_integer_parameter(request, "before", MAX_NUMBER, 0, MAX_NUMBER)
+        search = request.query.get("search", "")
+        if len(search) > MAX_SEARCH_LENGTH or not search.replace("\t", " ").isprintable():
+            detail = f"`search` must have at most {MAX_SEARCH_LENGTH} printable characters"
+            raise Problem("invalid_request", detail)
+        if dataset := request.query.get("dataset"):
+            self._backend.machine.registry.get_dataset(dataset)
+        if self._scan_count >= MAX_QUEUED_SCANS:
+            raise Problem("unavailable", f"{MAX_QUEUED_SCANS} catalogue searches are queued")
+        self._scan_count += 1
+        try:
+            async with self._scan_semaphore:
+                page = await self.scan_catalogue(dataset, search.casefold().split(), limit, before)
+        finally:
+            self._scan_count -= 1
+        return create_json_response(page)
+
+    async def scan_catalogue(
+        self, dataset: str | None, terms: list[str], limit: int, before: int
+    ) -> dict[str, Any]:
+        """Return a page. It is short, with a `next` number, if the scan reached its bound."""
+        cursor = min(before, self._backend.machine.state.catalogue_size)
+        end = max(0, cursor - MAX_SCANNED_ENTRIES)
+        releases: list[dict[str, Any]] = []
+        scanned_bytes = 0
+        while cursor > end and len(releases) < limit and scanned_bytes < MAX_SCANNED_BYTES:
+            batch_size = BATCH_SIZE if terms or dataset else min(BATCH_SIZE, limit - len(releases))
+            entries, size_bytes = self._read_batch(cursor, max(end, cursor - batch_size))
+            scanned_bytes += size_bytes
+            cursor = min(entries)
+            candidates = [
+                (number, entry.release_id, entry)
+                for number, entry in entries.items()
+                if entry.release_id is not None and dataset in (None, "", entry.dataset)
+            ]
+            definitions = [entry.definitions for _, _, entry in candidates]
+            summaries = await run_summary(self._pool, definitions, terms)
+            releases += [
+                {
+                    "number": number,
+                    "id": release_id.hex(),
+                    "dataset": entry.dataset,
+                    "snapshot": entry.network_snapshot_id.hex(),
+                    "statistics": statistics,
+                }
+                for (number, release_id, entry), statistics in zip(
+                    candidates, summaries, strict=True
+                )
+                if statistics is not None
+            ]
+        if len(releases) > limit:
+            del releases[limit:]
+            cursor = releases[-1]["number"]
+        return {"releases": releases, "next": cursor or None}
+
+    def _read_batch(self, before: int, end: int) -> tuple[dict[int, CatalogueEntry], int]:
+        """Return at least one entry, by descending number, and the size of their definitions."""
+        archive, entries, size_bytes = self._backend.machine.archive, {}, 0
+        for number in range(before - 1, end - 1, -1):
+            entry = entries[number] = archive.get_catalogue_entry(number)
+            size_bytes += sum(map(len, entry.definitions))
+            if size_bytes >= BATCH_SIZE_BYTES:
+                break
+        return entries, size_bytes

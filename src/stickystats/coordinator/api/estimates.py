@@ -1,0 +1,155 @@
+"""`POST /v1/estimates`: what a release request would cost, from this replica's state alone."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import msgspec
+from aiohttp import web
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.releases import MAX_SCHEMA_RETRIES, ReleaseHandlers
+from stickystats.coordinator.api.requests import Authenticator, read_body
+from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.coordinator.archive import Saved
+from stickystats.coordinator.commands import Admit
+from stickystats.coordinator.ledger import Demand
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.pool import WorkerPool
+from stickystats.coordinator.state import Refused, Request
+from stickystats.coordinator.summaries import Forecast
+from stickystats.coordinator.worker import run_forecast
+from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.messages import Refusal
+from stickystats.protocol.policy import check_draws, check_period_cap
+from stickystats.query.identity import get_release_id
+
+
+class _Draw(NamedTuple):
+    cost: str
+    columns: Sequence[str]
+
+
+def _find_policy_refusals(
+    machine: CoordinatorMachine, request: Request, demand: Demand, draws: list[_Draw]
+) -> list[Refusal]:
+    unit = machine.state.datasets[request.dataset].unit
+    sites_by_refusal: dict[Refusal, list[str]] = defaultdict(list)
+    for site in machine.archive.get_network(request.network_snapshot_id).record.sites:
+        if (view := machine.registry.get_view(site, request.dataset)) is None:
+            continue
+        # Only the site knows its spending in the current period, so this assumes none.
+        refusal = check_draws(view.policy, unit, draws) or check_period_cap(
+            view.policy, unit, demand.unreserved.get(site, 0), spent=0
+        )
+        if refusal is not None:
+            sites_by_refusal[refusal].append(site)
+    return [Refusal(key.code, key.detail, tuple(sites)) for key, sites in sites_by_refusal.items()]
+
+
+def _find_admission_refusals(
+    machine: CoordinatorMachine, request: Request, demand: Demand
+) -> list[Refusal]:
+    checks: list[Callable[[], object]] = [
+        partial(machine.registry.check_roster_is_active, request.network_snapshot_id),
+        partial(machine.registry.check_snapshots_are_live, request.network_snapshot_id),
+        partial(machine.admission.check_budgets, request, demand),
+        partial(machine.admission.select_payer, request, demand),
+    ]
+    refusals = []
+    for check in checks:
+        try:
+            check()
+        except Refused as error:
+            refusals.append(error.refusal)
+    return refusals
+
+
+def create_estimate(
+    machine: CoordinatorMachine,
+    command: Admit,
+    statistic_ids: Sequence[bytes],
+    forecasts: Sequence[Forecast],
+) -> dict[str, Any]:
+    """Return the body of an estimate. Changes nothing."""
+    admission, network_id = machine.admission, machine.admission.resolve_network(command)
+    release_id = admission.resolve_release_id(get_release_id(network_id, statistic_ids))
+    release = machine.get_release(release_id)
+    unpaid_costs: dict[bytes, int] = {}
+    charged_ids: set[bytes] = set()
+    try:
+        request = admission.create_request(command, network_id)
+    except Refused as error:
+        refusals = [error.refusal]
+    else:
+        for statistic_id, cost in request.costs.items():
+            single = msgspec.structs.replace(request, costs={statistic_id: cost})
+            if isinstance(release, Saved) or not admission.ledger.get_demand(single).quota:
+                charged_ids.add(statistic_id)
+            else:
+                unpaid_costs[statistic_id] = cost
+        refusals = []
+        if not isinstance(release, Saved):
+            demand = admission.ledger.get_demand(request)
+            # An equal request that holds a reservation is joined without another admission.
+            if not (isinstance(release, Request) and release.attempt):
+                refusals += _find_admission_refusals(machine, request, demand)
+            draws = [
+                _Draw(format_amount(request.costs[statistic_id]), forecast.columns)
+                for statistic_id, forecast in zip(statistic_ids, forecasts, strict=True)
+            ]
+            refusals += _find_policy_refusals(machine, request, demand, draws)
+    return {
+        "id": release_id.hex(),
+        "snapshot": network_id.hex(),
+        "saved": isinstance(release, Saved),
+        "unit": machine.state.datasets[command.dataset].unit,
+        "cost": format_amount(sum(unpaid_costs.values())),
+        "statistics": [
+            {
+                "definition": msgspec.Raw(definition),
+                "description": forecast.description,
+                "cell_count": forecast.cell_count,
+                forecast.unit: forecast.amount,
+                # A statistic that the request repeats is paid for once.
+                "cost": format_amount(unpaid_costs.pop(statistic_id, 0)),
+                "is_charged": statistic_id in charged_ids,
+                "margin": forecast.margin,
+                "site_margin": forecast.site_margin,
+            }
+            for statistic_id, definition, forecast in zip(
+                statistic_ids, command.definitions, forecasts, strict=True
+            )
+        ],
+        "refusals": list(map(msgspec.structs.asdict, refusals)),
+    }
+
+
+class EstimateHandlers:
+    def __init__(
+        self,
+        backend: Backend,
+        authenticator: Authenticator,
+        releases: ReleaseHandlers,
+        pool: WorkerPool,
+    ) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+        self._releases = releases
+        self._pool = pool
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [web.post("/v1/estimates", self.estimate_release)]
+
+    async def estimate_release(self, request: web.Request) -> web.Response:
+        caller = await self._authenticator.authenticate_caller(request)
+        body = await read_body(request)
+        for _ in range(MAX_SCHEMA_RETRIES):
+            command, canonical = await self._releases.build_command(caller.name, body)
+            forecasts = await run_forecast(self._pool, canonical, command.site_count)
+            machine = self._backend.machine
+            if not machine.admission.is_stale(command, machine.admission.resolve_network(command)):
+                estimate = create_estimate(machine, command, canonical.statistic_ids, forecasts)
+                return create_json_response(estimate)
+        raise Problem("unavailable", "the dataset's schema or roster changed during the request")

@@ -1,0 +1,68 @@
+"""`GET /v1/sites` and `GET /v1/pending`.
+
+Both report only whether a site is up. When it answered a round depends on its records.
+"""
+
+from typing import Any
+
+from aiohttp import web
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.requests import Authenticator
+from stickystats.coordinator.api.responses import create_json_response
+from stickystats.coordinator.state import Request
+from stickystats.privacy.amounts import format_amount
+
+MAX_LISTED_REQUESTS = 256
+
+
+class StatusHandlers:
+    def __init__(self, backend: Backend, authenticator: Authenticator) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [web.get("/v1/sites", self.list_sites), web.get("/v1/pending", self.list_pending)]
+
+    async def list_sites(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_caller(request)
+        down_sites = self._get_down_sites()
+        names = sorted(self._backend.machine.state.sites)
+        sites = [{"name": name, "is_up": name not in down_sites} for name in names]
+        return create_json_response({"sites": sites})
+
+    async def list_pending(self, request: web.Request) -> web.Response:
+        caller = await self._authenticator.authenticate_caller(request)
+        pending = [
+            item
+            for item in self._backend.machine.state.requests.values()
+            if caller.is_administrator or caller.name in [r.analyst for r in item.requesters]
+        ]
+        down_sites = self._get_down_sites()
+        releases = [
+            self._describe_request(
+                item, item.requesters[0].analyst if caller.is_administrator else caller.name
+            )
+            | {"down_sites": self._select_sites(item, down_sites)}
+            for item in pending[:MAX_LISTED_REQUESTS]
+        ]
+        return create_json_response({"count": len(pending), "releases": releases})
+
+    def _get_down_sites(self) -> set[str]:
+        self._backend.host.wake()
+        is_site_up = self._backend.host.application.is_site_up
+        return {name for name in self._backend.machine.state.sites if not is_site_up(name)}
+
+    def _select_sites(self, request: Request, sites: set[str]) -> list[str]:
+        network = self._backend.machine.archive.get_network(request.network_snapshot_id)
+        return sorted(sites & network.snapshots_by_site.keys())
+
+    def _describe_request(self, request: Request, analyst: str) -> dict[str, Any]:
+        return {
+            "id": request.release_id.hex(),
+            "dataset": request.dataset,
+            "analyst": analyst,
+            "state": "reserved" if request.attempt else "waiting",
+            "statistic_count": len(request.definitions),
+            "cost": format_amount(sum(request.costs.values())),
+        }

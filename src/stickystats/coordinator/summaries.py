@@ -1,0 +1,58 @@
+"""Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
+
+from fractions import Fraction
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.query.margins import get_margin
+from stickystats.query.statistic import decode_statistic, describe_statistic, get_columns
+
+MAX_DESCRIPTION_LENGTH = 1000
+
+
+class Summary(msgspec.Struct, frozen=True):
+    kind: str
+    description: str
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    description: str
+    columns: list[str]
+    cell_count: int
+    unit: Unit
+    amount: str
+    margin: int | float | None
+    site_margin: int | float | None
+
+
+def _shorten_description(text: str) -> str:
+    return text if len(text) <= MAX_DESCRIPTION_LENGTH else text[: MAX_DESCRIPTION_LENGTH - 1] + "…"
+
+
+def summarize_release(definitions: tuple[bytes, ...], terms: list[str]) -> list[Summary] | None:
+    """Return None unless each case-folded term occurs in some statistic's full description."""
+    statistics = list(map(decode_statistic, definitions))
+    descriptions = list(map(describe_statistic, statistics))
+    text = "\n".join(descriptions).casefold()
+    if not all(term in text for term in terms):
+        return None
+    return [
+        Summary(statistic.kind, _shorten_description(description))
+        for statistic, description in zip(statistics, descriptions, strict=True)
+    ]
+
+
+def forecast_statistic(definition: bytes, site_count: int, expected_count: int | None) -> Forecast:
+    """The site margin of a mean is that of a site with an equal share of `expected_count`."""
+    statistic = decode_statistic(definition)
+    row_count = None if expected_count is None else Fraction(expected_count)
+    return Forecast(
+        _shorten_description(describe_statistic(statistic)),
+        sorted(get_columns(statistic)),
+        statistic.cell_count,
+        statistic.cost.unit,
+        format_amount(statistic.cost.amount),
+        get_margin(statistic, site_count, row_count),
+        get_margin(statistic, 1, None if row_count is None else row_count / site_count),
+    )

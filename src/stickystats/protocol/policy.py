@@ -1,0 +1,45 @@
+"""A steward's policy, checked by the site when it votes and by the coordinator for estimates."""
+
+from collections.abc import Iterable, Sequence
+from typing import Protocol
+
+from stickystats.privacy.amounts import Unit, format_amount, parse_amount
+from stickystats.protocol.messages import Policy, Refusal
+
+
+class Draw(Protocol):
+    @property
+    def cost(self) -> str:
+        """The amount in the unit of the budget."""
+
+    @property
+    def columns(self) -> Sequence[str]: ...
+
+
+def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | None:
+    """Check the limits that do not depend on earlier spending."""
+    if policy.is_paused:
+        return Refusal("site_policy", "the steward has paused releases")
+    for draw in draws:
+        for column in draw.columns:
+            if column in policy.forbidden_columns:
+                return Refusal("site_policy", f"the steward forbids column {column}")
+        cap = policy.statistic_cap
+        if cap is not None and parse_amount(draw.cost) > parse_amount(cap):
+            detail = f"a statistic costs {unit} {draw.cost}, above the cap of {cap} per statistic"
+            return Refusal("site_policy", detail)
+    return None
+
+
+def check_period_cap(policy: Policy, unit: Unit, added_cost: int, spent: int) -> Refusal | None:
+    """`spent` is the amount spent in the current period."""
+    if policy.period_cap is None:
+        return None
+    remaining = max(0, parse_amount(policy.period_cap) - spent)
+    if added_cost <= remaining:
+        return None
+    return Refusal(
+        "site_policy",
+        f"needs {unit} {format_amount(added_cost)}, but the cap of {policy.period_cap} "
+        f"per {policy.period_days} days has {format_amount(remaining)} left",
+    )
