@@ -186,6 +186,16 @@ async def test_send_buffer_and_frame_size_are_bounded(deployment, monkeypatch):
 
 
 @run_in_loop
+async def test_frame_larger_than_the_send_buffer_is_delivered(deployment):
+    first, first_listener = await deployment.start_node("site-01-r1")
+    _, second_listener = await deployment.start_node("site-01-r2")
+    await first_listener.expect_events(("site-01-r2", True))
+    payload = bytes(connection_module.MAX_SEND_BUFFER_BYTES + 1)
+    first.send_to_replica("site-01-r2", payload)
+    await second_listener.expect_events(("site-01-r1", True), ("site-01-r1", payload))
+
+
+@run_in_loop
 async def test_site_dials_coordinator_until_its_authority_is_removed(deployment):
     site, site_listener = await deployment.start_node(SITE.replica)
     coordinator, coordinator_listener = await deployment.start_coordinator()

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator import commands
@@ -203,8 +204,9 @@ class Coordinator:
         output = self._flush_acknowledgements() if self._unacknowledged else []
         for link in self.driver.pending_links:
             if link.peer is not None:
-                calls = messages.Calls(self._get_position(link), link.outbox)
-                output.append((link.peer, encode(calls)))
+                create_calls = partial(messages.Calls, self._get_position(link))
+                for payload in messages.encode_batches(create_calls, link.outbox):
+                    output.append((link.peer, payload))
             link.outbox.clear()
         self.driver.pending_links.clear()
         return output

@@ -4,13 +4,17 @@ Each side treats the other's messages as untrusted. No message has a size or a c
 on a site's records, except `Committed.sealed`, whose size is fixed by the request.
 """
 
-from typing import Annotated
+from collections.abc import Callable
+from typing import Annotated, TypeVar
 
 import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import Roster
 
+MAX_BATCH_BYTES = 4 * 2**20
+
+Item = TypeVar("Item")
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
@@ -185,3 +189,15 @@ decode_network_snapshot = msgspec.msgpack.Decoder(NetworkSnapshot).decode
 decode_roster = msgspec.msgpack.Decoder(Roster).decode
 # What the decoders raise on malformed input.
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+
+
+def encode_batches(create_batch: Callable[[list[Item]], Message], items: list[Item]) -> list[bytes]:
+    """Encode `items`, in order, as batches of one item or of at most `MAX_BATCH_BYTES`.
+
+    The transport drops an oversized frame, so a backlog in one batch would never be delivered.
+    """
+    payload = encode(create_batch(items))
+    if len(payload) <= MAX_BATCH_BYTES or len(items) == 1:
+        return [payload]
+    halves = items[: len(items) // 2], items[len(items) // 2 :]
+    return [batch for half in halves for batch in encode_batches(create_batch, half)]

@@ -21,7 +21,10 @@ from stickystats.runtime.config import format_address, parse_address
 
 WIRE_VERSION = 1
 ADMIN_NAME = "admin"
-MAX_GROUP_FRAME_BYTES = 64 * 2**20
+# A log entry is one frame, and one that cannot be sent halts its group. The largest is a document:
+# 13 MB at 40 sites, and linear in the site count.
+MAX_GROUP_FRAME_BYTES = 2**30
+MAX_SEND_BUFFER_BYTES = 64 * 2**20  # Checked before a frame is added, so any frame can be sent.
 MAX_PEER_FRAME_BYTES = 16 * 2**20
 MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
@@ -133,7 +136,8 @@ class Connection(asyncio.Protocol):
         """
         if self.is_closed or self._transport is None or len(payload) > self._max_frame_bytes:
             return False
-        if self._output_bytes + self._transport.get_write_buffer_size() > self._max_frame_bytes:
+        buffered_bytes = self._output_bytes + self._transport.get_write_buffer_size()
+        if buffered_bytes > min(MAX_SEND_BUFFER_BYTES, self._max_frame_bytes):
             return False
         if not self._output_chunks:
             self._loop.call_soon(self.flush)

@@ -7,7 +7,7 @@ repeat old answers but never make up new ones.
 
 import math
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from random import Random
 
 from msgspec.structs import replace
@@ -137,9 +137,10 @@ class Participant:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
         if self._replies:
-            position = self.machine.audit.get_position()
+            create_replies = partial(messages.Replies, self.machine.audit.get_position())
             for peer, replies in self._replies.items():
-                output.append((peer, encode(messages.Replies(position, replies))))
+                for payload in messages.encode_batches(create_replies, replies):
+                    output.append((peer, payload))
             self._replies = {}
         return output
 
