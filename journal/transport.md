@@ -1,0 +1,59 @@
+# Transport and certificates
+
+## Problem
+
+A site's budget must hold against a cheating coordinator, hospitals allow no inbound connections, and
+one coordinator replica holds 600 connections at the target size.
+
+## Who certifies whom
+
+| Option | Result |
+|---|---|
+| One authority for the network | Rejected without building it. Whoever holds it can certify a replica or a steward of any site, and so change that site's budget. |
+| One authority per group, selected by SNI | Not built. It needs a TLS context per site, and a server name that differs from the proxy's CONNECT target. |
+| One authority per group, all in one context | Chosen. |
+
+With one context, TLS only proves that some site issued the leaf, and a context cannot forget an
+authority. So after the handshake the coordinator checks that the authority now registered for the
+named site issued the leaf directly. That costs 0.5 ms beside 4.1 ms for the handshake in OpenSSL 3.0.
+An authority's subject must name its own site, or one site could shadow another's issuer.
+
+Under TLS 1.3 a client finishes its handshake before the server checks its certificate. A connection
+therefore counts as established only after the acceptor's hello.
+
+## Receive path
+
+`python benchmarks/transport.py --sites 100`, three runs each, side by side on a busy machine.
+Coordinator CPU for one 300-byte message and its reply:
+
+| Option | 1 per write | 10 per write |
+|---|---|---|
+| `Protocol.data_received` (kept) | 44.8, 45.8, 42.5 µs | 7.8, 8.1, 7.5 µs |
+| `BufferedProtocol` with one shared buffer | 45.2, 48.2, 51.1 µs | 7.6, 8.0, 8.4 µs |
+
+The guess was that uvloop's 256 KiB allocation per read dominates. It was wrong: removing it gained
+nothing. The cost is per write, so coalescing ten messages is what helps, by a factor of 5.6. The
+expected 14 µs per message was not reached with hundreds of connections in rotation.
+
+## Reconnection
+
+A refused TCP connection is cheap and a refused handshake is not, so their backoffs are capped at
+0.25 s and 2 s. A restarted peer was reconnected in 0.03 to 0.16 s over five trials. The site port
+listens only once the coordinator knows the sites' authorities; otherwise every restart would push
+the sites into the slower backoff.
+
+Dead paths are left to the kernel (keepalive and a 5 s `TCP_USER_TIMEOUT`), which costs the process
+nothing while idle. Recovery from a real partition was not measured here.
+
+## Frame limit between groups
+
+The limit is 16 MiB, four times the largest call. At first a flush put all calls for a site in one
+frame. After an outage, 24 queued requests of 0.8 MB made a frame over the limit, which was dropped,
+and so was every resend: the backlog never drained. Batches are now split at 4 MiB
+(`tests/integration/test_large_backlog.py`). Inside a group the limit was 64 MiB, which the largest
+document (13 MB at 40 sites) would pass at about 200 sites, halting the log. It is now 1 GiB.
+
+## Finding a replica's process
+
+A pid file cannot tell a replica from a zombie or a reused pid. A replica instead holds a POSIX lock,
+and `F_GETLK` gives the holder's pid. The same lock excludes a second process.
