@@ -1,12 +1,10 @@
 """A small replicated network on synthetic data, and a tour of its guarantees."""
 
-import os
 import shlex
 import shutil
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stickystats.cli.output import print_release
@@ -31,7 +29,6 @@ DATASET = "patients"
 SNAPSHOT = "2027-01"
 BUDGET = "rho=1"
 SEED = 1
-MAX_PARALLEL_PUBLISHES = 4
 COHORT = "age >= 65 AND has_code(diagnoses, 'E11*')"
 REWORDED_COHORT = "NOT (age <= 64 OR NOT has_code(diagnoses, 'E11*', 'E11.9'))"
 
@@ -63,13 +60,10 @@ def run_demo(
 
 
 def _publish_sites(directory: Path, sites: list[str], row_counts: list[int]) -> None:
-    def publish_site(index: int) -> None:
-        source = directory / sites[index] / f"{DATASET}.parquet"
-        write_site(source, index, row_counts[index], SEED)
-        publish_snapshot(directory / sites[index], DATASET, SNAPSHOT, [source])
-
-    with ThreadPoolExecutor(min(MAX_PARALLEL_PUBLISHES, len(os.sched_getaffinity(0)))) as executor:
-        list(executor.map(publish_site, range(len(sites))))
+    for index, (site, row_count) in enumerate(zip(sites, row_counts, strict=True)):
+        source = directory / site / f"{DATASET}.parquet"
+        write_site(source, index, row_count, SEED)
+        publish_snapshot(directory / site, DATASET, SNAPSHOT, [source])
 
 
 def _create_statistics(where: str, rho: str) -> list[Statistic]:
