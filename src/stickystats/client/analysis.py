@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from stickystats.client.result import EncodedResult, Grouping, Selection, expand_labels
 from stickystats.client.tables import INTERVAL_COLUMNS, Column, Table, Value, format_label
@@ -27,11 +26,28 @@ _EPOCH = datetime.date(1970, 1, 1)
 
 
 class _Groups(NamedTuple):
-    """`sums` has shape (groups, cells of the inner axis, values per cell)."""
+    """`sums` has shape (groups, cells of the inner axis, values per cell).
+
+    Groups are row-major over `axes` and then `site_axes`, which holds one axis or none. `inner`
+    labels the estimates within a group, if there are several.
+    """
 
     axes: list[Column]
+    site_axes: list[Column]
     sums: FloatArray
     noise: Noise
+    inner: Column | None = None
+
+    def get_labels(self) -> list[Column]:
+        """Sites come last, so that the rows to compare are adjacent."""
+        return expand_labels([*self.axes, *([self.inner] if self.inner else []), *self.site_axes])
+
+    def flatten(self, estimates: FloatArray) -> FloatArray:
+        """Return an array of shape (groups, ...) in the order of `get_labels`."""
+        site_count = prod(len(axis.values) for axis in self.site_axes)
+        return (
+            estimates.reshape(len(self.sums) // site_count, site_count, -1).swapaxes(1, 2).ravel()
+        )
 
 
 class Analysis:
@@ -54,10 +70,7 @@ class Analysis:
         counts = derived.estimate_counts(groups.sums[:, 0], groups.noise)
         measure = self._statistic.measure
         title = f"rows with a value of {measure.column}" if measure else "rows"
-        table = _build_table(title, groups.axes, counts, is_additive=True)
-        if grouping.get("per_site"):
-            return replace(table, pooled=self.get_totals(_pool_sites(grouping)))
-        return table
+        return _build_table(title, groups, counts, is_additive=True)
 
     def get_attrition(self, names: Sequence[str] | None, grouping: Grouping) -> Table:
         if not (self._axes and isinstance(self._statistic.axes[-1], CasesAxis)):
@@ -78,11 +91,11 @@ class Analysis:
             np.insert(array, 0, np.nan, axis=1)
             for array in derived.estimate_counts(groups.sums[:, :-1], groups.noise)
         ]
-        axes = [*groups.axes, Column("step", [ALL_ROWS_LABEL, *(names or cases)])]
+        groups = groups._replace(inner=Column("step", [ALL_ROWS_LABEL, *(names or cases)]))
         title = "rows that remain after each exclusion"
-        table = _build_table(title, axes, _stack_estimates(steps), is_additive=True)
+        table = _build_table(title, groups, _stack_estimates(steps), is_additive=True)
         excluded_columns = [
-            Column(name, _convert_values(array, is_integer=True))
+            Column(name, _convert_values(groups.flatten(array), is_integer=True))
             for name, array in zip(
                 ("excluded", "excluded_low", "excluded_high"), excluded, strict=True
             )
@@ -101,10 +114,10 @@ class Analysis:
                 raise ValueError(f"cells={cells!r} are outside the cells that `only` selects")
             parts = counts[:, np.isin(indexes, part_indexes)].sum(axis=1, keepdims=True)
             names = " or ".join(format_label(labels[index]) for index in part_indexes)
-            title, axes = f"proportion with {axis_name}: {names}", groups.axes
+            title = f"proportion with {axis_name}: {names}"
         else:
             parts, title = counts, f"proportion by {axis_name}"
-            axes = [*groups.axes, Column(axis_name, [labels[index] for index in indexes])]
+            groups = groups._replace(inner=Column(axis_name, [labels[index] for index in indexes]))
         part_size = len(part_indexes) or 1
         estimates = derived.estimate_proportions(
             parts,
@@ -113,11 +126,7 @@ class Analysis:
             noise.get_radius(len(indexes) - part_size),
             sampling_error,
         )
-        table = _build_table(title, axes, estimates, sampling_error)
-        if grouping.get("per_site") and part_indexes:
-            pooled = self.get_proportions(axis_name, cells, sampling_error, _pool_sites(grouping))
-            return replace(table, pooled=pooled)
-        return table
+        return _build_table(title, groups, estimates, sampling_error)
 
     def get_quantiles(
         self,
@@ -140,11 +149,11 @@ class Analysis:
         edges = np.array(axis.edges, dtype=np.float64)
         units = derived.estimate_quantiles(counts, edges, probabilities, noise, sampling_error)
         values = [
-            Column(name, [_convert_units(value, axis) for value in array.ravel().tolist()])
+            Column(name, [_convert_units(value, axis) for value in groups.flatten(array).tolist()])
             for name, array in zip(INTERVAL_COLUMNS, units, strict=True)
         ]
-        axes = [*groups.axes, Column("quantile", list(map(float, probabilities)))]
-        return Table(f"quantiles of {axis_name}", expand_labels(axes), values, sampling_error)
+        groups = groups._replace(inner=Column("quantile", list(map(float, probabilities))))
+        return Table(f"quantiles of {axis_name}", groups.get_labels(), values, sampling_error)
 
     def get_moments(self, moment: str, sampling_error: bool, grouping: Grouping) -> Table:
         """`moment` is "mean", "variance" or "standard deviation"."""
@@ -162,13 +171,7 @@ class Analysis:
         origin = measure.lower if moment == "mean" else 0
         power = 2 if moment == "variance" else 1
         estimates = Estimates(*(((array + origin) / 10**measure.scale) ** power for array in units))
-        table = _build_table(
-            f"{moment} of {measure.column}", groups.axes, estimates, sampling_error
-        )
-        if grouping.get("per_site"):
-            pooled = self.get_moments(moment, sampling_error, _pool_sites(grouping))
-            return replace(table, pooled=pooled)
-        return table
+        return _build_table(f"{moment} of {measure.column}", groups, estimates, sampling_error)
 
     def _sum_groups(self, grouping: Grouping, inner_name: str | None = None) -> _Groups:
         """Sum over the sites and all axes, except those in `grouping` and the inner axis."""
@@ -189,17 +192,18 @@ class Analysis:
             labels = self._axes[self._get_axis_index(name)].display_labels
             indexes = self._get_selected_indexes(name, grouping)
             axes.append(Column(name, [labels[index] for index in indexes]))
-        if grouping.get("per_site"):
-            axes.append(Column("site", self._site_names))
+        site_axes = [Column("site", self._site_names)] if grouping.get("per_site") else []
+        if site_axes:
             dimensions.insert(len(group_names), 0)
         summed = [index for index in range(values.ndim - 1) if index not in dimensions]
-        group_count = prod(len(axis.values) for axis in axes)
+        group_count = prod(len(axis.values) for axis in (*axes, *site_axes))
         term_count = prod(values.shape[index] for index in summed)
         value_count = values.shape[-1]
         values = values.transpose(*summed, *dimensions, -1)
         sums = values.sum(axis=tuple(range(len(summed)))).reshape(group_count, -1, value_count)
         statistic = self._statistic
-        return _Groups(axes, sums, Noise(statistic.cost, statistic.sensitivity, term_count))
+        noise = Noise(statistic.cost, statistic.sensitivity, term_count)
+        return _Groups(axes, site_axes, sums, noise)
 
     def _get_axis_index(self, name: str) -> int:
         if name not in self._axis_names:
@@ -240,31 +244,27 @@ class Analysis:
         return list(dict.fromkeys(indexes))
 
 
-def _pool_sites(grouping: Grouping) -> Grouping:
-    return {**grouping, "per_site": False}
-
-
 def _stack_estimates(columns: Sequence[Estimates]) -> Estimates:
     return Estimates(*(np.stack(arrays, axis=1) for arrays in zip(*columns, strict=True)))
 
 
 def _build_table(
     title: str,
-    axes: Sequence[Column],
+    groups: _Groups,
     estimates: Estimates,
     includes_sampling_error: bool = False,
     is_additive: bool = False,
 ) -> Table:
     values = [
-        Column(name, _convert_values(array, is_integer=is_additive))
+        Column(name, _convert_values(groups.flatten(array), is_integer=is_additive))
         for name, array in zip(INTERVAL_COLUMNS, estimates, strict=True)
     ]
-    return Table(title, expand_labels(axes), values, includes_sampling_error, is_additive)
+    return Table(title, groups.get_labels(), values, includes_sampling_error, is_additive)
 
 
-def _convert_values(array: NDArray[Any], is_integer: bool) -> list[Value]:
-    is_undefined = np.isnan(array.ravel())
-    numbers = np.where(is_undefined, 0, array.ravel())
+def _convert_values(array: FloatArray, is_integer: bool) -> list[Value]:
+    is_undefined = np.isnan(array)
+    numbers = np.where(is_undefined, 0, array)
     values: list[Value] = (numbers.astype(np.int64) if is_integer else numbers).tolist()
     for index in np.flatnonzero(is_undefined).tolist():
         values[index] = None

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from stickystats.client.errors import import_optional
-from stickystats.client.tables import Table, Value, format_label
+from stickystats.client.tables import Table, Value, format_label, format_value, shorten_text
 from stickystats.privacy.intervals import Estimates
 
 if TYPE_CHECKING:
@@ -20,9 +20,10 @@ MAX_BARS = 60
 MAX_SERIES = 10
 MAX_TICKS = 12
 MAX_LABEL_LENGTH = 48
+MAX_TITLE_LENGTH = 90
 WIDTH_INCHES = 8.0
 ROW_HEIGHT_INCHES = 0.24
-MARGIN_HEIGHT_INCHES = 1.3
+MARGIN_HEIGHT_INCHES = 1.5
 CHART_HEIGHT_INCHES = 4.0
 POOLED_LABEL = "all sites"
 
@@ -42,12 +43,15 @@ def plot_tables(tables: Sequence[Table]) -> "Figure":
     figure: Figure = pyplot.figure(figsize=(WIDTH_INCHES, sum(heights)), layout="constrained")
     grid = figure.add_gridspec(len(tables), 1, height_ratios=heights)
     for index, (table, panel) in enumerate(zip(tables, panels, strict=True)):
-        axes = figure.add_subfigure(grid[index]).subplots()
+        subfigure = figure.add_subfigure(grid[index])
+        axes = subfigure.subplots()
         axes.spines[["top", "right"]].set_visible(False)
         axes.set_axisbelow(True)
         panel.draw(axes, table)
-        note = "" if panel.draw is _draw_heat_map else f"\n{table.interval_note}"
-        axes.set_title(_escape_text(table.title, 70) + note, fontsize="medium", loc="left")
+        lines = [_escape_text(line, MAX_TITLE_LENGTH) for line in table.get_heading()]
+        if panel.draw is not _draw_heat_map:
+            lines.append(table.interval_note)
+        subfigure.suptitle("\n".join(lines), fontsize="medium", x=0.01, ha="left")
     return figure
 
 
@@ -90,7 +94,8 @@ def _get_grid(table: Table) -> _Grid:
     column_count = 1
     if len(table.labels) > 1:
         column_count = next((i for i, key in enumerate(keys) if key != keys[0]), len(keys))
-        if len(table) % column_count:  # Adjacent cases have the same label.
+        if keys != [key for key in keys[::column_count] for _ in range(column_count)]:
+            # The first two cases have the same label, so the labels do not reveal the shape.
             outer, column_count = table.labels, 1
     has_columns = len(outer) < len(table.labels)
     rows = zip(*(column.values[::column_count] for column in outer), strict=True)
@@ -204,7 +209,8 @@ def _label_cells(axis: "Axis", name: str, labels: Sequence[str], **options: obje
 
 
 def _format_count_axis(axis: "Axis") -> None:
-    axis.set_major_locator(import_optional("matplotlib.ticker").MaxNLocator(5, integer=True))
+    locator = import_optional("matplotlib.ticker").MaxNLocator(6, steps=[1, 2, 5], integer=True)
+    axis.set_major_locator(locator)
     axis.set_major_formatter("{x:,.0f}")
     axis.set_label_text("rows")
     axis.grid(alpha=0.3)
@@ -216,6 +222,4 @@ def _join_labels(labels: Sequence[Value]) -> str:
 
 def _escape_text(text: str, max_length: int = MAX_LABEL_LENGTH) -> str:
     """Shorten `text`, and keep Matplotlib from parsing it as mathematics."""
-    if len(text) > max_length:
-        text = text[: max_length - 1] + "…"
-    return text.replace("$", r"\$")
+    return format_value(shorten_text(text, max_length)).replace("$", r"\$")

@@ -1,7 +1,8 @@
 """One released statistic: its values, and the tables that follow from them at no cost."""
 
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import cached_property
 from math import prod
 from typing import TYPE_CHECKING, Any, NamedTuple, NotRequired, TypedDict, Unpack
@@ -9,6 +10,8 @@ from typing import TYPE_CHECKING, Any, NamedTuple, NotRequired, TypedDict, Unpac
 import msgspec
 
 from stickystats.client.tables import INTERVAL_COLUMNS, Column, Table, make_unique
+from stickystats.query.predicate import format_predicate
+from stickystats.query.predicate_codec import Node, PredicateDecoder
 
 if TYPE_CHECKING:
     import pandas
@@ -78,6 +81,10 @@ class EncodedResult(msgspec.Struct):
     pooled: msgspec.Raw
 
 
+class _Filter(msgspec.Struct):
+    where: Node = True
+
+
 _decode_values = msgspec.json.Decoder(list[int | float | None]).decode
 _decode_sums = msgspec.json.Decoder(list[list[int]] | None).decode
 
@@ -109,6 +116,12 @@ class Result:
     def kind(self) -> str:
         return str(self.definition["kind"])
 
+    @cached_property
+    def where(self) -> str | None:
+        """The canonical filter as SQL text, or `None` without a filter."""
+        node = msgspec.json.decode(self._encoded.definition, type=_Filter).where
+        return None if node is True else format_predicate(PredicateDecoder().decode_predicate(node))
+
     @property
     def title(self) -> str:
         definition = self.definition
@@ -134,13 +147,14 @@ class Result:
             for name, axis in zip(self.axis_names, self.axes, strict=True)
         ]
         is_additive = self.kind in ("count", "histogram")
-        return Table(self.title, expand_labels(axes), values, is_additive=is_additive)
+        labels, subset = expand_labels(axes), self._describe_subset({})
+        return Table(self.title, labels, values, is_additive=is_additive, subset=subset)
 
     def to_site_table(self) -> Table:
         """Return one row per cell and site, each with the interval for that site's noise."""
         grouping: Grouping = {"by": self.axis_names, "per_site": True}
         if self.kind in ("mean", "variance"):
-            return self._analysis.get_moments(self.kind, False, grouping)
+            return self._derive_table(self._analysis.get_moments, grouping, self.kind, False)
         return self.get_totals(**grouping)
 
     def to_pandas(self, per_site: bool = False) -> "pandas.DataFrame":
@@ -156,13 +170,13 @@ class Result:
 
     def get_totals(self, **grouping: Unpack[Grouping]) -> Table:
         """Return row counts. For a mean or variance, they count the rows that have a value."""
-        return self._analysis.get_totals(grouping)
+        return self._derive_table(self._analysis.get_totals, grouping)
 
     def get_attrition(
         self, names: Sequence[str] | None = None, **grouping: Unpack[Grouping]
     ) -> Table:
         """Return the rows that remain after each case, read as an exclusion criterion."""
-        return self._analysis.get_attrition(names, grouping)
+        return self._derive_table(self._analysis.get_attrition, grouping, names)
 
     def get_proportions(
         self,
@@ -173,7 +187,8 @@ class Result:
         **grouping: Unpack[Grouping],
     ) -> Table:
         """Return the share of `cells` (default: of each cell) of `axis`, within each group."""
-        return self._analysis.get_proportions(axis, cells, sampling_error, grouping)
+        derive = self._analysis.get_proportions
+        return self._derive_table(derive, grouping, axis, cells, sampling_error)
 
     def get_quantiles(
         self,
@@ -184,17 +199,31 @@ class Result:
         **grouping: Unpack[Grouping],
     ) -> Table:
         """Return quantiles of the non-null values that lie within the edges of `axis`."""
-        return self._analysis.get_quantiles(axis, probabilities, sampling_error, grouping)
+        derive = self._analysis.get_quantiles
+        return self._derive_table(derive, grouping, axis, probabilities, sampling_error)
 
     def get_means(self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]) -> Table:
         """Return means of the clamped values, from a mean or a variance."""
-        return self._analysis.get_moments("mean", sampling_error, grouping)
+        return self._derive_table(self._analysis.get_moments, grouping, "mean", sampling_error)
 
     def get_standard_deviations(
         self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]
     ) -> Table:
         """Return standard deviations of the clamped values, from a variance."""
-        return self._analysis.get_moments("standard deviation", sampling_error, grouping)
+        derive = self._analysis.get_moments
+        return self._derive_table(derive, grouping, "standard deviation", sampling_error)
+
+    def _derive_table(
+        self, derive: Callable[..., Table], grouping: Grouping, *arguments: object
+    ) -> Table:
+        table = replace(derive(*arguments, grouping), subset=self._describe_subset(grouping))
+        if grouping.get("per_site"):
+            return replace(table, pooled=derive(*arguments, {**grouping, "per_site": False}))
+        return table
+
+    def _describe_subset(self, grouping: Grouping) -> str:
+        parts = [f"only {name}: {cells}" for name, cells in grouping.get("only", {}).items()]
+        return "; ".join([*parts, f"where {self.where}"] if self.where else parts)
 
     @cached_property
     def _analysis(self) -> "Analysis":

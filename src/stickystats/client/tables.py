@@ -19,6 +19,7 @@ Value = str | int | float | datetime.date | None
 
 TABLE_FORMAT = 1
 MAX_PREVIEW_ROWS = 40
+MAX_HEADING_LENGTH = 400
 INTERVAL_COLUMNS = ("estimate", "low", "high")
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
@@ -33,7 +34,8 @@ class Column(NamedTuple):
 class Table:
     """`labels` identify the rows. `values` start with `estimate`, `low` and `high`.
 
-    A table with one row per site has the same table over all sites in `pooled`.
+    `subset` describes the rows that were used, and is empty if all were. A table with one row per
+    site has the same table over all sites in `pooled`.
     """
 
     title: str
@@ -42,6 +44,7 @@ class Table:
     includes_sampling_error: bool = False
     is_additive: bool = False
     pooled: "Table | None" = None
+    subset: str = ""
 
     @property
     def header(self) -> list[str]:
@@ -54,6 +57,9 @@ class Table:
         if self.includes_sampling_error:
             return "95% intervals for noise and sampling error"
         return "95% intervals for noise only, without sampling error"
+
+    def get_heading(self, max_length: int = MAX_HEADING_LENGTH) -> list[str]:
+        return [shorten_text(line, max_length) for line in (self.title, self.subset) if line]
 
     def __len__(self) -> int:
         return len(self.values[0].values)
@@ -75,18 +81,12 @@ class Table:
             dtype = "int64" if types == {int} else "object" if datetime.date in types else "float64"
             columns.append(numpy.array(values, dtype=dtype))
         frame = pandas.DataFrame(dict(zip(self.header, columns, strict=True)), copy=False)
-        frame.attrs.update(title=self.title, includes_sampling_error=self.includes_sampling_error)
+        frame.attrs.update(self._get_attributes())
         return frame
 
     def to_json(self) -> bytes:
-        return msgspec.json.encode(
-            {
-                "format": TABLE_FORMAT,
-                "title": self.title,
-                "includes_sampling_error": self.includes_sampling_error,
-                "rows": self.to_records(),
-            }
-        )
+        fields = {"format": TABLE_FORMAT, **self._get_attributes(), "rows": self.to_records()}
+        return msgspec.json.encode(fields)
 
     def write_csv(self, file: TextIO) -> None:
         """Write the table. A spreadsheet reads every label and column name as text."""
@@ -102,7 +102,9 @@ class Table:
     def to_text(self, max_rows: int | None = None) -> str:
         columns = self._format_columns(max_rows)
         table = align_columns(self.header, columns, len(self.labels))
-        return "\n".join([format_value(self.title), table, self._describe_rows(max_rows)])
+        return "\n".join(
+            [*map(format_value, self.get_heading()), table, self._describe_rows(max_rows)]
+        )
 
     def to_html(self, max_rows: int | None = None) -> str:
         def format_row(tag: str, texts: Iterable[str]) -> str:
@@ -117,7 +119,7 @@ class Table:
         # The classes keep a notebook from typesetting text between two dollar signs.
         return (
             '<div class="tex2jax_ignore mathjax_ignore">'
-            f"<p><b>{html.escape(self.title)}</b></p>"
+            f"<p><b>{'<br>'.join(map(html.escape, self.get_heading()))}</b></p>"
             f"<table><thead>{format_row('th', self.header)}</thead>"
             f"<tbody>{''.join(format_row('td', row) for row in rows)}</tbody></table>"
             f"<p><small>{self._describe_rows(max_rows)}</small></p></div>"
@@ -137,6 +139,11 @@ class Table:
 
     def _repr_html_(self) -> str:
         return self.to_html(MAX_PREVIEW_ROWS)
+
+    def _get_attributes(self) -> dict[str, object]:
+        return {
+            name: getattr(self, name) for name in ("title", "subset", "includes_sampling_error")
+        }
 
     def _get_columns(self) -> list[Sequence[Value]]:
         return [column.values for column in (*self.labels, *self.values)]
@@ -160,6 +167,10 @@ def make_unique(names: Sequence[str]) -> list[str]:
             name += "_"
         unique_names[name] = None
     return list(unique_names)
+
+
+def shorten_text(text: str, max_length: int) -> str:
+    return text if len(text) <= max_length else f"{text[: max_length - 3]}..."
 
 
 def format_label(label: Value) -> str:

@@ -1,0 +1,18 @@
+"""The code blocks of docs/tutorial.md."""
+
+import re
+from pathlib import Path
+
+TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
+
+
+def read_code_blocks(language):
+    return re.findall(rf"^```{language}\n(.*?)^```", TUTORIAL_PATH.read_text(), re.M | re.S)
+
+
+def run_code_blocks(blocks):
+    """Run Python `blocks` in one namespace, and return it."""
+    namespace = {}
+    for block in blocks:
+        exec(compile(block, TUTORIAL_PATH, "exec"), namespace)
+    return namespace
