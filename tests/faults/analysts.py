@@ -1,0 +1,251 @@
+"""Open-loop analysts. Every call goes to a random coordinator, once, and is recorded."""
+
+import asyncio
+import json
+import random
+import ssl
+import tomllib
+from contextlib import suppress
+from decimal import Decimal
+from pathlib import Path
+
+import aiohttp
+
+from benchmarks.traffic import DATASET, Traffic
+from tests.faults.record import Call, Json, RecordWriter, Request
+
+RESPONSE_TIMEOUT_S = 12.0  # Beyond the `wait` of the call.
+RETRY_DELAY_S = 0.25
+MAX_CALLS_PER_SESSION = 8
+ADMINISTRATOR = "admin"
+# A limited analyst's quota covers about this share of its first-time requests.
+QUOTA_COVERAGE = 0.4
+UNLIMITED_ANALYST_COUNT = 6
+LIMITED_ANALYST_COUNT = 2
+BEHAVIOUR_WEIGHTS = {
+    "request_new": 30,
+    "abandon_new": 10,
+    "disconnect_new": 4,
+    "race_new": 6,
+    "share_draws": 12,
+    "repeat_request": 12,
+    "pin_snapshot": 8,
+    "reuse_key": 6,
+    "misuse_key": 2,
+    "read_release": 10,
+}
+_WHERE_REWORDINGS = ("NOT (NOT ({}))", "({}) AND 1 = 1", "FALSE OR ({})", "({0}) AND ({0})")
+
+
+class Api:
+    def __init__(self, client_config_path: Path):
+        config = tomllib.loads(client_config_path.read_text())
+        self.urls: list[str] = config["urls"]
+        self.tokens = {ADMINISTRATOR: config["token"]}
+        context = ssl.create_default_context(cafile=config.get("ca_file"))
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
+
+    async def send_request(
+        self,
+        method,
+        url,
+        analyst=ADMINISTRATOR,
+        timeout_s=RESPONSE_TIMEOUT_S,
+        headers=(),
+        **options,
+    ) -> tuple[int, bytes]:
+        """Return (status, body), or (0, b"") if no complete response arrives."""
+        headers = {"Authorization": f"Bearer {self.tokens[analyst]}", **dict(headers)}
+        with suppress(aiohttp.ClientError, OSError):
+            async with (
+                asyncio.timeout(timeout_s),
+                self.session.request(
+                    method, url, headers=headers, allow_redirects=False, **options
+                ) as response,
+            ):
+                return response.status, await response.read()
+        return 0, b""
+
+    async def fetch_json(self, path: str, method="GET", timeout_s=120.0, **options) -> Json:
+        """Call as the administrator, and retry while the coordinator is unavailable."""
+        async with asyncio.timeout(timeout_s):
+            while True:
+                url = random.choice(self.urls) + path
+                status, body = await self.send_request(method, url, **options)
+                if status not in (0, 503):
+                    assert status == 200, f"{method} {path}: status {status}, {body!r}"
+                    return json.loads(body)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+
+def reword_statistic(statistic: Json, source: random.Random) -> Json:
+    reworded = dict(statistic)
+    reworded["where"] = source.choice(_WHERE_REWORDINGS).format(statistic["where"])
+    if "by" in statistic:
+        reworded["by"] = statistic["by"][::-1]
+    unit = "rho" if "rho" in statistic else "epsilon"
+    reworded[unit] = f"{Decimal(statistic[unit]):.6f}"
+    return reworded
+
+
+class Analysts:
+    def __init__(self, api: Api, writer: RecordWriter, seed: int):
+        self._api = api
+        self._writer = writer
+        self._traffic = Traffic(seed, 1)
+        self._random = random.Random(seed)
+        self._names: list[str] = []
+        self._requests: list[Request] = []
+        self._keyed_calls: list[Call] = []
+        self._network_snapshots: dict[str, None] = {}
+        self.release_ids: dict[str, None] = {}
+        self.roster_ids: set[str] = set()
+
+    async def create_accounts(self, expected_session_count: float) -> None:
+        analyst_count = UNLIMITED_ANALYST_COUNT + LIMITED_ANALYST_COUNT
+        # About 60% of the sessions make a first-time request, which costs about rho 0.6.
+        quota = round(QUOTA_COVERAGE * 0.36 * expected_session_count / analyst_count, 2)
+        for index in range(analyst_count):
+            fields: Json = {"name": f"analyst-{index}"}
+            if index < LIMITED_ANALYST_COUNT:
+                fields["quota"] = {DATASET: str(quota)}
+            created = await self._api.fetch_json("/v1/analysts", "POST", json=fields)
+            self._api.tokens[created["name"]] = created["token"]
+            self._names.append(created["name"])
+
+    async def run_load(self, rate_per_s: float, should_stop: asyncio.Event) -> None:
+        """Start sessions at Poisson times, whatever the responses, until `should_stop` is set."""
+        due_s = self._writer.get_time_s()
+        async with asyncio.TaskGroup() as sessions:
+            while not should_stop.is_set():
+                (name,) = self._random.choices(*zip(*BEHAVIOUR_WEIGHTS.items(), strict=True))
+                sessions.create_task(getattr(self, name if self._keyed_calls else "request_new")())
+                due_s += self._random.expovariate(rate_per_s)
+                await asyncio.sleep(due_s - self._writer.get_time_s())
+
+    async def request_new(self) -> None:
+        await self._complete_request(self.create_request(), key=self._create_key())
+
+    async def abandon_new(self) -> None:
+        await self.post_request(self.create_request(), wait_s=0)
+
+    async def disconnect_new(self) -> None:
+        await self.post_request(self.create_request(), timeout_s=self._random.uniform(0.001, 0.03))
+
+    async def race_new(self) -> None:
+        request = self.create_request()
+        await asyncio.gather(*(self._complete_request(request) for _ in range(3)))
+
+    async def share_draws(self) -> None:
+        pool = [item for request in self._requests[-4:] for item in request.statistics[:5]]
+        statistics = [item for item in pool if len(item.get("by", ())) < 2]
+        shared = self._random.sample(statistics, min(len(statistics), self._random.randint(1, 4)))
+        await self._complete_request(self.create_request([*shared, self._create_broad_count()]))
+
+    async def repeat_request(self) -> None:
+        await self._complete_request(self._select_recent(self._requests))
+
+    async def pin_snapshot(self) -> None:
+        if self._network_snapshots:
+            is_new = self._random.random() < 0.5
+            request = self.create_request() if is_new else self._select_recent(self._requests)
+            (snapshot,) = self._random.sample(list(self._network_snapshots)[-5:], 1)
+            await self._complete_request(request, snapshot=snapshot)
+
+    async def reuse_key(self) -> None:
+        first = self._select_recent(self._keyed_calls)
+        request = self._requests[first.request_number]
+        await self._complete_request(request, analyst=first.analyst, key=first.idempotency_key)
+
+    async def misuse_key(self) -> None:
+        first = self._select_recent(self._keyed_calls)
+        await self.post_request(self.create_request(), first.analyst, key=first.idempotency_key)
+
+    async def read_release(self) -> None:
+        if self.release_ids:
+            await self.get_release(self._select_recent(list(self.release_ids)), wait_s=0)
+
+    def create_request(self, statistics: list[Json] | None = None) -> Request:
+        if statistics is None:
+            statistics = json.loads(self._traffic.generate_requests(1)[0].body)["statistics"]
+            is_full = len(statistics) == 50 or len(statistics[0].get("by", ())) > 1
+            statistics += [] if is_full else [self._create_broad_count()]
+        request = Request(len(self._requests), statistics)
+        self._requests.append(request)
+        self._writer.write_event(request)
+        return request
+
+    async def post_request(
+        self, request, analyst=None, snapshot=None, key=None, wait_s=2.0, timeout_s=None, **fields
+    ) -> Call:
+        call = self._start_call("POST", analyst, request_number=request.number, **fields)
+        call.snapshot, call.idempotency_key = snapshot, key
+        statistics = request.statistics
+        # A rewording may double the code patterns, which a long list has no room for.
+        if self._random.random() < 0.5 and all(len(item["where"]) < 5000 for item in statistics):
+            statistics = [reword_statistic(item, self._random) for item in statistics]
+        if key is not None:
+            self._keyed_calls.append(call)
+        return await self._finish_call(
+            call,
+            f"/v1/releases?wait={wait_s}",
+            timeout_s or wait_s + RESPONSE_TIMEOUT_S,
+            json={"dataset": DATASET, "snapshot": snapshot, "statistics": statistics},
+            headers={} if key is None else {"Idempotency-Key": key},
+        )
+
+    async def get_release(self, release_id: str, wait_s=2.0, analyst=None, **fields) -> Call:
+        call = self._start_call("GET", analyst, release_id=release_id, **fields)
+        path = f"/v1/releases/{release_id}?wait={wait_s}"
+        return await self._finish_call(call, path, wait_s + RESPONSE_TIMEOUT_S)
+
+    async def _complete_request(self, request: Request, analyst=None, **options) -> None:
+        """Retry and poll as a client would, up to MAX_CALLS_PER_SESSION calls."""
+        analyst, release_id = analyst or self._random.choice(self._names), None
+        for _ in range(MAX_CALLS_PER_SESSION):
+            if release_id is None or self._random.random() < 0.2:
+                call = await self.post_request(request, analyst, **options)
+            else:
+                call = await self.get_release(release_id, analyst=analyst)
+            if call.status in (202, 308):
+                release_id = call.fields["id"]
+            elif call.status not in (0, 429, 503):
+                return
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    def _start_call(self, method: str, analyst: str | None, url=None, **fields) -> Call:
+        analyst = analyst or self._random.choice(self._names)
+        url = url or self._random.choice(self._api.urls)
+        return Call(method, analyst, url, self._writer.get_time_s(), **fields)
+
+    async def _finish_call(self, call: Call, path: str, timeout_s: float, **options) -> Call:
+        call.status, body = await self._api.send_request(
+            call.method, call.url + path, call.analyst, timeout_s, **options
+        )
+        call.end_s = self._writer.get_time_s()
+        fields = json.loads(body) if body else {}
+        if call.status == 200:
+            call.document_digest = self._writer.write_document(body)
+            self.roster_ids.add(fields["roster"])
+            self._network_snapshots[fields["snapshot"]] = None
+        else:
+            call.fields = fields
+        if "id" in fields:
+            call.release_id = call.release_id or fields["id"]
+            self.release_ids[fields["id"]] = None
+        self._writer.write_event(call)
+        return call
+
+    def _create_broad_count(self) -> Json:
+        """Return a new count of most rows, which tells a site's snapshots apart despite noise."""
+        number = len(self._requests)
+        where = f"zip3 <> {number % 1000} AND age <> {number // 1000}"
+        return {"kind": "count", "where": where, "rho": "0.05"}
+
+    def _create_key(self) -> str | None:
+        is_keyed = not self._keyed_calls or self._random.random() < 0.5
+        return f"key-{len(self._requests)}" if is_keyed else None
+
+    def _select_recent(self, items):
+        """Return one of the last few items half of the time, and otherwise any item."""
+        return self._random.choice(items[-8:] if self._random.random() < 0.5 else items)

@@ -1,0 +1,244 @@
+"""Holds a record to the promises in docs/guarantees.md.
+
+Each check yields one message per violation. True values and costs come from the analysts' own
+requests, through DuckDB; the product supplies only identities and signature verification.
+"""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from benchmarks.checks.documents import check_structure
+from benchmarks.native_site import COLUMNS, SCHEMA_TEXT
+from benchmarks.sources import Source
+from benchmarks.traffic import DATASET
+from stickystats.client.verification import decode_roster
+from stickystats.protocol.document import InvalidDocument, verify_document
+from tests.faults import ledger_checks
+from tests.faults.history import History, is_rejected
+from tests.faults.record import Call, Failure, Record
+from tests.support import oracle
+
+ORACLE_THREAD_COUNT = 4
+_PENDING_FIELDS = {"id", "status", "waiting_for"}
+_PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites"}
+_EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
+
+
+def check_documents_are_complete(history: History) -> Iterator[str]:
+    """Every document has signed values from every site of its roster."""
+    for release in history.releases.values():
+        fields = history.catalogue.rosters[release.document["roster"]]
+        roster = decode_roster(json.dumps(fields).encode())
+        try:
+            assert release.document["id"] == release.id, f"its id is {release.document['id']}"
+            calls = history.calls_by_release[release.id]
+            for digest in {call.document_digest for call in calls} - {None}:
+                verify_document(history.record.documents[digest], roster)
+            statistics = [history.statistics[item] for item in release.statistic_ids]
+            request = {"dataset": DATASET, "statistics": statistics}
+            check_structure(request, release.document, roster.site_names)
+        except (AssertionError, InvalidDocument, KeyError) as error:
+            yield f"document {release.id}: {error!r}"
+
+
+def check_other_responses_have_no_values(history: History) -> Iterator[str]:
+    for call in history.calls:
+        allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
+        if call.status not in _EXPECTED_STATUSES or call.fields.keys() - allowed_fields:
+            yield f"unexpected response: {call}"
+
+
+def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
+    """After any client has a document, every read gets the same bytes or no answer."""
+    for release in history.releases.values():
+        calls = history.calls_by_release[release.id]
+        if len({call.document_digest for call in calls} - {None}) > 1:
+            yield f"release {release.id} has several documents"
+        snapshot = release.document["snapshot"]
+        pinned_posts = [
+            call
+            for call in history.posts[release.statistic_ids]
+            if call.snapshot == snapshot and call.idempotency_key is None
+        ]
+        for call in (*calls, *pinned_posts):
+            if call.start_s > release.first_seen_s and call.status not in (0, 200, 429, 503):
+                yield f"release {release.id} was saved at {release.first_seen_s}, but then: {call}"
+    if lost_ids := history.releases.keys() - set(history.catalogue.release_ids):
+        yield f"the catalogue lacks saved releases {sorted(lost_ids)}"
+    if len(set(history.catalogue.release_ids)) != len(history.catalogue.release_ids):
+        yield "the catalogue lists a release twice"
+
+
+def check_draws_are_sticky(history: History) -> Iterator[str]:
+    """Every wording gets the same statistics, and a draw has one value in every release."""
+    values_by_draw = {}
+    for release in history.releases.values():
+        for call in history.calls_by_release[release.id]:
+            if call.method == "POST" and (
+                history.request_ids[call.request_number] != release.statistic_ids
+            ):
+                yield f"release {release.id} has other statistics than the request of {call}"
+        results = release.document["statistics"]
+        for statistic_id, result in zip(release.statistic_ids, results, strict=True):
+            for site, values in result["sites"].items():
+                draw = (site, release.snapshots.get(site), statistic_id)
+                if values_by_draw.setdefault(draw, values) != values:
+                    yield f"release {release.id} has a second draw of a statistic at {site}"
+
+
+def check_idempotency_keys(history: History) -> Iterator[str]:
+    """A key whose release was published and never refused stays bound to that release."""
+    bindings: dict[tuple[str, str], Call] = {}
+    calls_by_key = defaultdict(list)
+    for call in history.calls:
+        if call.idempotency_key is not None:
+            key = (call.analyst, call.idempotency_key)
+            calls_by_key[key].append(call)
+            if call.status == 200:
+                bindings.setdefault(key, call)
+    for key, calls in calls_by_key.items():
+        requests = {history.request_ids[call.request_number] for call in calls}
+        for call in calls:
+            is_conflict = call.fields.get("code") == "idempotency_conflict"
+            if is_conflict and len(requests) == 1:
+                yield f"key {key} was used with one request, but: {call}"
+            first = bindings.get(key)
+            if first is None or call.start_s < first.end_s or call.status in (0, 429, 503):
+                continue
+            is_repeat = call.request_number == first.request_number
+            if not (call.release_id == first.release_id if is_repeat else is_conflict):
+                yield f"key {key} is bound to {first.release_id}, but: {call}"
+
+
+def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
+    """Each published release has a POST that was not refused before the release was saved."""
+    for release in history.releases.values():
+        refusal_times_s = [
+            call.start_s for call in history.calls_by_release[release.id] if call.status == 409
+        ]
+        last_refusal_s = max(refusal_times_s, default=-math.inf)
+        if not any(
+            call.status in (0, 503) or (call.release_id and call.end_s > last_refusal_s)
+            for call in history.posts[release.statistic_ids]
+            if not is_rejected(call)
+        ):
+            yield f"release {release.id} is published, but every request for it was refused"
+
+
+def check_drift_refuses_new_releases(history: History) -> Iterator[str]:
+    drifts = [x for (kind, _), items in history.actions.items() if kind == "drift" for x in items]
+    for release in history.releases.values():
+        first_post_s = history.get_first_post_s(release.statistic_ids)
+        for drift in drifts:
+            if drift.start_s < first_post_s and release.first_seen_s < drift.end_s:
+                yield f"release {release.id} was requested and published during {drift}"
+
+
+def check_accepted_requests_finish(history: History) -> Iterator[str]:
+    """After the faults, each accepted request is published or refused, on every coordinator."""
+    if history.catalogue.pending_count:
+        yield f"{history.catalogue.pending_count} releases are still pending"
+    urls = {call.url for call in history.calls}
+    for release_id in history.calls_by_release.keys() | set(history.catalogue.release_ids):
+        calls = history.calls_by_release.get(release_id, [])
+        statuses = {x.url: x.status for x in calls if x.is_final and x.method == "GET"}
+        if statuses.keys() != urls or set(statuses.values()) not in ({200}, {308}, {409}):
+            yield f"release {release_id} ends with statuses {statuses}"
+    probes = [call for call in history.calls if call.is_final and call.method == "POST"]
+    if not probes or probes[-1].status != 200:
+        yield f"a new request after the faults did not succeed: {probes[-1:]}"
+
+
+def check_snapshot_order(history: History) -> Iterator[str]:
+    """A release is on the pinned snapshot, or on one that was current and is not retired."""
+    key_start_times_s: dict[tuple[str, str], float] = {}
+    for call in sorted(history.calls, key=lambda call: call.start_s):
+        release = history.releases.get(call.release_id)
+        start_s = call.start_s
+        if call.idempotency_key is not None:
+            start_s = key_start_times_s.setdefault((call.analyst, call.idempotency_key), start_s)
+        if call.method != "POST" or release is None:
+            continue
+        if call.snapshot not in (None, release.document["snapshot"]):
+            yield f"release {release.id} is not on the pinned snapshot of {call}"
+        for site, snapshot in release.snapshots.items() if call.snapshot is None else ():
+            if snapshot not in history.get_possible_values("publish", site, start_s, call.end_s):
+                yield f"snapshot {snapshot} of {site} was not current during {call}"
+    for release in history.releases.values():
+        first_post_s = history.get_first_post_s(release.statistic_ids)
+        for site, snapshot in release.snapshots.items():
+            for action in history.actions["retire", site]:
+                if action.value == snapshot and action.is_confirmed and action.end_s < first_post_s:
+                    yield f"release {release.id} was first requested after {action}"
+
+
+def check_values(history: History, source_directory: Path) -> Iterator[str]:
+    """Each value is within the noise bound of the true one, on the snapshot that it names."""
+    results_by_snapshot = defaultdict(dict)
+    for release in history.releases.values():
+        results = release.document["statistics"]
+        for statistic_id, result in zip(release.statistic_ids, results, strict=True):
+            for site, snapshot in release.snapshots.items():
+                if statistic_id in history.statistics and site in result["sites"]:
+                    values = oracle.get_site_values(result, site)
+                    key = (statistic_id, values.tobytes())
+                    results_by_snapshot[snapshot][key] = (values, f"release {release.id} at {site}")
+
+    def check_snapshot(snapshot: str) -> list[str]:
+        violations = []
+        path = Source.parse_snapshot(snapshot).ensure_file(source_directory)
+        with closing(oracle.Oracle(SCHEMA_TEXT, path)) as evaluator:
+            evaluator.connection.execute("CREATE TABLE loaded AS FROM source")
+            for (statistic_id, _), (values, label) in results_by_snapshot[snapshot].items():
+                statistic = history.statistics[statistic_id]
+                true_values = evaluator.evaluate_statistic(statistic, "loaded")
+                try:
+                    oracle.check_values(COLUMNS, statistic, values, true_values, label)
+                except AssertionError as error:
+                    violations.append(str(error))
+        return violations
+
+    with ThreadPoolExecutor(ORACLE_THREAD_COUNT) as executor:
+        for violations in executor.map(check_snapshot, results_by_snapshot):
+            yield from violations
+
+
+def check_no_failure_was_observed(history: History) -> Iterator[str]:
+    for failure in history.record.select_events(Failure):
+        yield failure.description
+
+
+CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
+    ("P1", check_documents_are_complete),
+    ("P1", ledger_checks.check_charges_precede_documents),
+    ("P2", check_saved_releases_stay_identical),
+    ("P2", ledger_checks.check_ledgers_lose_nothing),
+    ("P3", check_draws_are_sticky),
+    ("P3", check_idempotency_keys),
+    ("P4", ledger_checks.check_charges_match_documents),
+    ("P4", ledger_checks.check_nothing_is_overspent),
+    ("P4", ledger_checks.check_quota_charges),
+    ("P4", ledger_checks.check_refusals_have_a_cause),
+    ("P4", check_refused_requests_stay_unpublished),
+    ("P5", check_drift_refuses_new_releases),
+    ("P6", check_other_responses_have_no_values),
+    ("P7", check_accepted_requests_finish),
+    ("P7", ledger_checks.check_no_reservation_remains),
+    ("P7", check_no_failure_was_observed),
+    ("P8", check_snapshot_order),
+    ("P8", ledger_checks.check_ledgers_agree),
+]
+
+
+def check_record(record: Record, source_directory: Path | None) -> dict[str, list[str]]:
+    """Return the violations by promise and check. With no `source_directory`, skip the oracle."""
+    history = History(record)
+    violations = {f"{promise} {check.__name__}": list(check(history)) for promise, check in CHECKS}
+    if source_directory is not None:
+        violations["P8 check_values"] = list(check_values(history, source_directory))
+    return {name: messages for name, messages in violations.items() if messages}

@@ -1,0 +1,145 @@
+"""Indexes of a record, shared by the checks of the promises."""
+
+import json
+from bisect import bisect_left
+from collections import defaultdict
+from decimal import Decimal
+from typing import NamedTuple
+
+import msgspec
+
+from benchmarks.native_site import SCHEMA_TEXT
+from benchmarks.traffic import DATASET
+from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.request import canonicalize_request, decode_request
+from stickystats.query.schema import parse_schema
+from stickystats.query.statistic import encode_statistic
+from tests.faults.record import (
+    Action,
+    Call,
+    Catalogue,
+    CoordinatorSample,
+    Json,
+    Record,
+    Request,
+    SiteSample,
+)
+
+StatisticIds = tuple[bytes, ...]
+
+
+class _RawStatistic(msgspec.Struct):
+    definition: msgspec.Raw
+
+
+class _RawDocument(msgspec.Struct):
+    statistics: list[_RawStatistic]
+
+
+class Release(NamedTuple):
+    """A published release, as first seen."""
+
+    id: str
+    document: Json
+    statistic_ids: StatisticIds
+    snapshots: dict[str, str]  # By site.
+    first_seen_s: float
+
+
+def get_cost(statistic: Json) -> Decimal:
+    """Return the cost under a budget in rho."""
+    if "rho" in statistic:
+        return Decimal(statistic["rho"])
+    return Decimal(statistic["epsilon"]) ** 2 / 2
+
+
+def is_rejected(call: Call) -> bool:
+    return 400 <= call.status < 500
+
+
+class History:
+    def __init__(self, record: Record):
+        self.record = record
+        self.calls: list[Call] = sorted(record.select_events(Call), key=lambda call: call.end_s)
+        self.coordinator_samples: list[CoordinatorSample] = record.select_events(CoordinatorSample)
+        (self.catalogue,) = record.select_events(Catalogue)
+        self.lineage = bytes.fromhex(next(iter(self.catalogue.rosters.values()))["lineage"])
+        self.site_samples: dict[str, list[SiteSample]] = defaultdict(list)
+        for sample in record.select_events(SiteSample):
+            self.site_samples[sample.site].append(sample)
+        self.actions: dict[tuple[str, str], list[Action]] = defaultdict(list)
+        for action in record.select_events(Action):
+            self.actions[action.kind, action.site].append(action)
+        self.statistics: dict[bytes, Json] = {}  # The analyst's first spelling, by statistic id.
+        self.request_ids = {
+            request.number: self._index_request(request)
+            for request in record.select_events(Request)
+        }
+        self.posts: dict[StatisticIds, list[Call]] = defaultdict(list)
+        self.calls_by_release: dict[str, list[Call]] = defaultdict(list)
+        self.releases: dict[str, Release] = {}
+        for call in self.calls:
+            self._index_call(call)
+
+    def get_posts(self, call: Call) -> list[Call]:
+        """Return every POST of the statistics that `call` is about."""
+        for other in (call, *self.calls_by_release.get(call.release_id, ())):
+            if other.method == "POST":
+                return self.posts[self.request_ids[other.request_number]]
+        return []
+
+    def get_first_post_s(self, statistic_ids: StatisticIds) -> float:
+        return min((call.start_s for call in self.posts[statistic_ids]), default=0.0)
+
+    def get_draws(self, release: Release, site: str) -> dict[str, bytes]:
+        """Return the statistic id of each draw of `release` at `site`, by draw id."""
+        return {
+            get_draw_id(self.lineage, release.snapshots[site], statistic_id).hex(): statistic_id
+            for statistic_id in release.statistic_ids
+        }
+
+    def get_cost(self, statistic_ids) -> Decimal:
+        return sum((get_cost(self.statistics[item]) for item in set(statistic_ids)), Decimal())
+
+    def get_possible_values(self, kind: str, site: str, start_s: float, end_s: float) -> set[str]:
+        """Return the values that actions of `kind` can have left in force during an interval."""
+        values: set[str] = set()
+        for action in self.actions[kind, site]:
+            if action.is_confirmed and action.end_s <= start_s:
+                values.clear()
+            if action.start_s <= end_s:
+                values.add(action.value)
+        return values
+
+    def get_next_sample_index(self, site: str, time_s: float) -> int:
+        """Return the index of the first sample that began after `time_s`, or of the last one."""
+        samples = self.site_samples[site]
+        return min(bisect_left(samples, time_s, key=lambda x: x.start_s), len(samples) - 1)
+
+    def _index_request(self, request: Request) -> StatisticIds:
+        body = json.dumps({"dataset": DATASET, "statistics": request.statistics}).encode()
+        canonical = canonicalize_request(decode_request(body), _SCHEMA)
+        statistic_ids = tuple(get_statistic_id(encode_statistic(item)) for item in canonical)
+        for statistic_id, statistic in zip(statistic_ids, request.statistics, strict=True):
+            self.statistics.setdefault(statistic_id, statistic)
+        return statistic_ids
+
+    def _index_call(self, call: Call) -> None:
+        if call.method == "POST":
+            self.posts[self.request_ids[call.request_number]].append(call)
+        if call.release_id is not None:
+            self.calls_by_release[call.release_id].append(call)
+        if call.status == 200 and call.release_id not in self.releases:
+            encoded = self.record.documents[call.document_digest]
+            document = json.loads(encoded)
+            raw_statistics = msgspec.json.decode(encoded, type=_RawDocument).statistics
+            self.releases[call.release_id] = Release(
+                call.release_id,
+                document,
+                tuple(get_statistic_id(bytes(item.definition)) for item in raw_statistics),
+                {site["name"]: site["snapshot"] for site in document["sites"]},
+                call.end_s,
+            )
+
+
+_SCHEMA = parse_schema(SCHEMA_TEXT)

@@ -1,0 +1,288 @@
+"""Faults for a network on this machine.
+
+To add a fault, write a context manager that takes the injector and a group, yields the affected
+nodes while the fault is in force, and add it to FAULTS. After each fault the injector starts the
+group's replicas and waits until all are trusted, so a group has one fault at a time. Different
+groups fail at the same time.
+"""
+
+import itertools
+import random
+import resource
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+from tests.faults.record import Failure, Fault, RecordWriter
+from tests.support.network import Network, wait_until
+
+RECOVERY_TIMEOUT_S = 120.0
+CONCURRENT_FAULT_COUNT = 2
+FAULT_DURATION_RANGE_S = (0.1, 2.0)
+SMALL_DISK_SIZE = "256m"
+
+
+class Injector:
+    def __init__(self, network: Network, writer: RecordWriter, seed: int):
+        self.network = network
+        self.writer = writer
+        self.random = random.Random(seed)
+        self._free_groups = [*network.sites, "coordinator"]
+        self._lock = threading.Lock()
+
+    def inject_faults(self, names: Sequence[str], duration_s: float, interval_s: float) -> None:
+        """Inject every fault of `names` at least once, and continue for `duration_s`."""
+        deadline_s = time.monotonic() + duration_s
+        rounds = (self.random.sample(names, len(names)) for _ in itertools.count())
+        schedule = enumerate(itertools.chain.from_iterable(rounds))
+
+        def run_faults() -> None:
+            while True:
+                time.sleep(self.random.uniform(0.5, 1.5) * interval_s)
+                with self._lock:
+                    index, name = next(schedule)
+                    if index >= len(names) and time.monotonic() > deadline_s:
+                        return
+                    group = self._take_group(name)
+                try:
+                    self.inject_fault(name, group)
+                except (TimeoutError, RuntimeError) as error:
+                    return self.writer.write_event(Failure(f"fault {name} on {group}: {error}"))
+                self._free_groups.append(group)
+
+        with ThreadPoolExecutor(CONCURRENT_FAULT_COUNT) as executor:
+            for future in [executor.submit(run_faults) for _ in range(CONCURRENT_FAULT_COUNT)]:
+                future.result()
+
+    def inject_fault(self, name: str, group: str) -> None:
+        start_s, nodes = self.writer.get_time_s(), self.network.get_names(group)
+        self._report_crashes(nodes)
+        with FAULTS[name](self, group) as affected_nodes:
+            self.wait_randomly()
+        self._report_crashes([node for node in nodes if node not in affected_nodes])
+        self.start_group(group)
+        self.writer.write_event(Fault(name, affected_nodes, start_s, self.writer.get_time_s()))
+
+    def check_replicas(self) -> None:
+        self._report_crashes(list(self.network.nodes))
+
+    def start_group(self, group: str) -> None:
+        nodes = self.network.get_names(group)
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(self.network.start_node, nodes))
+        expected_states = ["follower"] * (len(nodes) - 1) + ["leader"]
+        wait_until(
+            lambda: sorted(self.network.get_states(group).values()) == expected_states,
+            RECOVERY_TIMEOUT_S,
+            f"every replica of {group} is trusted",
+        )
+
+    def select_node(self, group: str) -> str:
+        is_leader = self.random.random() < 0.6
+        nodes = self.network.get_names(group)
+        return self.network.get_leader(group) if is_leader else self.random.choice(nodes)
+
+    def wait_randomly(self) -> None:
+        time.sleep(self.random.uniform(*FAULT_DURATION_RANGE_S))
+
+    def _take_group(self, fault_name: str) -> str:
+        sites = [group for group in self._free_groups if group != "coordinator"]
+        can_use_coordinator = len(sites) < len(self._free_groups) and fault_name not in SITE_FAULTS
+        is_coordinator = can_use_coordinator and (not sites or self.random.random() < 0.45)
+        group = "coordinator" if is_coordinator else self.random.choice(sites)
+        self._free_groups.remove(group)
+        return group
+
+    def _report_crashes(self, nodes: list[str]) -> None:
+        for node in nodes:
+            if self.network.get_pid(node) is None:
+                last_line = self.network.read_log(node)[-1:]
+                self.writer.write_event(Failure(f"{node} exited without a fault: {last_line}"))
+
+
+@contextmanager
+def kill_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.kill_node(node := injector.select_node(group))
+    yield [node]
+
+
+@contextmanager
+def stop_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.stop_node(node := injector.select_node(group))
+    yield [node]
+
+
+@contextmanager
+def pause_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.pause_node(node := injector.select_node(group))
+    injector.wait_randomly()
+    yield [node]
+    injector.network.resume_node(node)
+
+
+@contextmanager
+def kill_group(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.kill_node(*(nodes := injector.network.get_names(group)))
+    yield nodes
+
+
+@contextmanager
+def pause_group(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.pause_node(*(nodes := injector.network.get_names(group)))
+    yield nodes
+    injector.network.resume_node(*nodes)
+
+
+@contextmanager
+def reboot_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.reboot_node(node := injector.select_node(group))
+    yield [node]
+
+
+@contextmanager
+def reboot_group(injector: Injector, group: str) -> Iterator[list[str]]:
+    with kill_group(injector, group) as nodes:
+        for node in nodes:
+            injector.network.reboot_node(node)
+        yield nodes
+
+
+@contextmanager
+def wipe_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    injector.network.wipe_node(node := injector.select_node(group))
+    yield [node]
+
+
+@contextmanager
+def restore_replica(injector: Injector, group: str) -> Iterator[list[str]]:
+    network, node = injector.network, injector.select_node(group)
+    network.pause_node(node)
+    backup_directory = network.save_disk(node)
+    network.resume_node(node)
+    injector.wait_randomly()
+    network.restore_disk(node, backup_directory)
+    shutil.rmtree(backup_directory)
+    yield [node]
+
+
+@contextmanager
+def lose_only_other_copy(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Commit on two replicas, wipe one and kill the other; start the two that lack the entries."""
+    network = injector.network
+    nodes = injector.random.sample(network.get_names(group), 3)
+    lagging_node, wiped_node, complete_node = nodes
+    network.kill_node(lagging_node)
+    time.sleep(FAULT_DURATION_RANGE_S[1])
+    network.kill_node(wiped_node, complete_node)
+    network.wipe_node(wiped_node)
+    network.start_node(lagging_node, wiped_node)
+    yield nodes
+
+
+@contextmanager
+def damage_file(pattern: str, injector: Injector, group: str) -> Iterator[list[str]]:
+    """Overwrite bytes of a stopped replica's file that matches `pattern`, or truncate it."""
+    injector.network.kill_node(node := injector.select_node(group))
+    _damage_random_file(injector.network.get_data_directory(node), pattern, injector.random)
+    yield [node]
+
+
+@contextmanager
+def damage_stores(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Damage every store of a running replica."""
+    node = injector.select_node(group)
+    for directory in injector.network.get_data_directory(node).glob("stores/*"):
+        with suppress(FileNotFoundError):  # A retirement erases the store.
+            _damage_random_file(directory, "*", injector.random)
+    yield [node]
+
+
+def _damage_random_file(directory: Path, pattern: str, source: random.Random) -> None:
+    paths = [path for path in directory.glob(pattern) if path.is_file() and path.stat().st_size]
+    if not paths:
+        return
+    with source.choice(sorted(paths)).open("r+b") as file:
+        used_size_bytes = max(1, len(file.read().rstrip(b"\0")))
+        if source.random() < 0.25:
+            file.truncate(source.randrange(used_size_bytes))
+            return
+        for _ in range(source.choice([1, 20])):
+            file.seek(source.randrange(used_size_bytes))
+            file.write(source.randbytes(source.choice([1, 512])))
+
+
+@contextmanager
+def fill_disk(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Run a replica on a full tmpfs or, without the right to mount, under RLIMIT_FSIZE."""
+    network, node = injector.network, injector.select_node(group)
+    directory = network.get_data_directory(node)
+    network.kill_node(node)
+    with _move_to_tmpfs(directory) as is_mounted:
+        injector.start_group(group)
+        with suppress(OSError):  # ENOSPC, or the leader changed again.
+            if is_mounted:
+                with (directory / "filler").open("wb", buffering=0) as file:
+                    while file.write(bytes(1 << 20)):
+                        pass
+            else:
+                resource.prlimit(network.get_pid(node), resource.RLIMIT_FSIZE, (8192, 8192))
+        with suppress(TimeoutError):  # Writes into allocated blocks still succeed.
+            wait_until(lambda: network.get_pid(node) is None, timeout_s=8)
+        network.kill_node(node)
+        (directory / "filler").unlink(missing_ok=True)
+    yield [node]
+
+
+@contextmanager
+def _move_to_tmpfs(directory: Path) -> Iterator[bool]:
+    """Yield whether `directory` could be moved to a small tmpfs; move it back on exit."""
+    copy_directory = directory.with_name("data-copy")
+    directory.rename(copy_directory)
+    directory.mkdir(mode=0o700)
+    command = [
+        "mount",
+        "-t",
+        "tmpfs",
+        "-o",
+        f"size={SMALL_DISK_SIZE},mode=0700",
+        "tmpfs",
+        directory,
+    ]
+    is_mounted = bool(shutil.which("mount")) and not subprocess.call(
+        command, stderr=subprocess.DEVNULL
+    )
+    try:
+        shutil.copytree(copy_directory, directory, dirs_exist_ok=True)
+        shutil.rmtree(copy_directory)
+        yield is_mounted
+        shutil.copytree(directory, copy_directory)
+    finally:
+        if is_mounted:
+            subprocess.run(["umount", "--lazy", directory], check=True)
+    shutil.rmtree(directory)
+    copy_directory.rename(directory)
+
+
+FAULTS: dict[str, Callable] = {
+    "kill": kill_replica,
+    "stop": stop_replica,
+    "pause": pause_replica,
+    "reboot": reboot_replica,
+    "wipe": wipe_replica,
+    "restore": restore_replica,
+    "kill_group": kill_group,
+    "pause_group": pause_group,
+    "reboot_group": reboot_group,
+    "lose_copy": lose_only_other_copy,
+    "damage_log": partial(damage_file, "log/*.log"),
+    "damage_database": partial(damage_file, "records.sqlite*"),
+    "damage_stores": damage_stores,
+    "fill_disk": fill_disk,
+}
+SITE_FAULTS = {"damage_stores"}

@@ -1,0 +1,198 @@
+"""The checks of a record that concern ledgers, budgets, quotas and refusals."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from decimal import Decimal
+from itertools import pairwise
+
+from tests.faults.history import History, is_rejected
+from tests.faults.record import Call, Json
+
+Ledger = dict[str, tuple[str, str, str]]  # (snapshot, cost, state) by draw id.
+
+
+def iterate_ledgers(history: History, site: str) -> Iterator[Ledger]:
+    """Yield the ledger as of each sample. The same dict is updated in place."""
+    ledger: Ledger = {}
+    for sample in history.site_samples[site]:
+        ledger.update(sample.changes)
+        yield ledger
+
+
+def get_final_ledger(history: History, site: str) -> Ledger:
+    *_, ledger = iterate_ledgers(history, site)
+    return ledger
+
+
+def check_charges_precede_documents(history: History) -> Iterator[str]:
+    """Once a client has a document, every site's ledger shows its draws as charged."""
+    for site in history.site_samples:
+        releases_by_sample = defaultdict(list)
+        for release in history.releases.values():
+            if site in release.snapshots:
+                index = history.get_next_sample_index(site, release.first_seen_s)
+                releases_by_sample[index].append(release)
+        for index, ledger in enumerate(iterate_ledgers(history, site)):
+            for release in releases_by_sample[index]:
+                for draw in history.get_draws(release, site):
+                    if (row := ledger.get(draw)) is None or row[2] != "charged":
+                        yield f"release {release.id} was visible while {site} had {draw} as {row}"
+
+
+def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
+    """A draw never vanishes, a charge is final, and no charged total decreases."""
+    for site, samples in history.site_samples.items():
+        ledger: Ledger = {}
+        for sample in samples:
+            for draw, row in sample.changes.items():
+                old_row = ledger.get(draw)
+                if old_row is not None and (old_row[2] == "charged" or old_row[:2] != row[:2]):
+                    yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
+            ledger.update(sample.changes)
+        series = {
+            "site": [sample.budget for sample in samples],
+            "coordinator": [
+                x.sites[site]["budget"] for x in history.coordinator_samples if site in x.sites
+            ],
+        }
+        for owner, budgets in series.items():
+            for earlier, later in pairwise(budgets):
+                if Decimal(later["charged"]) < Decimal(earlier["charged"]):
+                    yield f"the {owner}'s budget of {site} went from {earlier} to {later}"
+
+
+def check_charges_match_documents(history: History) -> Iterator[str]:
+    """A site has charged each draw of a published release once, at its cost, and nothing else."""
+    for site, samples in history.site_samples.items():
+        expected = {
+            draw: (release.snapshots[site], history.get_cost([statistic_id]))
+            for release in history.releases.values()
+            if site in release.snapshots
+            for draw, statistic_id in history.get_draws(release, site).items()
+            if statistic_id in history.statistics
+        }
+        charges = {
+            draw: (snapshot, Decimal(cost))
+            for draw, (snapshot, cost, state) in get_final_ledger(history, site).items()
+            if state == "charged"
+        }
+        for draw in expected.keys() | charges.keys():
+            if expected.get(draw) != charges.get(draw):
+                yield f"{site} charged {charges.get(draw)} for {draw}, not {expected.get(draw)}"
+        expected_total = sum(cost for _, cost in expected.values())
+        if Decimal(samples[-1].budget["charged"]) != expected_total:
+            yield f"the budget of {site} is {samples[-1].budget}, but {expected_total} was released"
+
+
+def _is_overspent(account: Json) -> bool:
+    charged, reserved = Decimal(account["charged"]), Decimal(account["reserved"])
+    total = Decimal(account["total"] or "Infinity")
+    return min(charged, reserved) < 0 or charged + reserved > total
+
+
+def check_nothing_is_overspent(history: History) -> Iterator[str]:
+    for site, samples in history.site_samples.items():
+        for sample in samples:
+            if _is_overspent(sample.budget):
+                yield f"{site} has {sample.budget} at {sample.end_s}"
+    for sample in history.coordinator_samples:
+        for analyst, account in sample.quotas.items():
+            if _is_overspent(account):
+                yield f"{analyst} has {account} at {sample.end_s}"
+
+
+def check_quota_charges(history: History) -> Iterator[str]:
+    """An analyst pays for what only it requested, and at most once per release it asked for."""
+    requesters_by_statistic = defaultdict(set)
+    maximum_charges: dict[str, Decimal] = defaultdict(Decimal)
+    for release in history.releases.values():
+        posts = history.posts[release.statistic_ids]
+        analysts = {call.analyst for call in posts if not is_rejected(call)}
+        for statistic_id in release.statistic_ids:
+            requesters_by_statistic[statistic_id] |= analysts
+        for analyst in analysts:
+            maximum_charges[analyst] += history.get_cost(release.statistic_ids)
+    for analyst, account in history.coordinator_samples[-1].quotas.items():
+        own_ids = [key for key, names in requesters_by_statistic.items() if names == {analyst}]
+        minimum, maximum = history.get_cost(own_ids), maximum_charges[analyst]
+        if not minimum <= Decimal(account["charged"]) <= maximum:
+            yield f"{analyst} has {account}; expected a charge of {minimum} to {maximum}"
+
+
+def check_refusals_have_a_cause(history: History) -> Iterator[str]:
+    """The stated cause of a refusal can have held between the first request and the refusal."""
+    drawn_totals = {
+        site: [
+            sum(Decimal(cost) for _, cost, _ in ledger.values())
+            for ledger in iterate_ledgers(history, site)
+        ]
+        for site in history.site_samples
+    }
+    for call in history.calls:
+        code = call.fields.get("code")
+        if call.status == 409 and code != "idempotency_conflict":
+            posts = history.get_posts(call)
+            if not posts or not _has_cause(history, call, posts, drawn_totals):
+                yield f"no cause for {call}"
+
+
+def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) -> bool:
+    start_s = min(post.start_s for post in posts)
+    cost = history.get_cost(history.request_ids[posts[0].request_number])
+    code, sites = call.fields["code"], call.fields.get("sites", [])
+    if code == "quota_exceeded":
+        accounts = [history.coordinator_samples[-1].quotas[post.analyst] for post in posts]
+        return any(
+            account["total"] and Decimal(account["charged"]) + cost > Decimal(account["total"])
+            for account in accounts
+        )
+
+    def get_causes(site: str) -> set[str]:
+        causes = set()
+        totals = history.get_possible_values("budget", site, start_s, call.end_s)
+        drawn_total = drawn_totals[site][history.get_next_sample_index(site, call.end_s)]
+        if drawn_total + cost > min(map(Decimal, totals)):
+            causes.add("budget_exceeded")
+        if any(action.start_s < call.end_s for action in history.actions["retire", site]):
+            causes.add("snapshot_retired")
+        # The action's interval excludes the writes that begin and end the drift.
+        drifts = history.actions["drift", site]
+        if any(x.start_s - 0.5 < call.end_s and start_s < x.end_s + 0.5 for x in drifts):
+            causes.add("data_drift")
+        return causes
+
+    causes = [get_causes(site) for site in sites]
+    return all(causes) and any(code in site_causes for site_causes in causes)
+
+
+def check_no_reservation_remains(history: History) -> Iterator[str]:
+    final = history.coordinator_samples[-1]
+    accounts = {f"the coordinator's {name}": site["budget"] for name, site in final.sites.items()}
+    accounts |= {site: samples[-1].budget for site, samples in history.site_samples.items()}
+    for owner, account in (accounts | final.quotas).items():
+        if Decimal(account["reserved"]):
+            yield f"{owner} ends with {account}"
+    for site in history.site_samples:
+        for draw, row in get_final_ledger(history, site).items():
+            if row[2] == "reserved":
+                yield f"{site} ends with {draw} reserved"
+
+
+def check_ledgers_agree(history: History) -> Iterator[str]:
+    """Both ledgers show each confirmed change at once, and are equal in the end."""
+    for site, samples in history.site_samples.items():
+        observations = [(x, "budget", x.budget["total"]) for x in samples]
+        for sample in history.coordinator_samples:
+            if (fields := sample.sites.get(site)) is not None:
+                observations.append((sample, "budget", fields["budget"]["total"]))
+                observations.append((sample, "publish", fields["snapshot"]))
+        for sample, kind, value in observations:
+            values = history.get_possible_values(kind, site, sample.start_s, sample.end_s)
+            convert = Decimal if kind == "budget" else str
+            if convert(value) not in map(convert, values):
+                yield f"{kind} of {site} is {value} at {sample.end_s}; expected one of {values}"
+        final = history.coordinator_samples[-1]
+        if not (final.is_final and samples[-1].is_final):
+            yield f"the record lacks the final ledgers of {site}"
+        elif site in final.sites and final.sites[site]["budget"] != samples[-1].budget:
+            yield f"{site} has {samples[-1].budget}, the coordinator {final.sites[site]['budget']}"

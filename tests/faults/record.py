@@ -1,0 +1,162 @@
+"""The record of a run: what analysts and stewards sent and got, and what the ledgers showed.
+
+A record is a directory with `events.jsonl` and the distinct documents, named by their SHA-256.
+Times are seconds on the recorder's monotonic clock.
+"""
+
+import hashlib
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import zstandard
+
+RECORD_FORMAT = 1
+EVENTS_NAME = "events.jsonl"
+DOCUMENTS_NAME = "documents"
+
+Json = dict[str, Any]
+
+
+class Header(msgspec.Struct, tag=True):
+    format: int
+    seed: int
+    unix_time_s: float  # Of time 0, to correlate the record with logs and with external faults.
+
+
+class Request(msgspec.Struct, tag=True):
+    """A list of statistics in its first spelling."""
+
+    number: int
+    statistics: list[Json]
+
+
+class Call(msgspec.Struct, tag=True, omit_defaults=True):
+    """One HTTP exchange about a release. `status` is 0 if no response arrived."""
+
+    method: str
+    analyst: str
+    url: str
+    start_s: float
+    end_s: float = 0.0
+    status: int = 0
+    request_number: int | None = None  # Of a POST, which may be a rewording of that request.
+    snapshot: str | None = None
+    idempotency_key: str | None = None
+    release_id: str | None = None  # In the path of a GET, or in the response to a POST.
+    document_digest: str | None = None
+    fields: Json = {}  # The body of any response but a document.
+    is_final: bool = False  # Made after the faults ended.
+
+
+class Action(msgspec.Struct, tag=True):
+    """A steward's change. It took effect, if at all, between `start_s` and `end_s`."""
+
+    kind: str
+    site: str
+    value: str
+    start_s: float
+    end_s: float
+    is_confirmed: bool = True
+
+
+class Fault(msgspec.Struct, tag=True):
+    kind: str
+    nodes: list[str]
+    start_s: float
+    end_s: float
+
+
+class SiteSample(msgspec.Struct, tag=True):
+    """A site's budget, then its ledger as (snapshot, cost, state) by draw, where it changed."""
+
+    site: str
+    start_s: float
+    end_s: float
+    budget: dict[str, str]
+    changes: dict[str, tuple[str, str, str]]
+    is_final: bool = False
+
+
+class CoordinatorSample(msgspec.Struct, tag=True):
+    start_s: float
+    end_s: float
+    sites: dict[str, Json]  # As in `GET /v1/datasets/NAME`.
+    quotas: dict[str, Json]  # By analyst.
+    is_final: bool = False
+
+
+class Catalogue(msgspec.Struct, tag=True):
+    """What the coordinator lists after the faults ended."""
+
+    release_ids: list[str]
+    pending_count: int
+    rosters: dict[str, Json]
+
+
+class Failure(msgspec.Struct, tag=True):
+    """A violation that the recorder or the injector observed itself, such as a crashed node."""
+
+    description: str
+
+
+Event = (
+    Header | Request | Call | Action | Fault | SiteSample | CoordinatorSample | Catalogue | Failure
+)
+
+
+class RecordWriter:
+    """Thread-safe."""
+
+    def __init__(self, directory: Path, seed: int):
+        self._documents_directory = directory / DOCUMENTS_NAME
+        self._documents_directory.mkdir(parents=True)
+        self._file = (directory / EVENTS_NAME).open("wb")
+        self._lock = threading.Lock()
+        self._start_s = time.monotonic()
+        self.write_event(Header(RECORD_FORMAT, seed, time.time()))
+
+    def get_time_s(self) -> float:
+        return time.monotonic() - self._start_s
+
+    def write_event(self, event: Event) -> None:
+        with self._lock:
+            self._file.write(msgspec.json.encode(event) + b"\n")
+            self._file.flush()
+
+    def write_document(self, document: bytes) -> str:
+        digest = get_digest(document)
+        if not (path := self._documents_directory / digest).exists():
+            path.write_bytes(zstandard.compress(document))
+        return digest
+
+    def close(self) -> None:
+        self._file.close()
+
+
+@dataclass
+class Record:
+    events: list[Event]
+    documents: dict[str, bytes] = field(default_factory=dict)  # By digest.
+
+    def select_events(self, event_type: type) -> list[Any]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+def get_digest(document: bytes) -> str:
+    return hashlib.sha256(document).hexdigest()
+
+
+def read_record(directory: Path) -> Record:
+    lines = (directory / EVENTS_NAME).read_bytes()
+    record_format = msgspec.json.decode(lines.partition(b"\n")[0])["format"]
+    if record_format != RECORD_FORMAT:
+        raise ValueError(f"record format is {record_format}; this version reads {RECORD_FORMAT}")
+    paths = (directory / DOCUMENTS_NAME).iterdir()
+    return Record(
+        msgspec.json.Decoder(Event).decode_lines(lines),
+        {path.name: zstandard.decompress(path.read_bytes()) for path in paths},
+    )

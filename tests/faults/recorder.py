@@ -1,0 +1,178 @@
+"""Drives a new, running network with analysts and stewards, and records it. It injects no fault.
+
+It needs the cluster directory's `client.toml` and each site's steward credentials, and reaches the
+replicas over the network alone.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.traffic import DATASET
+from stickystats.cluster.layout import CLIENT_CONFIG_NAME
+from stickystats.runtime.rpc import RpcError
+from tests.faults import stewards
+from tests.faults.analysts import ADMINISTRATOR, RETRY_DELAY_S, Analysts, Api
+from tests.faults.record import Catalogue, CoordinatorSample, Failure, RecordWriter
+
+SETTLE_TIMEOUT_S = 180.0
+SAMPLE_INTERVAL_S = 0.5
+FINAL_READ_CONCURRENCY = 16
+SOURCES_NAME = "sources"
+
+
+@dataclass(frozen=True)
+class Options:
+    seed: int = 1
+    duration_s: float = 60.0
+    rate_per_s: float = 20.0
+    action_interval_s: float = 1.5
+    actions: Sequence[str] = tuple(stewards.ACTIONS)
+
+
+class Recorder:
+    def __init__(self, cluster_directory: Path, directory: Path, options: Options):
+        self._cluster_directory = cluster_directory
+        self._source_directory = directory.absolute() / SOURCES_NAME
+        self._options = options
+        self.writer = RecordWriter(directory, options.seed)
+        self.stewards: dict[str, stewards.Steward] = {}
+
+    def record_run(self, inject_faults: Callable[[], None] | None = None) -> None:
+        """Apply load for the duration, and until `inject_faults` returns; then read everything."""
+        try:
+            asyncio.run(self._record_run(inject_faults))
+        finally:
+            self.writer.close()
+
+    async def _record_run(self, inject_faults: Callable[[], None] | None) -> None:
+        options = self._options
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
+        self._api = Api(self._cluster_directory / CLIENT_CONFIG_NAME)
+        self._analysts = Analysts(self._api, self.writer, options.seed)
+        async with self._api.session:
+            await self._prepare_network()
+            print(f"load starts at {self.writer.get_time_s():.1f} s", flush=True)
+            should_stop = asyncio.Event()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._analysts.run_load(options.rate_per_s, should_stop))
+                tasks.create_task(self._run_actions(should_stop))
+                tasks.create_task(self._repeat_sample(self._sample_coordinator, should_stop))
+                for steward in self.stewards.values():
+                    sample = lambda item=steward: asyncio.to_thread(item.sample_ledger)  # noqa: E731
+                    tasks.create_task(self._repeat_sample(sample, should_stop))
+                duration = tasks.create_task(asyncio.sleep(options.duration_s))
+                await asyncio.to_thread(inject_faults or (lambda: None))
+                await duration
+                should_stop.set()
+            await self._read_final_state()
+
+    async def _prepare_network(self) -> None:
+        options = self._options
+        dataset = await self._api.fetch_json(f"/v1/datasets/{DATASET}")
+        if dataset["snapshot"] is not None:
+            raise ValueError("the network already has a snapshot; the recorder needs a new one")
+        for site in dataset["sites"]:
+            self.stewards[site["name"]] = stewards.Steward(
+                self._cluster_directory / site["name"],
+                self._source_directory,
+                self.writer,
+                options.seed,
+            )
+        await self._run_on_every_site(stewards.raise_budget)
+        await self._run_on_every_site(stewards.rotate_snapshot)
+        await self._analysts.create_accounts(options.rate_per_s * options.duration_s)
+
+    async def _run_on_every_site(self, function: Callable[[stewards.Steward], object]) -> None:
+        await asyncio.gather(*(asyncio.to_thread(function, x) for x in self.stewards.values()))
+
+    async def _run_actions(self, should_stop: asyncio.Event) -> None:
+        def run_action(name: str, steward: stewards.Steward) -> None:
+            try:
+                stewards.ACTIONS[name](steward)
+            except TimeoutError as error:
+                self.writer.write_event(Failure(f"action {name} at {steward.site}: {error}"))
+            finally:
+                steward.lock.release()
+
+        source, names = random.Random(self._options.seed), []
+        async with asyncio.TaskGroup() as tasks:
+            while self._options.actions and not should_stop.is_set():
+                steward = source.choice(list(self.stewards.values()))
+                if steward.lock.acquire(blocking=False):
+                    names = names or source.sample(
+                        self._options.actions, len(self._options.actions)
+                    )
+                    tasks.create_task(asyncio.to_thread(run_action, names.pop(), steward))
+                await asyncio.sleep(source.uniform(0.5, 1.5) * self._options.action_interval_s)
+
+    async def _repeat_sample(self, take_sample: Callable, should_stop: asyncio.Event) -> None:
+        while not should_stop.is_set():
+            with suppress(RpcError, TimeoutError):
+                await take_sample()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def _sample_coordinator(self, is_final: bool = False) -> None:
+        start_s = self.writer.get_time_s()
+        dataset = await self._api.fetch_json(f"/v1/datasets/{DATASET}")
+        analysts = (await self._api.fetch_json("/v1/analysts"))["analysts"]
+        sites = {site["name"]: site for site in dataset["sites"]}
+        quotas = {analyst["name"]: analyst["quota"][DATASET] for analyst in analysts}
+        end_s = self.writer.get_time_s()
+        self.writer.write_event(CoordinatorSample(start_s, end_s, sites, quotas, is_final))
+
+    async def _read_final_state(self) -> None:
+        """Wait, with no client retry, until nothing is pending. Then read every release."""
+        await self._wait_for_pending_releases()
+        probe = self._analysts.create_request()
+        for _ in range(10):
+            call = await self._analysts.post_request(probe, ADMINISTRATOR, wait_s=15, is_final=True)
+            if call.status not in (0, 202, 503):
+                break
+            await asyncio.sleep(1)
+        pending_count = await self._wait_for_pending_releases()
+        release_ids, query = [], ""
+        while query is not None:
+            page = await self._api.fetch_json(f"/v1/releases?limit=200{query}")
+            release_ids += [release["id"] for release in page["releases"]]
+            query = page["next"] and f"&before={page['next']}"
+        await self._read_releases(
+            list({**self._analysts.release_ids, **dict.fromkeys(release_ids)})
+        )
+        rosters = {
+            roster_id: await self._api.fetch_json(f"/v1/rosters/{roster_id}")
+            for roster_id in self._analysts.roster_ids
+        }
+        self.writer.write_event(Catalogue(release_ids, pending_count, rosters))
+        await self._sample_coordinator(is_final=True)
+        await self._run_on_every_site(
+            lambda steward: stewards.retry_command(lambda: steward.sample_ledger(is_final=True))
+        )
+
+    async def _wait_for_pending_releases(self) -> int:
+        deadline_s = self.writer.get_time_s() + SETTLE_TIMEOUT_S
+        while count := (await self._api.fetch_json("/v1/pending"))["count"]:
+            if self.writer.get_time_s() > deadline_s:
+                break
+            await asyncio.sleep(RETRY_DELAY_S)
+        return count
+
+    async def _read_releases(self, release_ids: list[str]) -> None:
+        reads = iter([(release_id, url) for release_id in release_ids for url in self._api.urls])
+        deadline_s = self.writer.get_time_s() + SETTLE_TIMEOUT_S
+
+        async def run_reads() -> None:
+            for release_id, url in reads:
+                while True:
+                    call = await self._analysts.get_release(
+                        release_id, 0, ADMINISTRATOR, url=url, is_final=True
+                    )
+                    if call.status not in (0, 503) or call.end_s > deadline_s:
+                        break
+                    await asyncio.sleep(RETRY_DELAY_S)
+
+        await asyncio.gather(*(run_reads() for _ in range(FINAL_READ_CONCURRENCY)))

@@ -1,0 +1,115 @@
+"""Records a network under load and faults, and checks the record against every promise.
+
+    python -m tests.faults.run                        start a local network and inject faults
+    python -m tests.faults.run --cluster DIR ...      use a running network; inject faults yourself
+    python -m tests.faults.run --check RECORD         only check an earlier record
+
+A network for `--cluster` is new, and has the schema src/stickystats/cluster/patients.schema.toml
+and a budget in rho. Faults must end before `--duration` does. Leave `drift` out of `--actions`
+unless the replicas see this machine's files. The exit status is 1 if a promise is violated.
+"""
+
+import argparse
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from tests.faults.checker import check_record
+from tests.faults.injector import FAULTS, Injector
+from tests.faults.record import Action, Call, Fault, Record, SiteSample, read_record
+from tests.faults.recorder import SOURCES_NAME, Options, Recorder
+from tests.faults.stewards import ACTIONS
+from tests.support.network import start_network
+
+RECORD_NAME = "record"
+MAX_PRINTED_VIOLATIONS = 5
+CALL_FAULT_RATE = 0.005
+
+
+def record_local_run(
+    directory: Path,
+    options: Options,
+    faults: Sequence[str] = tuple(FAULTS),
+    site_count: int = 3,
+    fault_interval_s: float = 1.0,
+) -> Path:
+    """Run a network in `directory`, and return the directory of its record."""
+    with start_network(directory, site_count, fault_rate=CALL_FAULT_RATE) as network:
+        network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
+        recorder = Recorder(network.directory, directory / RECORD_NAME, options)
+        injector = Injector(network, recorder.writer, options.seed)
+
+        def inject_faults() -> None:
+            injector.inject_faults(faults, options.duration_s, fault_interval_s)
+            injector.check_replicas()
+
+        recorder.record_run(inject_faults if faults else None)
+    return directory / RECORD_NAME
+
+
+def summarize_record(record: Record) -> dict[str, Counter]:
+    calls = [call for call in record.select_events(Call) if not call.is_final]
+    return {
+        "calls": Counter(call.fields.get("code") or str(call.status) for call in calls),
+        "actions": Counter(action.kind for action in record.select_events(Action)),
+        "faults": Counter(fault.kind for fault in record.select_events(Fault)),
+        "totals": Counter(
+            calls=len(calls),
+            documents=len(record.documents),
+            ledger_samples=len(record.select_events(SiteSample)),
+            faults=len(record.select_events(Fault)),
+        ),
+    }
+
+
+def report_record(directory: Path) -> bool:
+    """Print a summary and the violations, and return whether every promise held."""
+    record = read_record(directory)
+    for name, counts in summarize_record(record).items():
+        print(f"{name}: {', '.join(f'{key} {count}' for key, count in sorted(counts.items()))}")
+    violations = check_record(record, directory / SOURCES_NAME)
+    for name, messages in violations.items():
+        print(
+            f"VIOLATED {name}, {len(messages)} times",
+            *messages[:MAX_PRINTED_VIOLATIONS],
+            sep="\n  ",
+        )
+    print(f"{len(violations)} checks failed" if violations else "every promise held")
+    return not violations
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--cluster", type=Path, metavar="DIR")
+    mode.add_argument("--check", type=Path, metavar="RECORD")
+    parser.add_argument("--directory", type=Path, help="keep the record and the logs here")
+    parser.add_argument("--seed", type=int, default=Options.seed)
+    parser.add_argument("--duration", type=float, default=Options.duration_s, help="in seconds")
+    parser.add_argument("--rate", type=float, default=Options.rate_per_s, help="sessions a second")
+    parser.add_argument("--sites", type=int, default=3)
+    parser.add_argument("--actions", nargs="*", choices=ACTIONS, default=list(ACTIONS))
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    return parser.parse_args()
+
+
+def main() -> bool:
+    arguments = parse_arguments()
+    if arguments.check:
+        return report_record(arguments.check)
+    options = Options(arguments.seed, arguments.duration, arguments.rate, actions=arguments.actions)
+    with tempfile.TemporaryDirectory() as temporary_name:
+        directory = arguments.directory or Path(temporary_name)
+        if arguments.cluster:
+            Recorder(arguments.cluster, directory / RECORD_NAME, options).record_run()
+        else:
+            record_local_run(directory, options, arguments.faults, arguments.sites)
+        return report_record(directory / RECORD_NAME)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)
