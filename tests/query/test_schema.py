@@ -80,7 +80,7 @@ def test_newer_format_is_refused():
         ('x = { type = "boolean", min = 0 }', "does not take the field 'min'"),
         ('x = { type = "boolean", nulable = true }', "nulable"),
         ('x = { type = "integer", min = 2, max = 1 }', "min 2 exceeds max 1"),
-        ('x = { type = "integer", min = 0, max = 4294967295 }', "narrow the bounds"),
+        ('x = { type = "integer", min = 0, max = 1000000000000000001 }', "magnitude"),
         ('x = { type = "integer", min = 0, max = inf }', "expected a decimal number"),
         ('x = { type = "decimal", scale = 1, min = 0.05, max = 1 }', "use 0 or 0.1"),
         ('x = { type = "decimal", scale = 99, min = 0, max = 1 }', "scale must be 0 to 12"),

@@ -108,7 +108,7 @@ def test_long_code_list_and_many_cases_match_direct_sql(site):
     check_against_oracle(store, oracle, statistics)
 
 
-def test_widest_domain_across_row_groups_matches_direct_sql(tmp_path):
+def test_32_bit_domain_across_row_groups_matches_direct_sql(tmp_path):
     declaration = f'type = "integer", min = -1000, max = {2**32 - 1002}, nullable = true'
     values = np.random.default_rng(1).integers(-1000, 2**32 - 1001, 300_000)
     values[:2] = -1000, 2**32 - 1002
@@ -122,6 +122,23 @@ def test_widest_domain_across_row_groups_matches_direct_sql(tmp_path):
     ]
     oracle = Oracle(f"[columns]\nx = {{ {declaration} }}", source)
     check_against_oracle(open_store(tmp_path / "store"), oracle, statistics)
+
+
+def test_domain_wider_than_32_bits_is_exact(tmp_path):
+    limit = 10**18
+    declaration = f'type = "integer", min = {-limit}, max = {limit}, nullable = true'
+    values = [-limit, -1, 0, *range(limit - 99, limit + 1), None]
+    source = write_parquet(tmp_path, {"id": range(len(values)), "x": pa.array(values, pa.int64())})
+    build_store(create_schema(declaration), [source], tmp_path / "store")
+    even_values = ", ".join(map(str, range(limit - 78, limit + 1, 2)))
+    results = evaluate_statistics(
+        open_store(tmp_path / "store"),
+        {"kind": "count", "where": f"x = {limit - 1}"},
+        {"kind": "count", "where": f"x IN ({even_values})"},
+        {"kind": "histogram", "by": [{"column": "x", "edges": [-limit, 0, limit - 1, limit]}]},
+        {"kind": "mean", "column": "x", "lower": limit - 2, "upper": limit},
+    )
+    assert [list(result) for result in results] == [[1], [40], [2, 99, 1, 1], [3, 203]]
 
 
 def test_concurrent_evaluations_agree(site):

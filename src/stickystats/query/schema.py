@@ -10,13 +10,7 @@ from typing import Any
 import msgspec
 
 from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
-from stickystats.query.units import (
-    MAX_SCALE,
-    MAX_WIDTH,
-    ColumnType,
-    convert_to_units,
-    format_units,
-)
+from stickystats.query.units import MAX_SCALE, ColumnType, convert_to_units, format_units
 
 SCHEMA_FORMAT = 1
 MAX_COLUMNS = 2000
@@ -250,11 +244,6 @@ def _build_column(name: str, fields: _ColumnFields) -> Column:
     maximum = convert_to_units(fields.max, column_type, scale)
     if minimum > maximum:
         raise ValueError(f"min {fields.min} exceeds max {fields.max}")
-    if maximum - minimum > MAX_WIDTH:
-        raise ValueError(
-            f"max - min exceeds {format_units(MAX_WIDTH, column_type, scale)}; "
-            "narrow the bounds or reduce the scale"
-        )
     return Column(name, column_type, nullable, minimum, maximum, scale)
 
 

@@ -16,7 +16,7 @@ ColumnType = Literal["integer", "decimal", "date", "boolean", "category", "codes
 MAX_SCALE = 12
 # Bounds, edges and clamps fit an int64, and so does the difference of any two.
 MAX_MAGNITUDE = 10**18
-# Limits maximum - minimum: a store keeps value - minimum and a null marker in 32 bits.
+# Limits upper - lower of a clamp, so that its sum over 2**30 rows, with noise, fits an int64.
 MAX_WIDTH = 2**32 - 2
 
 BOOLEAN_VALUES = ("false", "true")

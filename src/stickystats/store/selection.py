@@ -151,11 +151,12 @@ class Selector:
     def _search_ranges(self, leaf: RangeSet | CategorySet) -> Bitmap:
         """Evaluate a long list by binary search: a value is in a range after an odd bound count."""
         bounds = (np.array(self._get_ordinal_ranges(leaf)) + np.array([0, 1])).ravel()
-        parts = [
-            np.packbits(bounds.searchsorted(self._read_ordinals(leaf.column, rows), "right") & 1)
+        # NumPy would compare uint64 with int64 in floating point.
+        blocks = (
+            self._read_ordinals(leaf.column, rows).astype(np.int64)
             for rows in self.iterate_blocks()
-        ]
-        return np.concatenate(parts)
+        )
+        return np.concatenate([np.packbits(bounds.searchsorted(x, "right") & 1) for x in blocks])
 
     def _select_codes(self, leaf: HasCode) -> Bitmap:
         vocabulary = self._vocabularies[leaf.column]
