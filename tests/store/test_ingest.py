@@ -1,6 +1,8 @@
 import stat
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from stickystats.query.schema import parse_schema
@@ -48,6 +50,17 @@ def test_store_is_private_complete_and_reported(tmp_path):
     last_reports = {progress.stage: progress for progress in reports}
     assert list(last_reports) == ["read", "fingerprint", "write"]
     assert all(progress.completed == progress.total for progress in last_reports.values())
+
+
+def test_hive_partitions_supply_their_column(tmp_path):
+    schema = create_schema('type = "category", values = ["a/b c", "d=e"], nullable = true')
+    columns = {"id": [1, 2, 3, 4], "x": ["a/b c", "d=e", None, "d=e"]}
+    pq.write_to_dataset(pa.table(columns), tmp_path / "partitioned", partition_cols=["x"])
+    fingerprints = [
+        validate_sources(schema, [source], LoadOptions()).fingerprint
+        for source in (tmp_path / "partitioned", write_parquet(tmp_path, columns))
+    ]
+    assert fingerprints[0] == fingerprints[1]
 
 
 @pytest.mark.parametrize("stage", ["read", "fingerprint", "write"])

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -17,6 +18,15 @@ from stickystats.store.source import (
     group_batches,
 )
 
+HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+
+
+def _parse_partition_values(path: Path) -> dict[str, str]:
+    """Read the `COLUMN=VALUE` directories directly above `path`. Null is the empty string."""
+    directories = itertools.takewhile(lambda parent: "=" in parent.name, path.absolute().parents)
+    pairs = (directory.name.split("=", 1) for directory in directories)
+    return {unquote(name): "" if value == HIVE_NULL else unquote(value) for name, value in pairs}
+
 
 class ParquetSource(Source):
     def __init__(self, path: Path, key_name: str | None, options: LoadOptions) -> None:
@@ -27,6 +37,13 @@ class ParquetSource(Source):
             self.column_names = self._metadata.schema.to_arrow_schema().names
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{path} is not a readable Parquet file: {error}") from None
+        stored_names = set(map(fold_name, self.column_names))
+        self._partition_values = {
+            name: value
+            for name, value in _parse_partition_values(path).items()
+            if fold_name(name) not in stored_names
+        }
+        self.column_names += self._partition_values
         self.row_count = self._metadata.num_rows
         # Reading strings as dictionaries skips both decoding and hashing each occurrence.
         self._dictionary_paths = [
@@ -57,6 +74,7 @@ class ParquetSource(Source):
     def _iterate_row_group(
         self, index: int, column_names: list[str], batch_row_count: int
     ) -> Iterator[pa.RecordBatch]:
+        stored_names = [name for name in column_names if name not in self._partition_values]
         with pq.ParquetFile(
             self.name,
             metadata=self._metadata,
@@ -65,4 +83,9 @@ class ParquetSource(Source):
             pre_buffer=False,
             page_checksum_verification=True,
         ) as file:
-            yield from file.iter_batches(batch_row_count, [index], column_names, use_threads=False)
+            batches = file.iter_batches(batch_row_count, [index], stored_names, use_threads=False)
+            for batch in batches:
+                for name, value in self._partition_values.items():
+                    if name in column_names:
+                        batch = batch.append_column(name, pa.repeat(value, batch.num_rows))
+                yield batch
