@@ -217,7 +217,7 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
 
 
 def _describe_site(site: DatasetSite) -> list[Value]:
-    budget, approximate = site.budget, site.budget.approximate
+    budget, approximate = site.budget, site.approximate
     amounts = [f"{amount:f}" for amount in (budget.total, budget.charged, budget.reserved)]
     guarantee = None
     if approximate is not None:

@@ -31,7 +31,7 @@ def print_estimate(estimate: ReleaseEstimate) -> None:
         ]
         for item in estimate.statistics
     ]
-    print_table(["statistic", "charged", "cost", "margin", "site margin"], rows, text_count=2)
+    print_table(["statistic", "already paid", "cost", "margin", "site margin"], rows, text_count=2)
     state = "is already saved" if estimate.saved else "is not saved yet"
     print(f"\nThe release {state}, and would cost {estimate.unit} {estimate.cost:f}.")
     for refusal in estimate.refusals:

@@ -10,7 +10,6 @@ from dataclasses import replace
 from math import prod
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 
 from stickystats.client.result import EncodedResult, Grouping, Selection, expand_labels
@@ -18,6 +17,7 @@ from stickystats.client.tables import INTERVAL_COLUMNS, Column, Table, Value, fo
 from stickystats.privacy import derived
 from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
+from stickystats.protocol.results import decode_integers
 from stickystats.query.statistic import CasesAxis, EdgesAxis, decode_statistic
 
 ALL_ROWS_LABEL = "all rows"
@@ -55,15 +55,13 @@ class Analysis:
         self._statistic = statistic = decode_statistic(bytes(encoded.definition))
         self._axes, self._axis_names = encoded.axes, list(axis_names)
         self._site_names = list(encoded.sites)
-        # Without their inner brackets, the sums decode as one list instead of one per cell.
-        site_texts = [
-            b"[%b]" % bytes(site.sums if statistic.measure else site.values).translate(None, b"[]")
+        rows = [
+            decode_integers(site.sums if statistic.measure else site.values)
             for site in encoded.sites.values()
         ]
-        decode = msgspec.json.Decoder(list[int]).decode
-        self._values = np.array(
-            [np.fromiter(decode(text), np.int64) for text in site_texts], dtype=np.float64
-        ).reshape(-1, *(axis.cell_count for axis in statistic.axes), statistic.values_per_cell)
+        self._values = np.array(rows, dtype=np.float64).reshape(
+            -1, *(axis.cell_count for axis in statistic.axes), statistic.values_per_cell
+        )
 
     def get_totals(self, grouping: Grouping) -> Table:
         groups = self._sum_groups(grouping)

@@ -21,18 +21,19 @@ class ApproximateBudget(msgspec.Struct, frozen=True):
     charged_epsilon: float
 
 
-class Budget(msgspec.Struct, frozen=True, omit_defaults=True):
+class Budget(msgspec.Struct, frozen=True):
     unit: str
     total: Decimal
     charged: Decimal
     reserved: Decimal
-    approximate: ApproximateBudget | None = None
 
 
 class DatasetSite(msgspec.Struct, frozen=True):
     name: str
     snapshot: str | None
     budget: Budget
+    approximate: ApproximateBudget | None = None
+    policy: dict[str, Any] | None = None
 
 
 class Dataset(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from stickystats.protocol.results import IntArray, get_value_limit, render_result
+from stickystats.protocol.results import IntArray, decode_integers, get_value_limit, render_result
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import (
     InvalidReply,
@@ -65,7 +65,7 @@ class _Header(msgspec.Struct):
 
 class _SiteValues(msgspec.Struct):
     values: msgspec.Raw
-    sums: list[list[int]] = []
+    sums: msgspec.Raw = msgspec.Raw(b"[]")
 
 
 class _Result(msgspec.Struct):
@@ -265,10 +265,13 @@ def _extract_values(
         entry = result.sites.get(site_name)
         if entry is None:
             raise InvalidDocument(f"statistics[{index}] has no values of {site_name}")
-        values = (
-            entry.sums if statistic.measure else msgspec.json.decode(entry.values, type=list[int])
-        )
-        parts.append(np.array(values, dtype=_VALUE_TYPE).tobytes())
+        values = decode_integers(entry.sums if statistic.measure else entry.values)
+        if len(values) != statistic.value_count:
+            raise ValueError(
+                f"statistics[{index}] has {len(values)} values of {site_name}; "
+                f"expected {statistic.value_count}"
+            )
+        parts.append(values.astype(_VALUE_TYPE, copy=False).tobytes())
     return b"".join(parts)
 
 

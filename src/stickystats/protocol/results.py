@@ -92,6 +92,15 @@ def render_result(
     return fragments
 
 
+def decode_integers(encoded: msgspec.Raw) -> IntArray:
+    """Return a site's counts or sums as one flat array, without checking the nesting.
+
+    One list per cell would cost several times more, mostly in garbage collection.
+    """
+    flat = b"[%b]" % bytes(encoded).translate(None, b"[]")
+    return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
+
+
 def _render_counts(statistic: Statistic, counts: IntArray) -> tuple[list[bytes], bytes]:
     margin = intervals.get_count_margin(statistic.cost, len(counts))
     table = counts.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
