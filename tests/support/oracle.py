@@ -43,7 +43,6 @@ def connect_database(
 ) -> duckdb.DuckDBPyConnection:
     connection = duckdb.connect(path, read_only, config={"threads": thread_count})
     connection.execute("SET enable_progress_bar = false")
-    connection.execute("SET enable_progress_bar = false")
     return connection
 
 
