@@ -109,7 +109,7 @@ def test_estimate_foresees_site_policies(network, policy, expected_detail):
         (refusal,) = fetch_estimate(network, [build_count(3)])["refusals"]
         problem = check_problem(network.request_release([build_count(3)]), 409, refusal["code"])
     assert refusal["sites"] == problem["sites"] == ["site-02"]
-    assert expected_detail in refusal["detail"] and refusal["detail"] in problem["detail"]
+    assert expected_detail in refusal["detail"] and expected_detail in problem["detail"]
     assert fetch_estimate(network, [build_count(3)])["refusals"] == []
 
 
@@ -143,6 +143,8 @@ def test_catalogue_pages_and_searches_newest_first(network):
     found += page["releases"]
     assert [item["id"] for item in found] == release_ids[::-1]
     assert found[0].keys() == {"number", "id", "dataset", "snapshot", "statistics"}
+    assert fetch_catalogue(network, id=release_ids[1]) == {"releases": [found[3]], "next": None}
+    assert fetch_catalogue(network, id="0" * 64) == {"releases": [], "next": None}
     assert fetch_catalogue(network, search="no-such-text") == {"releases": [], "next": None}
     for query in ("limit=0", "limit=x", "before=-1", "search=%00", f"search={'a' * 201}"):
         check_problem(network.call_api("GET", f"/v1/releases?{query}"), 400, "invalid_request")

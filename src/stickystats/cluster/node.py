@@ -95,9 +95,10 @@ def _create_service(config: NodeConfig) -> Coroutine[None, None, None]:
         from stickystats.site.service import run_site
 
         return run_site(config)
+    from stickystats.console.routes import get_console_routes
     from stickystats.coordinator.service import run_coordinator
 
-    return run_coordinator(config)
+    return run_coordinator(config, get_console_routes())
 
 
 async def _run_until_signal(service: Coroutine[None, None, None]) -> None:

@@ -1,1 +1,1 @@
-"""Web console."""
+"""The web console: static files that a coordinator serves beside its API."""

@@ -4,18 +4,20 @@ import asyncio
 import logging
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
 import msgspec
+from aiohttp import web
 
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.application import create_application
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
-from stickystats.coordinator.commands import Admit, Command, decode_genesis
+from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
+from stickystats.coordinator.membership import MembershipServer
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
 from stickystats.protocol.document import AssemblyJob
@@ -28,8 +30,6 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 0.5
 ORIGIN_SIZE_BYTES = 16
-# An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
-SUBMIT_METHOD = "submit_command"
 
 _decode_command = msgspec.msgpack.Decoder(Command).decode
 
@@ -43,11 +43,13 @@ class CoordinatorService:
         self._transport = Transport(config)
         self._host = Host(config, self._transport, self._create_coordinator)
         self._backend = Backend(config.name, self._host)
+        self._membership = MembershipServer(self._backend, self._transport)
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
 
-    async def run(self) -> None:
+    async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
         application = create_application(self._backend, self._transport, self._pool)
+        application.add_routes(extra_routes)
         self._start_task(self._host.run())
         self._start_task(self._run_maintenance())
         try:
@@ -62,10 +64,7 @@ class CoordinatorService:
 
     def _create_coordinator(self, group: Group) -> Coordinator:
         def update_site_authorities() -> None:
-            sites = coordinator.machine.state.sites
-            self._transport.set_site_authorities(
-                {name: site.authority for name, site in sites.items()}
-            )
+            self._membership.update_authorities()
 
         coordinator = Coordinator(
             group,
@@ -131,5 +130,5 @@ class CoordinatorService:
             previous_attempt = state.last_attempt
 
 
-async def run_coordinator(config: NodeConfig) -> None:
-    await CoordinatorService(config).run()
+async def run_coordinator(config: NodeConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
+    await CoordinatorService(config).run(extra_routes)

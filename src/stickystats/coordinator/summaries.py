@@ -9,6 +9,7 @@ from stickystats.query.margins import get_margin
 from stickystats.query.statistic import decode_statistic, describe_statistic, get_columns
 
 MAX_DESCRIPTION_LENGTH = 1000
+_KEPT_LENGTH = 250
 
 
 class Summary(msgspec.Struct, frozen=True):
@@ -27,7 +28,10 @@ class Forecast(msgspec.Struct, frozen=True):
 
 
 def _shorten_description(text: str) -> str:
-    return text if len(text) <= MAX_DESCRIPTION_LENGTH else text[: MAX_DESCRIPTION_LENGTH - 1] + "…"
+    """Cut the middle, so that a long list of edges does not hide the filter and the cost."""
+    if len(text) <= MAX_DESCRIPTION_LENGTH:
+        return text
+    return f"{text[:_KEPT_LENGTH]} … {text[-_KEPT_LENGTH:]}"
 
 
 def summarize_release(definitions: tuple[bytes, ...], terms: list[str]) -> list[Summary] | None:

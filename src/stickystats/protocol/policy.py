@@ -31,15 +31,18 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     return None
 
 
-def check_period_cap(policy: Policy, unit: Unit, added_cost: int, spent: int) -> Refusal | None:
-    """`spent` is the amount spent in the current period."""
+def check_period_cap(
+    policy: Policy, unit: Unit, added_cost: int, spent: int | None
+) -> Refusal | None:
+    """`spent` is the amount spent in the current period, which only the site knows."""
     if policy.period_cap is None:
         return None
-    remaining = max(0, parse_amount(policy.period_cap) - spent)
+    remaining = max(0, parse_amount(policy.period_cap) - (spent or 0))
     if added_cost <= remaining:
         return None
+    qualifier = "at most " if spent is None else ""
     return Refusal(
         "site_policy",
         f"needs {unit} {format_amount(added_cost)}, but the cap of {policy.period_cap} "
-        f"per {policy.period_days} days has {format_amount(remaining)} left",
+        f"per {policy.period_days} days has {qualifier}{format_amount(remaining)} left",
     )

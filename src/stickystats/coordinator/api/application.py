@@ -10,6 +10,7 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
 from stickystats.coordinator.api.estimates import EstimateHandlers
+from stickystats.coordinator.api.openapi import get_description
 from stickystats.coordinator.api.releases import ReleaseHandlers
 from stickystats.coordinator.api.requests import Authenticator
 from stickystats.coordinator.api.responses import (
@@ -65,6 +66,7 @@ def create_application(backend: Backend, transport: Transport, pool: WorkerPool)
             *StatusHandlers(backend, authenticator).get_routes(),
             *DatasetHandlers(backend, authenticator).get_routes(),
             *AnalystHandlers(backend, authenticator).get_routes(),
+            web.get("/v1/openapi.json", get_description),
             web.get("/healthz", get_liveness),
             web.get("/readyz", get_readiness),
         ]

@@ -6,9 +6,9 @@ from typing import Any
 from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.requests import Authenticator, get_integer_parameter
+from stickystats.coordinator.api.requests import Authenticator, get_integer_parameter, parse_id
 from stickystats.coordinator.api.responses import Problem, create_json_response
-from stickystats.coordinator.archive import CatalogueEntry
+from stickystats.coordinator.archive import CatalogueEntry, Saved
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.coordinator.worker import run_summary
 
@@ -46,22 +46,30 @@ class CatalogueHandlers:
             raise Problem("invalid_request", detail)
         if dataset := request.query.get("dataset"):
             self._backend.machine.registry.get_dataset(dataset)
+        numbers = self._select_numbers(request.query.get("id"), before)
         if self._scan_count >= MAX_QUEUED_SCANS:
             raise Problem("unavailable", f"{MAX_QUEUED_SCANS} catalogue searches are queued")
         self._scan_count += 1
         try:
             async with self._scan_semaphore:
-                page = await self.scan_catalogue(dataset, search.casefold().split(), limit, before)
+                page = await self.scan_catalogue(dataset, search.casefold().split(), limit, numbers)
         finally:
             self._scan_count -= 1
         return create_json_response(page)
 
+    def _select_numbers(self, release_id: str | None, before: int) -> range:
+        machine = self._backend.machine
+        if not release_id:
+            return range(min(before, machine.state.catalogue_size))
+        release = machine.archive.get_release(parse_id(release_id) or b"")
+        return range(release.number, release.number + 1) if isinstance(release, Saved) else range(0)
+
     async def scan_catalogue(
-        self, dataset: str | None, terms: list[str], limit: int, before: int
+        self, dataset: str | None, terms: list[str], limit: int, numbers: range
     ) -> dict[str, Any]:
         """Return a page. It is short, with a `next` number, if the scan reached its bound."""
-        cursor = min(before, self._backend.machine.state.catalogue_size)
-        end = max(0, cursor - MAX_SCANNED_ENTRIES)
+        cursor = numbers.stop
+        end = max(numbers.start, cursor - MAX_SCANNED_ENTRIES)
         releases: list[dict[str, Any]] = []
         scanned_bytes = 0
         while cursor > end and len(releases) < limit and scanned_bytes < MAX_SCANNED_BYTES:
@@ -92,7 +100,7 @@ class CatalogueHandlers:
         if len(releases) > limit:
             del releases[limit:]
             cursor = releases[-1]["number"]
-        return {"releases": releases, "next": cursor or None}
+        return {"releases": releases, "next": cursor if cursor > numbers.start else None}
 
     def _read_batch(self, before: int, end: int) -> tuple[dict[int, CatalogueEntry], int]:
         """Return at least one entry, by descending number, and the size of their definitions."""

@@ -39,9 +39,8 @@ def _find_policy_refusals(
     for site in machine.archive.get_network(request.network_snapshot_id).record.sites:
         if (view := machine.registry.get_view(site, request.dataset)) is None:
             continue
-        # Only the site knows its spending in the current period, so this assumes none.
         refusal = check_draws(view.policy, unit, draws) or check_period_cap(
-            view.policy, unit, demand.unreserved.get(site, 0), spent=0
+            view.policy, unit, demand.unreserved.get(site, 0), spent=None
         )
         if refusal is not None:
             sites_by_refusal[refusal].append(site)

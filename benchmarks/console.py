@@ -1,0 +1,118 @@
+"""Times the console in Chromium on small and large releases: `python -m benchmarks.console`."""
+
+import argparse
+import statistics
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support.browser import sign_in, start_browser
+from tests.support.network import start_network
+
+REPEAT_COUNT = 5
+AXES = [
+    {"column": "zip3", "edges": list(range(0, 1000, 5))},
+    {"column": "age", "edges": list(range(101))},
+]
+RELEASES = {
+    "one count": [{"kind": "count", "rho": "0.001"}],
+    "20,000 counts": [{"kind": "histogram", "by": AXES, "rho": "0.001"}],
+    "20,000 variances": [{"kind": "variance", "column": "bmi", "by": AXES, "rho": "0.001"}],
+    "50 x 400 means": [
+        {
+            "kind": "mean",
+            "column": "bmi",
+            "where": f"age >= {age}",
+            "by": [{"column": "zip3", "edges": list(range(400))}],
+            "rho": "0.001",
+        }
+        for age in range(50)
+    ],
+}
+# Chromium reports every task that blocks the page for over 50 ms.
+OBSERVE_TASKS = """
+window.longestTaskMs = 0;
+new PerformanceObserver((list) => list.getEntries().forEach(
+  (entry) => (longestTaskMs = Math.max(longestTaskMs, entry.duration)),
+)).observe({type: "longtask"});
+"""
+# Runs ACTION in the page, and resolves after the first frame in which CONDITION holds.
+TIME_ACTION = """async () => {
+  const find = (selector) => document.querySelector(selector);
+  const waitForFrame = () => new Promise((done) => requestAnimationFrame(() => setTimeout(done)));
+  const startMs = performance.now();
+  longestTaskMs = 0;
+  ACTION;
+  do await waitForFrame(); while (!(CONDITION));
+  const durationMs = performance.now() - startMs;
+  await waitForFrame();
+  return [durationMs, longestTaskMs];
+}"""
+CELL_ACTIONS = {
+    "next page": "find('.pager button:last-child').click()",
+    "sites": "find('.cells td button').click()",
+    "filter": "find('input').value = '15'; find('input').dispatchEvent(new Event('input'))",
+}
+
+
+def time_action(page, action, condition="true"):
+    return page.evaluate(TIME_ACTION.replace("ACTION", action).replace("CONDITION", condition))
+
+
+def time_release(browser, url, token, release_id):
+    """Return (duration, longest task) in ms, by action."""
+    with browser.new_context() as context:
+        page = context.new_page()
+        page.add_init_script(OBSERVE_TASKS)
+        sign_in(page, url, token)
+        page.locator(".cost").wait_for()
+        action = f"location.hash = '#/releases/{release_id}'"
+        timings = {"open": time_action(page, action, "find('.result table')")}
+        if page.locator(".pager").count():
+            timings |= {name: time_action(page, action) for name, action in CELL_ACTIONS.items()}
+        page.evaluate("longestTaskMs = 0")
+        start_s = time.perf_counter()
+        with page.expect_download():
+            page.evaluate("setTimeout(() => document.querySelector('.result button').click())")
+        timings["CSV"] = [1000 * (time.perf_counter() - start_s), page.evaluate("longestTaskMs")]
+        return timings
+
+
+def time_estimates(network):
+    durations_ms = []
+    for age in range(100):
+        statistic = {"kind": "count", "where": f"age >= {age}", "margin": 100 + age}
+        start_s = time.perf_counter()
+        body = {"dataset": network.dataset, "statistics": [statistic]}
+        assert network.call_api("POST", "/v1/estimates", body).status == 200
+        durations_ms.append(1000 * (time.perf_counter() - start_s))
+    print(f"estimate of a new count with a margin: {statistics.median(durations_ms):.1f} ms")
+
+
+def print_timings(browser, network, name):
+    response = network.request_release(RELEASES[name])
+    assert response.status == 200, response.body
+    url, release_id = next(iter(network.urls.values())), response.json()["id"]
+    runs = [time_release(browser, url, network.token, release_id) for _ in range(REPEAT_COUNT)]
+    print(f"{name} ({len(response.body) / 1e6:.2f} MB): median (worst) ms, longest task ms")
+    for action in runs[0]:
+        durations_ms, tasks_ms = zip(*(run[action] for run in runs), strict=True)
+        median_ms = statistics.median(durations_ms)
+        print(f"  {action:10} {median_ms:6.0f} ({max(durations_ms):.0f}), {max(tasks_ms):.0f}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sites", type=int, default=40)
+    options = {"site_count": parser.parse_args().sites, "replica_count": 1, "coordinator_count": 1}
+    with tempfile.TemporaryDirectory() as directory, start_network(directory, **options) as network:
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(network.publish, network.sites))
+        time_estimates(network)
+        with start_browser() as browser:
+            for name in RELEASES:
+                print_timings(browser, network, name)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,59 @@
+"""The console's routes. The files are public; all data comes from the API, with a token."""
+
+from functools import cache
+from hashlib import sha256
+from importlib.resources import files
+from typing import NamedTuple
+
+from aiohttp import web
+
+_CONTENT_TYPES = {
+    "css": "text/css; charset=utf-8",
+    "html": "text/html; charset=utf-8",
+    "js": "text/javascript; charset=utf-8",
+    "svg": "image/svg+xml",
+}
+# With Trusted Types required and no policy allowed, the browser refuses to parse any string as
+# markup, so text from users cannot become HTML even through a bug in a script.
+_CONTENT_SECURITY_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'"
+)
+_HEADERS = {
+    "Cache-Control": "no-cache",
+    "Content-Security-Policy": _CONTENT_SECURITY_POLICY,
+    "Cross-Origin-Opener-Policy": "same-origin",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+class _Asset(NamedTuple):
+    body: bytes
+    content_type: str
+    etag: str
+
+
+@cache
+def _load_assets() -> dict[str, _Asset]:
+    assets = {}
+    for path in (files("stickystats.console") / "static").iterdir():
+        if content_type := _CONTENT_TYPES.get(path.name.rpartition(".")[2]):
+            body = path.read_bytes()
+            assets[path.name] = _Asset(body, content_type, f'"{sha256(body).hexdigest()[:32]}"')
+    return assets
+
+
+async def _get_asset(request: web.Request) -> web.Response:
+    asset = _load_assets().get(request.match_info.get("name", "index.html"))
+    if asset is None:
+        raise web.HTTPNotFound
+    headers = {**_HEADERS, "ETag": asset.etag}
+    if request.headers.get("If-None-Match") == asset.etag:
+        return web.Response(status=304, headers=headers)
+    return web.Response(body=asset.body, headers={**headers, "Content-Type": asset.content_type})
+
+
+def get_console_routes() -> list[web.RouteDef]:
+    return [web.get("/", _get_asset), web.get("/console/{name}", _get_asset)]

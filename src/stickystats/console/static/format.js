@@ -1,0 +1,33 @@
+// Numbers for display. Amounts are shown as the API's exact strings wherever they fit.
+
+const formats = new Map();
+
+export function formatNumber(value, places = 0) {
+  if (value === null) return "undefined";
+  if (!formats.has(places)) {
+    const options = { minimumFractionDigits: places, maximumFractionDigits: places };
+    formats.set(places, new Intl.NumberFormat("en-US", options));
+  }
+  return formats.get(places).format(value);
+}
+
+const roundedFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
+
+export const formatRounded = (value) => roundedFormat.format(value);
+
+export const formatMargin = (margin) =>
+  `±${Number.isInteger(margin) ? formatNumber(margin) : formatRounded(margin)}`;
+
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const getRemaining = ({ total, charged, reserved }) => Math.max(0, total - charged - reserved);
+
+/** Returns round values that span [low, high] in at most `maxStepCount` + 1 steps. */
+export function getTicks(low, high, maxStepCount, minStep = 0) {
+  const roughStep = Math.max((high - low) / maxStepCount, minStep) || 1;
+  const power = 10 ** Math.floor(Math.log10(roughStep));
+  const step = [1, 2, 5, 10].find((factor) => factor * power >= roughStep) * power;
+  const first = Math.floor(low / step);
+  const length = Math.max(Math.ceil(high / step) - first, 1) + 1;
+  return Array.from({ length }, (_, index) => Number(((first + index) * step).toPrecision(15)));
+}

@@ -1,0 +1,90 @@
+// Sign-in and routing. A page is `async (container, context)`, and stops when its signal aborts.
+
+import { showAnalysts } from "./analysts.js";
+import { fetchJson, getToken, retryCall, setToken, signOut } from "./api.js";
+import { discardDraft, showBuilder } from "./builder.js";
+import { showCatalogue } from "./catalogue.js";
+import {
+  createButton, createElement, createError, createField, createForm, createHint, createInput,
+  setChildren,
+} from "./dom.js";
+import { showNetwork } from "./network.js";
+import { showRelease } from "./release.js";
+
+const PAGES = [
+  { path: "request", title: "New request", show: showBuilder },
+  { path: "catalogue", title: "Catalogue", show: showCatalogue },
+  { path: "network", title: "Network", show: showNetwork },
+  { path: "analysts", title: "Analysts", show: showAnalysts, isForAdministrators: true },
+  { path: "releases", title: "Release", show: showRelease, isHidden: true },
+];
+
+const main = document.querySelector("main");
+const navigation = document.querySelector("nav");
+const account = document.querySelector("#account");
+let controller = new AbortController();
+
+function showSignIn(reason) {
+  controller.abort();
+  discardDraft();
+  const input = createInput({ type: "password", required: true, pattern: " *[!-~]+ *" });
+  const submitToken = () => {
+    setToken(input.value.trim());
+    showPage();
+  };
+  const form = createForm(
+    "form.card.sign-in",
+    submitToken,
+    createElement("h1", {}, "Sign in"),
+    createHint("Your token is in client.toml, or comes from an administrator. It stays in this tab."),
+    createField("Token", input),
+    reason && createError(reason),
+    createElement("button.primary", {}, "Sign in"),
+  );
+  document.title = "Sign in · stickystats";
+  setChildren(navigation);
+  setChildren(account);
+  setChildren(main, form);
+  input.focus();
+}
+
+function renderHeader(caller, currentPage) {
+  const links = PAGES.filter(
+    (page) => !page.isHidden && (caller.is_administrator || !page.isForAdministrators),
+  ).map((page) => {
+    const attributes = { href: `#/${page.path}`, "aria-current": page === currentPage && "page" };
+    return createElement("a", attributes, page.title);
+  });
+  setChildren(navigation, links);
+  const name = createElement("span", {}, caller.name);
+  setChildren(account, name, createButton("Sign out", () => signOut(), "quiet"));
+}
+
+async function showPage() {
+  if (!getToken()) return showSignIn();
+  controller.abort();
+  const { signal } = (controller = new AbortController());
+  const [, path, parameter] = location.hash.split("/");
+  const page = PAGES.find((candidate) => candidate.path === path) ?? PAGES[0];
+  const container = createElement("div.stack", {}, createHint("Loading…"));
+  const showError = (error) => setChildren(container, createError(error));
+  document.title = `${page.title} · stickystats`;
+  setChildren(main, container);
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+  try {
+    const [caller, { datasets }] = await retryCall(
+      () => Promise.all(["/v1/me", "/v1/datasets"].map((url) => fetchJson(url, { signal }))),
+      signal,
+      showError,
+    );
+    renderHeader(caller, page);
+    await page.show(container, { caller, datasets, parameter, signal });
+  } catch (error) {
+    if (!signal.aborted) showError(error);
+  }
+}
+
+addEventListener("hashchange", showPage);
+addEventListener("signout", (event) => showSignIn(event.detail));
+showPage();

@@ -1,0 +1,140 @@
+"""The OpenAPI description, checked against the routes and the responses of a running server."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+from jsonschema import Draft202012Validator
+from openapi_spec_validator import OpenAPIV31SpecValidator
+
+from stickystats.coordinator.api.application import create_application
+from stickystats.coordinator.api.requests import BYTES_PER_TOKEN, REQUEST_BURST
+from stickystats.query.limits import MAX_BODY_BYTES
+from tests.support.api import build_count, create_analyst
+from tests.support.network import start_network
+
+UNKNOWN_ID = "0" * 64
+STATISTICS = [
+    {"kind": "count", "margin": 50},
+    {"kind": "histogram", "by": [{"column": "race"}, {"cases": ["smoker"]}], "epsilon": 0.1},
+    {"kind": "mean", "column": "bmi", "by": [{"column": "age", "edges": [0, 65]}], "rho": "1e-9"},
+    {"kind": "variance", "column": "age", "lower": 18, "margin": "2", "expected_count": 4000},
+]
+
+
+def forbid_extra_fields(schema):
+    """Clients must accept new fields, but the server must send none that is not described."""
+    if isinstance(schema, list):
+        return list(map(forbid_extra_fields, schema))
+    if not isinstance(schema, dict):
+        return schema
+    strict = {key: forbid_extra_fields(value) for key, value in schema.items()}
+    return {"additionalProperties": False, **strict} if "properties" in schema else strict
+
+
+class CheckedApi:
+    def __init__(self, network):
+        self.network = network
+        self.description = network.call_api("GET", "/v1/openapi.json", token="").json()
+        self.operations = {
+            f"{method.upper()} {path}": operation
+            for path, methods in self.description["paths"].items()
+            for method, operation in methods.items()
+        }
+        self.succeeded_routes = set()
+
+    def call_route(self, route, expected_status, value="", body=None, query="", **options):
+        """Call `route` with `value` as its path parameter, and validate both bodies."""
+        method, path = route.format(id=value, name=value).split()
+        response = self.network.call_api(method, f"{path}?{query}", body, **options)
+        assert response.status == expected_status, (route, response.body)
+        self.check_response(route, response)
+        if response.status == 200:
+            self.succeeded_routes.add(route)
+            if body is not None:
+                content = self.operations[route]["requestBody"]["content"]
+                self._validate_body(body, content["application/json"])
+        return response.json()
+
+    def check_response(self, route, response):
+        described = self.operations[route]["responses"][str(response.status)]
+        self._validate_body(response.json(), described["content"][response.headers["Content-Type"]])
+        assert all(name in response.headers for name in described.get("headers", ()))
+
+    def _validate_body(self, body, media_type):
+        schema = media_type["schema"] | {"components": self.description["components"]}
+        Draft202012Validator(forbid_extra_fields(schema)).validate(body)
+
+
+@pytest.fixture(scope="module")
+def api(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("openapi")
+    with start_network(directory, replica_count=1) as network:
+        api = CheckedApi(network)
+        api.call_route("GET /v1/datasets", 200)
+        api.call_route("POST /v1/estimates", 503, body=build_body(build_count(1)))
+        network.publish_all()
+        yield api
+
+
+def build_body(*statistics):
+    return {"dataset": "patients", "statistics": list(statistics)}
+
+
+def test_description_is_valid_and_has_exactly_the_routes(api):
+    async def list_routes():
+        routes = create_application(Mock(), Mock(), Mock()).router.routes()
+        return {f"{item.method} {item.resource.canonical}" for item in routes}
+
+    OpenAPIV31SpecValidator(api.description).validate()
+    routes = {route for route in asyncio.run(list_routes()) if not route.startswith("HEAD")}
+    assert api.operations.keys() == routes
+
+
+def test_every_operation_succeeds_as_described(api):
+    api.call_route("POST /v1/estimates", 200, body=build_body(*STATISTICS, build_count(1, "2")))
+    document = api.call_route("POST /v1/releases", 200, body=build_body(*STATISTICS))
+    api.call_route("GET /v1/releases/{id}", 200, document["id"])
+    api.call_route("GET /v1/rosters/{id}", 200, document["roster"])
+    api.call_route("GET /v1/datasets/{name}", 200, "patients", query="delta=1e-8")
+    api.call_route("POST /v1/analysts", 200, body={"name": "ada", "quota": {"patients": 1}})
+    api.call_route("PUT /v1/analysts/{name}/quota", 200, "ada", {"patients": "0.5"})
+    api.call_route("GET /v1/analysts/{name}", 200, "ada")
+    api.call_route("POST /v1/analysts/{name}/token", 200, "ada")
+    api.call_route("DELETE /v1/analysts/{name}/token", 200, "ada")
+
+    api.network.kill_node("site-02-r1")
+    pending = api.call_route("POST /v1/releases", 202, "", build_body(build_count(2)), "wait=0")
+    api.call_route("GET /v1/releases/{id}", 202, pending["id"], query="wait=0")
+    for route in api.operations:
+        if route.startswith("GET") and "{" not in route:
+            api.call_route(route, 200)
+    api.network.start_node("site-02-r1")
+    assert api.succeeded_routes == api.operations.keys()
+
+
+def test_errors_are_as_described(api):
+    token = create_analyst(api.network)
+    for route, operation in api.operations.items():
+        api.call_route(route, 401 if operation["security"] else 200, UNKNOWN_ID, token="")
+        if operation["tags"] == ["administrator"]:
+            api.call_route(route, 403, UNKNOWN_ID, token=token)
+        if "{" in route:
+            api.call_route(route, 404, UNKNOWN_ID)
+        if "requestBody" in operation:
+            name = api.call_route("GET /v1/me", 200, token=token)["name"]
+            api.call_route(route, 400, name, b"{")
+        for parameter in operation["parameters"]:
+            if parameter["schema"]["type"] in ("number", "integer"):
+                api.call_route(route, 400, UNKNOWN_ID, query=f"{parameter['name']}=-1")
+    api.call_route("POST /v1/releases", 409, body=build_body(build_count(3, rho="2")))
+    api.call_route("POST /v1/releases", 413, body=build_body(*[build_count(3)] * 51))
+
+
+def test_rate_limit_is_as_described(api):
+    options = {"body": b" " * MAX_BODY_BYTES, "token": create_analyst(api.network)}
+    for _ in range(10 * REQUEST_BURST * BYTES_PER_TOKEN // MAX_BODY_BYTES):
+        response = api.network.call_api("POST", "/v1/estimates", **options)
+        if response.status == 429:
+            return api.check_response("POST /v1/estimates", response)
+    pytest.fail("no call was rate limited")
