@@ -98,6 +98,15 @@ def test_quantile_of_dates_spans_its_bin():
     assert [row["estimate"], row["low"], row["high"]] == expected
 
 
+def test_quantile_bounds_are_exact_beyond_53_bits():
+    column = f'size = {{type = "integer", min = {2**59}, max = {2**59 + 10}}}'
+    schema = parse_schema(f'dataset = "patients"\nkey = "id"\n[columns]\n{column}')
+    axis = {"column": "size", "edges": [2**59 + offset for offset in (0, 3, 7)]}
+    result = create_result({"kind": "histogram", "by": [axis], **EXACT}, [10, 90], schema=schema)
+    (row,) = result.get_quantiles("size", [0.5]).to_records()
+    assert [row[name] - 2**59 for name in ("estimate", "low", "high")] == [4, 3, 6]
+
+
 def test_moments_pool_cells_and_agree_with_the_document():
     samples = np.random.default_rng(2).integers(100, 500, (2, 3, 400))
     fields = {"kind": "variance", "column": "bmi", "lower": 15, "upper": 45, "by": [SEX]}

@@ -240,6 +240,16 @@ def test_csv_keeps_labels_as_text_and_numbers_as_numbers():
     ]
 
 
+def test_search_continues_past_an_empty_page(start_server):
+    entry = {"number": 3, "id": "aa", "dataset": "patients", "snapshot": "bb", "statistics": []}
+    server = start_server(
+        (200, {"releases": [], "next": 9}, {}), (200, {"releases": [entry], "next": 3}, {})
+    )
+    with Client([server.url], "token") as client:
+        assert [entry.number for entry in client.search("a & b", limit=1)] == [3]
+    assert server.requests[1][0] == "/v1/releases?search=a+%26+b&limit=1&before=9"
+
+
 def test_client_imports_no_heavy_library():
     program = "import sys; from stickystats import Client; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()

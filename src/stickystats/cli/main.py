@@ -1,5 +1,6 @@
 """The `stickystats` command. Only the modules that the command line needs are imported."""
 
+import gc
 import os
 import sys
 from importlib import import_module
@@ -10,6 +11,7 @@ import typer
 # Each module exports a Typer `app`. These become command groups, by name.
 COMMAND_MODULES = {
     "cluster": "cluster",
+    "network": "network",
     "node": "node",
     "site": "site",
     "schema": "schema",
@@ -45,6 +47,8 @@ def main() -> None:
         if not _is_expected(error) or os.environ.get("STICKYSTATS_TRACEBACK"):
             raise
         sys.exit(f"error: {_format_error(error)}")
+    finally:
+        gc.freeze()  # Collecting every imported module at exit takes about 40 ms.
 
 
 def _is_expected(error: Exception) -> bool:

@@ -7,7 +7,7 @@ and cells, and its intervals follow from the number of noise terms in a sum.
 import datetime
 from collections.abc import Sequence
 from dataclasses import replace
-from math import prod
+from math import ceil, isnan, prod
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -144,12 +144,10 @@ class Analysis:
         counts, noise = derived.convert_to_counts(
             groups.sums[:, : len(axis.edges) - 1], groups.noise
         )
-        edges = np.array(axis.edges, dtype=np.float64)
-        units = derived.estimate_quantiles(counts, edges, probabilities, noise, sampling_error)
-        values = [
-            Column(name, [_convert_units(value, axis) for value in groups.flatten(array).tolist()])
-            for name, array in zip(INTERVAL_COLUMNS, units, strict=True)
-        ]
+        positions = derived.estimate_quantiles(counts, probabilities, noise, sampling_error)
+        rows = zip(*(groups.flatten(array).tolist() for array in positions), strict=True)
+        columns = zip(*(_convert_positions(axis, *row) for row in rows), strict=True)
+        values = list(map(Column, INTERVAL_COLUMNS, map(list, columns)))
         groups = groups._replace(inner=Column("quantile", list(map(float, probabilities))))
         return Table(f"quantiles of {axis_name}", groups.get_labels(), values, sampling_error)
 
@@ -269,9 +267,19 @@ def _convert_values(array: FloatArray, is_integer: bool) -> list[Value]:
     return values
 
 
-def _convert_units(units: float, axis: EdgesAxis) -> Value:
-    if np.isnan(units):
-        return None
+def _convert_positions(axis: EdgesAxis, estimate: float, low: float, high: float) -> list[Value]:
+    """Return the column's values at a quantile's positions. Edges can exceed a float's 53 bits."""
+    edges = axis.edges
+    lowest, highest = edges[int(low)], edges[int(high)] - 1
+    bounds = [_convert_units(axis, lowest), _convert_units(axis, highest)]
+    if isnan(estimate):
+        return [None, *bounds]
+    index = min(int(estimate), len(edges) - 2)
+    units = edges[index] + ceil((estimate - index) * (edges[index + 1] - edges[index])) - 1
+    return [_convert_units(axis, min(max(units, lowest), highest)), *bounds]
+
+
+def _convert_units(axis: EdgesAxis, units: int) -> Value:
     if axis.type == "date":
-        return _EPOCH + datetime.timedelta(days=int(units))
-    return int(units) if axis.type == "integer" else float(units / 10**axis.scale)
+        return _EPOCH + datetime.timedelta(days=units)
+    return units if axis.type == "integer" else float(units / 10**axis.scale)

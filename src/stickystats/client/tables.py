@@ -91,12 +91,12 @@ class Table:
     def write_csv(self, file: TextIO) -> None:
         """Write the table. A spreadsheet reads every label and column name as text."""
         labels = [
-            [_escape_formula(format_label(label)) for label in column.values]
+            [escape_formula(format_label(label)) for label in column.values]
             for column in self.labels
         ]
         # With "\r" in the terminator, the writer quotes a label that contains either line break.
         writer = csv.writer(file, lineterminator="\r\n")
-        writer.writerow(map(_escape_formula, self.header))
+        writer.writerow(map(escape_formula, self.header))
         writer.writerows(zip(*labels, *(column.values for column in self.values), strict=True))
 
     def to_text(self, max_rows: int | None = None) -> str:
@@ -209,6 +209,6 @@ def align_columns(header: Sequence[str], columns: Sequence[Sequence[str]], text_
     return "\n".join([(template % row).rstrip() for row in rows])
 
 
-def _escape_formula(text: str) -> str:
+def escape_formula(text: str) -> str:
     """Keep a spreadsheet from evaluating `text`."""
     return f"'{text}" if text.lstrip(" ").startswith(_FORMULA_PREFIXES) else text

@@ -86,15 +86,15 @@ def estimate_proportions(
 
 def estimate_quantiles(
     counts: FloatArray,
-    edges: FloatArray,
     probabilities: Sequence[float],
     noise: Noise,
     sampling_error: bool,
 ) -> Estimates:
-    """Return arrays (groups, probabilities), in units, from `counts` of shape (groups, bins).
+    """Return arrays (groups, probabilities) of positions from `counts` of shape (groups, bins).
 
-    The interval spans every bin that the intervals of the cumulative proportions allow, so it
-    holds for any distribution within a bin. Only the estimate interpolates.
+    Position i is edge i. The interval spans every bin that the intervals of the cumulative
+    proportions allow, so it holds for any distribution within a bin. Only the estimate
+    interpolates.
     """
     bin_count = counts.shape[1]
     radii = np.array([noise.get_radius(size) for size in range(bin_count + 1)])
@@ -107,11 +107,11 @@ def estimate_quantiles(
     for probability in probabilities:
         first_bins = np.argmax(cdf.high[:, 1:] >= probability, axis=1)
         last_bins = bin_count - 1 - np.argmax(cdf.low[:, -2::-1] <= probability, axis=1)
-        low, high = edges[first_bins], edges[last_bins + 1] - 1
+        low, high = first_bins, last_bins + 1
         bins = np.argmax(monotone_cdf[:, 1:] >= probability, axis=1)
         below, above = monotone_cdf[group_indexes, bins], monotone_cdf[group_indexes, bins + 1]
-        offsets = (probability - below) / (above - below) * (edges[bins + 1] - edges[bins])
-        columns.append((np.clip(edges[bins] + np.ceil(offsets) - 1, low, high), low, high))
+        positions = bins + (probability - below) / (above - below)
+        columns.append((np.clip(positions, low, high), low, high))
     return Estimates(*np.array(columns).transpose(1, 2, 0))
 
 
