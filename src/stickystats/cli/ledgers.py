@@ -1,0 +1,94 @@
+"""`site restore` and `cluster reconcile`: a site's ledger against the coordinator's."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.confirmation import YesOption, confirm_action
+
+site_app = typer.Typer()
+cluster_app = typer.Typer()
+
+TimeoutOption = Annotated[
+    float, typer.Option("--timeout", metavar="SECONDS", min=0.1, help="For each call to a site.")
+]
+MAX_LISTED_DRAWS = 10
+
+
+@site_app.command("restore")
+def restore_ledger(
+    site_directory: Annotated[Path, typer.Argument(help="The directory that holds group.toml.")],
+    is_confirmed: YesOption = False,
+    timeout_s: TimeoutOption = 30.0,
+) -> None:
+    """After a rollback or loss of the whole site: show what its ledger lacks, and restore it."""
+    from stickystats.site.reconciliation import compare_ledgers
+    from stickystats.site.restore import RestorePlan
+    from stickystats.site.steward import StewardClient
+
+    with (
+        StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
+        compare_ledgers(client) as comparison,
+    ):
+        plan = RestorePlan(comparison)
+        if not plan.changes:
+            print(f"{client.site_name} lacks nothing that the coordinator has recorded.")
+            return
+        print(f"From the coordinator's history, {client.site_name} will:")
+        print(*(f"  {change}" for change in plan.changes), sep="\n")
+        confirm_action("Restore?", is_confirmed)
+        unbound_datasets = plan.apply(client)
+    print(f"Restored {client.site_name}.")
+    for dataset in unbound_datasets:
+        print(f"The rows of {dataset} were lost: publish its current snapshot again, or a new one.")
+
+
+@cluster_app.command("reconcile")
+def reconcile_ledgers(
+    directory: Annotated[Path, typer.Argument(help="The cluster's directory, or one site's.")],
+    timeout_s: TimeoutOption = 30.0,
+) -> None:
+    """Compare each site's ledger with the coordinator's, draw by draw. Exit 1 on a difference."""
+    from stickystats.runtime.config import GROUP_CONFIG_NAME, load_group_config
+    from stickystats.runtime.rpc import RpcError
+
+    paths = [*directory.glob(GROUP_CONFIG_NAME), *directory.glob(f"*/{GROUP_CONFIG_NAME}")]
+    sites = sorted(path.parent for path in paths if load_group_config(path.parent).role == "site")
+    if not sites:
+        raise ValueError(f"{directory} is neither a site's directory nor contains one")
+    failure_count = 0
+    for site_directory in sites:
+        try:
+            failure_count += not _reconcile_site(site_directory, timeout_s)
+        except RpcError as error:
+            failure_count += 1
+            print(f"{site_directory.name}: not compared: {error}")
+    if failure_count:
+        raise ValueError(f"{failure_count} of {len(sites)} sites do not agree with the coordinator")
+
+
+def _reconcile_site(site_directory: Path, timeout_s: float) -> bool:
+    from itertools import islice
+
+    from stickystats.privacy.amounts import format_amount
+    from stickystats.site.reconciliation import Source, compare_ledgers
+    from stickystats.site.steward import StewardClient
+
+    remedies: dict[Source, str] = {
+        "coordinator": "`site restore` adds them to the site",
+        "site": "the site still enforces its budget",
+    }
+    with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as comparison:
+        name, is_equal = client.site_name, comparison.local.missing_position is None
+        print(f"{name}: {comparison.agreed_count:,} draws agree")
+        for source, remedy in remedies.items():
+            for dataset, (draw_count, cost) in comparison.sum_differences(source).items():
+                is_equal = False
+                print(
+                    f"{name}: {draw_count:,} draws of {dataset}, {comparison.get_unit(dataset)} "
+                    f"{format_amount(cost)}, are charged only at the {source}; {remedy}"
+                )
+            for draw in islice(comparison.iterate_differences(source), MAX_LISTED_DRAWS):
+                print(f"  {draw.draw_id.hex()}  {draw.dataset}  {draw.snapshot!r}  {draw.cost}")
+    return is_equal

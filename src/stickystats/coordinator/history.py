@@ -1,0 +1,86 @@
+"""Answers a site's questions about its own history. No answer names another site's charges."""
+
+from collections.abc import Callable, Iterable, Iterator
+
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.state import Request
+from stickystats.protocol.messages import (
+    ChargedStatistics,
+    DatasetOffer,
+    HistoryPage,
+    HistoryQuery,
+    Position,
+)
+
+MAX_PENDING_QUERIES_PER_SITE = 4
+MAX_PAGE_ENTRIES = 256
+MAX_PAGE_BYTES = 1 << 20  # A page ends with the entry that reaches this size.
+
+# The cursor after an entry, and the entry if it concerns the site.
+_Entries = Iterator[tuple[int, ChargedStatistics | None]]
+
+
+def read_history(
+    machine: CoordinatorMachine,
+    site: str,
+    position: Position | None,
+    query: HistoryQuery,
+    may_be_committed: Callable[[Request], bool],
+) -> HistoryPage:
+    if query.section == "view":
+        views = machine.state.sites[site].datasets
+        offers = {
+            name: _create_offer(machine, name, view.roster_ids)
+            for name, view in views.items()
+            if name in machine.state.datasets
+        }
+        return HistoryPage(position, query.query_id, views=views, offers=offers)
+    entries = (
+        _iterate_catalogue(machine, site, query.cursor)
+        if query.section == "catalogue"
+        else _iterate_open_attempts(machine, site, query.cursor, may_be_committed)
+    )
+    charges, size_bytes, cursor = [], 0, query.cursor
+    for entry_count, (cursor, entry) in enumerate(entries, 1):
+        if entry is not None:
+            charges.append(entry)
+            size_bytes += sum(map(len, entry.definitions))
+        if entry_count >= MAX_PAGE_ENTRIES or size_bytes >= MAX_PAGE_BYTES:
+            return HistoryPage(position, query.query_id, tuple(charges), cursor, is_last=False)
+    return HistoryPage(position, query.query_id, tuple(charges), cursor)
+
+
+def _create_offer(
+    machine: CoordinatorMachine, name: str, roster_ids: Iterable[bytes]
+) -> DatasetOffer:
+    rosters = []
+    for roster_id in roster_ids:
+        try:
+            rosters.append(machine.archive.get_roster(roster_id))
+        except KeyError:
+            continue  # The ids come from the site, so the coordinator may not know them.
+    dataset = machine.state.datasets[name]
+    return DatasetOffer(dataset.unit, tuple(dataset.schemas), tuple(rosters))
+
+
+def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _Entries:
+    for number in range(start, machine.state.catalogue_size):
+        entry = machine.archive.get_catalogue_entry(number)
+        network = machine.archive.get_network(entry.network_snapshot_id)
+        if (snapshot := network.snapshots_by_site.get(site)) is None:
+            yield number + 1, None
+        else:
+            yield number + 1, ChargedStatistics(entry.dataset, snapshot, entry.definitions)
+
+
+def _iterate_open_attempts(
+    machine: CoordinatorMachine, site: str, start: int, may_be_committed: Callable[[Request], bool]
+) -> _Entries:
+    for request in sorted(machine.state.requests.values(), key=lambda request: request.attempt):
+        network = machine.archive.get_network(request.network_snapshot_id)
+        snapshot = network.snapshots_by_site.get(site)
+        if snapshot is not None and request.attempt >= max(start, 1) and may_be_committed(request):
+            entry = ChargedStatistics(
+                request.dataset, snapshot, request.definitions, request.attempt
+            )
+            yield request.attempt + 1, entry

@@ -1,0 +1,76 @@
+"""Relays a steward's history queries to the coordinator, over the site leader's connections."""
+
+import asyncio
+import secrets
+
+import msgspec
+
+from stickystats.protocol.messages import DatasetView, HistoryPage, HistoryQuery, Position, Section
+from stickystats.runtime.rpc import NotLeader
+from stickystats.runtime.transport import Transport
+from stickystats.site.methods import Request, register_method
+from stickystats.site.replica import SiteReplica
+
+QUERY_TIMEOUT_S = 1.5
+ROLLBACK_MESSAGE = (
+    "the site's ledger was rolled back, so it serves no release until `stickystats site restore`"
+)
+
+
+class LocalState(msgspec.Struct):
+    """`missing_position` is the latest position that the site signed and its ledger lacks."""
+
+    missing_position: Position | None
+    views: dict[str, DatasetView]
+    schemas: dict[str, tuple[bytes, ...]]
+    budgets: dict[str, dict[str, str]]
+    is_store_bound: dict[str, bool]  # By dataset: whether the current snapshot has a fingerprint.
+
+
+class GetLocalState(Request[LocalState], frozen=True):
+    coordinator_position: Position | None = None
+
+
+class ReadHistory(Request[HistoryPage], frozen=True):
+    section: Section
+    cursor: int = 0
+
+
+class HistoryServer:
+    def __init__(self, replica: SiteReplica) -> None:
+        self._replica = replica
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, GetLocalState, self._get_local_state)
+        register_method(transport, ReadHistory, self._read_history)
+
+    async def _get_local_state(self, request: GetLocalState) -> LocalState:
+        machine = await self._replica.read_machine()
+        positions = [machine.state.missing_position, request.coordinator_position]
+        missing = [item for item in positions if item and machine.audit.is_missing(item)]
+        datasets = machine.state.datasets
+        return LocalState(
+            max(missing, key=lambda position: position.sequence, default=None),
+            {name: dataset.get_view() for name, dataset in datasets.items()},
+            {name: dataset.schemas for name, dataset in datasets.items()},
+            {name: dataset.get_budget() for name, dataset in datasets.items()},
+            {
+                name: bool(dataset.snapshots[dataset.current_snapshot].fingerprint)
+                for name, dataset in datasets.items()
+                if dataset.current_snapshot is not None
+            },
+        )
+
+    async def _read_history(self, request: ReadHistory) -> HistoryPage:
+        if not self._replica.is_leader:
+            raise NotLeader
+        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor)
+        pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
+        cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
+        try:
+            return await asyncio.wait_for(pages.get(), QUERY_TIMEOUT_S)
+        except TimeoutError:
+            # The client retries after `NotLeader`, which also covers a coordinator election.
+            raise NotLeader(f"the coordinator did not answer in {QUERY_TIMEOUT_S:g} s") from None
+        finally:
+            cancel()

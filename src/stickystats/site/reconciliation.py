@@ -1,0 +1,135 @@
+"""Compares a site's ledger with the coordinator's, draw by draw, on a steward's machine."""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+
+from typing import Literal, NamedTuple
+
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.messages import ChargedStatistics, HistoryPage, Section
+from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.statistic import decode_statistic
+from stickystats.site.history_server import GetLocalState, LocalState, ReadHistory
+from stickystats.site.steward import StewardClient
+
+# Where a draw is charged: "open" is an attempt that the coordinator may have committed.
+Source = Literal["coordinator", "open", "site"]
+
+
+class Difference(NamedTuple):
+    """A draw that only `source` has charged. The site's ledger does not know `statistic_id`."""
+
+    draw_id: bytes
+    source: Source
+    dataset: str
+    snapshot: str
+    statistic_id: bytes
+    cost: str
+
+
+class Comparison:
+    """The differences are kept in `database`, since a lost ledger can have millions of draws."""
+
+    def __init__(self, client: StewardClient, database: sqlite3.Connection) -> None:
+        self._client = client
+        self._database = database
+        self._catalogue_cursor = 0
+        self.agreed_count = 0
+        self.open_attempts: dict[str, list[int]] = {}  # By dataset.
+        self.remote: HistoryPage = client.call_leader(ReadHistory("view"))
+        self.local: LocalState = client.call_leader(GetLocalState(self.remote.position))
+        database.execute(
+            "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, statistic_id, "
+            "cost) WITHOUT ROWID"
+        )
+
+    def compare_ledgers(self) -> None:
+        """Read the coordinator, the site, and then what the coordinator has added since.
+
+        A site charges before the coordinator does, and only while the attempt is open there. So a
+        charge of the first read is in the site's ledger, and a charge in that ledger is in one of
+        the two reads, however many releases are in flight.
+        """
+        database = self._database
+        for draw in self._read_coordinator(self.open_attempts):
+            database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
+        for entry in self._client.read_ledger():
+            if entry.state != "charged":
+                continue
+            draw_id = bytes.fromhex(entry.draw)
+            if not self._remove_draw(draw_id, entry.cost, is_site_only=False):
+                draw = Difference(draw_id, "site", entry.dataset, entry.snapshot, b"", entry.cost)
+                database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
+        for draw in self._read_coordinator({}):
+            self._remove_draw(draw.draw_id, draw.cost, is_site_only=True)
+
+    def iterate_differences(self, *sources: Source) -> Iterator[Difference]:
+        for source in sources:
+            query = "SELECT * FROM draws WHERE source = ? ORDER BY dataset"
+            yield from map(Difference._make, self._database.execute(query, (source,)))
+
+    def sum_differences(self, *sources: Source) -> dict[str, tuple[int, int]]:
+        """Return the draw count and the total cost, by dataset."""
+        totals: dict[str, tuple[int, int]] = {}
+        for draw in self.iterate_differences(*sources):
+            draw_count, cost = totals.get(draw.dataset, (0, 0))
+            totals[draw.dataset] = (draw_count + 1, cost + parse_amount(draw.cost))
+        return totals
+
+    def get_unit(self, dataset: str) -> str:
+        budget = self.local.budgets.get(dataset)
+        return self.remote.offers[dataset].unit if budget is None else budget["unit"]
+
+    def _remove_draw(self, draw_id: bytes, cost: str, is_site_only: bool) -> bool:
+        query = "DELETE FROM draws WHERE draw_id = ? AND cost = ? AND (source = 'site') = ?"
+        row_count = self._database.execute(query, (draw_id, cost, is_site_only)).rowcount
+        self.agreed_count += row_count
+        return row_count > 0
+
+    def _read_coordinator(self, open_attempts: dict[str, list[int]]) -> Iterator[Difference]:
+        # Open attempts come first: one that closes meanwhile is then found in the catalogue.
+        for page in self._read_pages("open", 0):
+            for entry in page.charges:
+                open_attempts.setdefault(entry.dataset, []).append(entry.attempt)
+                yield from self._derive_draws(entry, "open")
+        for page in self._read_pages("catalogue", self._catalogue_cursor):
+            self._catalogue_cursor = page.cursor
+            for entry in page.charges:
+                yield from self._derive_draws(entry, "coordinator")
+
+    def _read_pages(self, section: Section, cursor: int) -> Iterator[HistoryPage]:
+        while True:
+            page = self._client.call_leader(ReadHistory(section, cursor))
+            yield page
+            if page.is_last:
+                return
+            if page.cursor <= cursor:
+                raise ValueError(f"the coordinator's {section} cursor stays at {cursor}")
+            cursor = page.cursor
+
+    def _derive_draws(self, entry: ChargedStatistics, source: Source) -> Iterator[Difference]:
+        # Identity and cost both come from the definition. If the coordinator stated a cost, it
+        # could have an expensive draw restored as charged, for nothing.
+        view = self.local.views.get(entry.dataset) or self.remote.views.get(entry.dataset)
+        if view is None or entry.dataset not in self.local.views.keys() | self.remote.offers.keys():
+            raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
+        is_rho = self.get_unit(entry.dataset) == "rho"
+        for definition in entry.definitions:
+            cost = decode_statistic(definition).cost.convert("rho" if is_rho else "epsilon")
+            if cost is None:
+                raise ValueError(f"the coordinator's history of {entry.dataset!r} has a cost in rho")
+            statistic_id = get_statistic_id(definition)
+            draw_id = get_draw_id(view.lineage, entry.snapshot, statistic_id)
+            yield Difference(
+                draw_id, source, entry.dataset, entry.snapshot, statistic_id, format_amount(cost)
+            )
+
+
+@contextmanager
+def compare_ledgers(client: StewardClient) -> Iterator[Comparison]:
+    # An empty file name is a temporary database, which SQLite deletes itself.
+    with closing(sqlite3.connect("")) as database:
+        comparison = Comparison(client, database)
+        comparison.compare_ledgers()
+        yield comparison

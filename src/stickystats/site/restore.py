@@ -1,0 +1,111 @@
+"""Restores what a rollback of a whole site lost, from the coordinator's history."""
+
+from collections.abc import Iterator
+from itertools import groupby, islice
+
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.messages import DatasetView, Policy
+from stickystats.protocol.roster import get_roster_id
+from stickystats.site import commands
+from stickystats.site.history_server import GetLocalState
+from stickystats.site.reconciliation import Comparison
+from stickystats.site.steward import StewardClient
+
+CHARGES_PER_COMMAND = 1000
+
+
+class RestorePlan:
+    """`changes` describes, one line each, everything that `apply` does."""
+
+    def __init__(self, comparison: Comparison) -> None:
+        self._comparison = comparison
+        self._approvals: list[commands.StewardCommand] = []
+        self._position = comparison.local.missing_position
+        self._views = {name: comparison.remote.views[name] for name in comparison.remote.offers}
+        self.changes: list[str] = []
+        if self._position is not None:
+            for name, view in self._views.items():
+                descriptions = [*self._plan_approvals(name), *self._describe_view(name, view)]
+                self.changes += [f"{name}: {description}" for description in descriptions]
+            self._describe_charges(comparison.sum_differences("open"), "of unfinished releases")
+        self._describe_charges(comparison.sum_differences("coordinator"), "of finished releases")
+        if self._position is not None:
+            self.changes.append(f"serve again, after ledger sequence {self._position.sequence}")
+
+    def apply(self, client: StewardClient) -> list[str]:
+        """Return the datasets whose current snapshot must be published again.
+
+        The site resumes last, so an interrupted restore leaves it stopped and can be repeated.
+        """
+        for command in (*self._approvals, *self._create_charge_commands()):
+            event_number = client.submit_command(command)
+        if self._position is not None:
+            attempts = self._comparison.open_attempts
+            resume = commands.Resume(self._position, self._views, attempts)
+            event_number = client.submit_command(resume)
+        client.wait_for_coordinator(event_number, "the restored ledger")
+        is_store_bound = client.call_leader(GetLocalState()).is_store_bound
+        return [name for name, is_bound in is_store_bound.items() if not is_bound]
+
+    def _create_charge_commands(self) -> Iterator[commands.RestoreCharges]:
+        # While the site serves, an open attempt that it has not charged is merely in flight.
+        draws = self._comparison.iterate_differences(
+            "coordinator", *(() if self._position is None else ("open",))
+        )
+        for dataset, group in groupby(draws, key=lambda draw: draw.dataset):
+            charges = (
+                commands.RestoredCharge(draw.snapshot, draw.statistic_id, draw.cost)
+                for draw in group
+            )
+            while batch := tuple(islice(charges, CHARGES_PER_COMMAND)):
+                yield commands.RestoreCharges(dataset, batch)
+
+    def _describe_charges(self, totals: dict[str, tuple[int, int]], origin: str) -> None:
+        for name, (draw_count, cost) in totals.items():
+            amount = f"{self._comparison.get_unit(name)} {format_amount(cost)}"
+            self.changes.append(f"{name}: charge {amount} for {draw_count:,} draws {origin}")
+
+    def _plan_approvals(self, name: str) -> Iterator[str]:
+        """Repeat the approvals that the coordinator says the steward gave."""
+        local, offer = self._comparison.local, self._comparison.remote.offers[name]
+        view = self._views[name]
+        pinned_ids = local.views[name].roster_ids if name in local.views else ()
+        rosters = [roster for roster in offer.rosters if get_roster_id(roster) not in pinned_ids]
+        schemas = offer.schemas[: view.schema_count]
+        if name not in local.views:
+            if not rosters:
+                raise ValueError(f"the coordinator has no roster of dataset {name!r} for this site")
+            self._approvals.append(
+                commands.CreateDataset(rosters[0], schemas, offer.unit, view.total)
+            )
+            yield f"join the dataset, with a budget of {offer.unit} {view.total}"
+        elif len(schemas) > len(local.schemas[name]):
+            self._approvals.append(commands.ApproveSchemas(name, schemas))
+            yield f"approve schema version {len(schemas)}"
+        for roster in rosters:
+            self._approvals.append(commands.PinRoster(name, roster))
+            sites = ", ".join(roster.site_names)
+            yield f"approve roster {get_roster_id(roster).hex()} of {sites}"
+
+    def _describe_view(self, name: str, remote: DatasetView) -> Iterator[str]:
+        empty = DatasetView(remote.lineage, remote.total, Policy(), (), None, {})
+        local = self._comparison.local.views.get(name, empty)
+        if parse_amount(remote.total) < parse_amount(local.total):
+            yield f"lower the total from {local.total} to {remote.total}"
+        elif parse_amount(remote.total) > parse_amount(local.total):
+            yield (
+                f"keep the total at {local.total}; it was {remote.total} before the rollback, "
+                "and only `site budget --set` raises it"
+            )
+        for field in Policy.__struct_fields__:
+            old, new = getattr(local.policy, field), getattr(remote.policy, field)
+            if old != new:
+                yield f"change the policy's {field} from {old!r} to {new!r}"
+        for snapshot, view in remote.snapshots.items():
+            known = local.snapshots.get(snapshot)
+            if known is None:
+                yield f"bind snapshot {snapshot!r}" + (", retired" if view.is_retired else "")
+            elif not known.is_retired and (view.is_retired or view.binding != known.binding):
+                yield f"retire snapshot {snapshot!r}"
+        if remote.current_snapshot not in (None, local.current_snapshot):
+            yield f"make snapshot {remote.current_snapshot!r} current"

@@ -1,0 +1,102 @@
+import pytest
+
+from stickystats.coordinator import history
+from stickystats.protocol.messages import Policy
+from stickystats.site import commands
+from stickystats.site.steward import StewardClient
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.recovery import (
+    roll_back_group,
+    run_load,
+    save_group,
+    start_ages_network,
+    wait_until_stopped,
+)
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    return start_ages_network(create_network, tmp_path, coordinator_count=1)
+
+
+def set_policy(network, site, policy):
+    with StewardClient(network.directory / site) as client:
+        event_number = client.submit_command(commands.SetPolicy(network.dataset, policy))
+        client.wait_for_coordinator(event_number, "the policy")
+
+
+def test_rolled_back_site_stops_until_its_steward_restores_it(network):
+    site_directory = network.directory / "site-01"
+    ages.request_new_counts(network)
+    disks = save_group(network, "site-01")
+    statistic = ages.create_new_count()
+    ages.get_counts(network.request_release([statistic]))
+    run_command("site", "budget", site_directory, "--dataset", "people", "--set", "epsilon=900000")
+    set_policy(network, "site-01", Policy(forbidden_columns=("age",)))
+    ages.publish_rows(network, "site-01", "s2", 15)
+    ages.request_new_counts(network)
+    budgets = ages.get_settled_budgets(network)
+
+    roll_back_group(network, disks)
+    wait_until_stopped(network, "site-01")
+    assert network.request_release([statistic], wait_s=0.2).status == 202
+    assert "site restore" in run_command("site", "ledger", site_directory).stderr
+    reconciliation = run_command("cluster", "reconcile", network.directory, check=False)
+    assert reconciliation.returncode == 1
+    assert "site-01: 2 draws of people" in reconciliation.stdout
+
+    unconfirmed = run_command("site", "restore", site_directory, check=False)
+    assert unconfirmed.returncode == 1
+    for change in ("for 2 draws", "total from 100000000 to 900000", "('age',)", "snapshot 's2'"):
+        assert change in unconfirmed.stdout
+    assert network.get_budget("site-01") != budgets["site-01"]
+
+    restore = run_command("site", "restore", site_directory, "--yes")
+    assert "publish its current snapshot again" in restore.stdout
+    assert ages.get_settled_budgets(network) == budgets
+    with pytest.raises(Exception, match="bound to other rows"):
+        ages.publish_rows(network, "site-01", "s2", 16)
+    ages.publish_rows(network, "site-01", "s2", 15)
+    assert ages.request_new_counts(network) == {"site-01": ("s2", 15), "site-02": ("s1", 20)}
+    assert "site-01: 4 draws agree" in run_command("cluster", "reconcile", site_directory).stdout
+    assert "lacks nothing" in run_command("site", "restore", site_directory).stdout
+
+
+def test_site_that_lost_every_disk_restores_a_history_of_several_pages(network):
+    with run_load(network, thread_count=8) as releases:
+        wait_until(lambda: len(releases) > history.MAX_PAGE_ENTRIES)
+        assert run_command("cluster", "reconcile", network.directory).stdout.count("agree") == 2
+    ledger = network.get_ledger("site-02")
+    names = network.get_names("site-02")
+    network.kill_node(*names)
+    for name in names:
+        network.wipe_node(name)
+    network.start_all()
+    run_command("site", "restore", network.directory / "site-02", "--yes")
+    assert network.get_ledger("site-02") == ledger
+    ages.publish_rows(network, "site-02", "s1", 20)
+    assert ages.request_new_counts(network)["site-02"] == ("s1", 20)
+    run_command("cluster", "reconcile", network.directory)
+
+
+def test_open_attempt_keeps_its_restored_charge_when_it_is_refused(network):
+    """After a coordinator restart, nobody knows whether an open attempt had been committed."""
+    disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    charged = int(network.get_budget("site-01")["charged"])
+    network.kill_node(*disks)
+    statistic = ages.create_new_count()
+    release_id = network.request_release([statistic], wait_s=0).json()["id"]
+    set_policy(network, "site-02", Policy(is_paused=True))
+    network.kill_node("coordinator-r1")
+    network.start_node("coordinator-r1")
+    roll_back_group(network, disks)
+
+    restore = run_command("site", "restore", network.directory / "site-01", "--yes")
+    assert "1 draws of unfinished releases" in restore.stdout
+    ages.assert_refused(network.get_release(release_id), "site_policy", ["site-02"])
+    budgets = ages.get_settled_budgets(network)
+    assert budgets["site-01"]["charged"] == str(charged + int(statistic["epsilon"]))
+    assert budgets["site-02"]["charged"] == str(charged)
+    run_command("cluster", "reconcile", network.directory)
