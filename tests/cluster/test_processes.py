@@ -1,6 +1,7 @@
 """The `cluster`, `node` and `demo` commands, on real processes."""
 
 import json
+import shutil
 import signal
 import socket
 import subprocess
@@ -82,6 +83,17 @@ def test_up_reports_a_port_in_use(directory):
         result = run_command("cluster", "up", directory, check=False)
     assert result.returncode == 1
     assert "site-01-r1 exited with status 1" in result.stderr
+    assert "Address already in use" in result.stderr
+
+
+def test_up_fails_in_a_copy_of_a_running_cluster(directory, tmp_path_factory):
+    copy = shutil.copytree(directory, tmp_path_factory.mktemp("copy") / "cluster")
+    run_command("cluster", "up", directory)
+    try:
+        result = run_command("cluster", "up", copy, check=False)
+    finally:
+        stop_cluster(copy)
+    assert result.returncode == 1
     assert "Address already in use" in result.stderr
 
 

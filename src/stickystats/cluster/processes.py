@@ -108,7 +108,7 @@ async def _start_nodes(
 ) -> list[str]:
     deadline = time.monotonic() + timeout_s
     started: dict[str, subprocess.Popen[bytes]] = {}
-    selected_names = {node.name for node in selected}
+    config_paths = {node.name: node.config_path for node in selected}
     _reap_children()
     async with StatusClient() as client:
         while True:
@@ -123,8 +123,8 @@ async def _start_nodes(
             reasons = [
                 f"{status.name} does not respond"
                 for status in statuses
-                if status.state == "down" and status.name in selected_names
-                if not (status.pid and is_paused(status.pid))
+                if status.name in config_paths
+                if not _is_started(status, config_paths[status.name])
             ]
             if all_nodes and not reasons:
                 reasons = await client.find_unready_reasons(all_nodes, statuses)
@@ -134,6 +134,13 @@ async def _start_nodes(
                 summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
                 raise ClusterError(f"the cluster is not ready after {timeout_s:g} s: {summary}")
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(statuses) / 20))
+
+
+def _is_started(status: NodeStatus, config_path: Path) -> bool:
+    # In a copy of a running cluster's directory, the original's replicas answer at every address.
+    if status.pid is None or status.pid != get_node_pid(config_path):
+        return False
+    return status.state != "down" or is_paused(status.pid)
 
 
 def _spawn_node(node: Node) -> subprocess.Popen[bytes]:
