@@ -166,6 +166,11 @@ def test_invalid_null_does_not_apply_to_a_column_that_is_not_nullable(tmp_path):
         load_column(tmp_path, 'type = "integer", min = 0, max = 1', ["2"], invalid="null")
 
 
+def test_numeric_categories_accept_a_zero_fraction(tmp_path):
+    declaration = 'type = "category", values = ["1", "10", "2", "2.0"]'
+    assert load_column(tmp_path, declaration, ["1.0", "10.00", "2", "2.0"]) == [0, 1, 2, 3]
+
+
 def test_booleans_and_categories_ignore_case(tmp_path):
     assert load_column(tmp_path, 'type = "boolean"', ["Yes", "NO", " TRUE", "0"]) == [1, 0, 1, 0]
     declaration = 'type = "category", values = ["None", "Most"], nullable = true'

@@ -1,6 +1,7 @@
 """Parsing one value of a column from text into units."""
 
 import difflib
+import re
 from collections.abc import Iterable
 from fractions import Fraction
 
@@ -72,7 +73,8 @@ class ValueParser:
         return format_units(units, self.column.type, self.column.scale)
 
     def _parse_category(self, text: str) -> int:
-        folded = text.casefold()
+        # pandas writes a column of integers with nulls as 1.0, 2.0.
+        folded = re.sub(r"^(-?[0-9]+)\.0+$", r"\1", text).casefold()
         matches = [value for value in self._categories if value.casefold() == folded]
         if len(matches) == 1:
             return self._categories[matches[0]]
