@@ -1,0 +1,216 @@
+"""Analysts: they use a coordinator replica as the HTTP API does, and check what they get."""
+
+from dataclasses import dataclass
+
+from stickystats.coordinator.archive import Redirect, Saved
+from stickystats.coordinator.state import Request
+from tests.simulation.fixtures import WORKLOAD_QUERIES, create_admit_command
+from tests.simulation.model import is_allowed
+from tests.simulation.scheduler import require
+
+ANALYST_NAMES = ("ana", "ben", "cho")
+
+
+@dataclass(eq=False)
+class Submission:
+    command: object
+    queries: list
+    started_ms: float
+    is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
+    is_redirected: bool = False
+    release_id: bytes | None = None  # Set once the analyst has the document.
+    refusal: object = None
+
+
+class Analysts:
+    def __init__(self, world):
+        self._world, self._random, self._model = world, world.random, world.model
+        self._queries = WORKLOAD_QUERIES[: world.profile.query_count]
+        self._submissions = []
+        self._ids_by_key = {}
+
+    def run_workload(self):
+        world, profile, random = self._world, self._world.profile, self._random
+        interval_ms = profile.duration_ms * (profile.burst_size + 1) / 2 / profile.request_count
+        while world.is_faulty:
+            for _ in range(random.randint(1, profile.burst_size)):
+                world.start_work(self.request_release(*self._draw_request()))
+            yield random.expovariate(1 / interval_ms)
+
+    def _draw_request(self):
+        random = self._random
+        analyst = random.choice(ANALYST_NAMES)
+        queries = random.choices(self._queries, k=random.choice([1, 1, 1, 2, 3]))
+        key = f"key-{random.randrange(20)}" if random.random() < 0.25 else None
+        pinned_id = None
+        if self._submissions and random.random() < 0.25:
+            earlier = random.choice(self._submissions[-4:])
+            queries = earlier.queries
+            if random.random() < 0.5:
+                analyst, key = earlier.command.analyst, earlier.command.idempotency_key
+        if self._model.releases and random.random() < 0.2:
+            *_, pinned_id = random.choice(list(self._model.releases.values()))
+        return analyst, queries, pinned_id, key
+
+    def request_release(self, analyst, queries, pinned_id=None, key=None):
+        world = self._world
+        command = create_admit_command(analyst, queries, pinned_id, key)
+        submission = Submission(command, queries, world.scheduler.now_ms)
+        self._submissions.append(submission)
+        while True:
+            node = self._random.choice(world.coordinator.nodes)
+            replica = node.replica
+            outcome = yield node.request(lambda app, resolve: app.submit(command, resolve))
+            if outcome is not None:
+                break
+            submission.is_ambiguous |= replica is not None
+            if submission.is_ambiguous and self._random.random() < 0.5:
+                world.counters["request abandoned"] += 1
+                return submission
+            yield 100
+        submission.refusal = outcome.refusal
+        if outcome.refusal is None:
+            known_replica = replica if self._random.random() < 0.8 else None
+            yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
+        if submission.refusal is not None:
+            self._check_refusal(submission)
+            return submission
+        self._check_release(submission)
+        if world.is_faulty and self._random.random() < 0.3:
+            yield self._random.uniform(0, 1000)
+            release_id, submission.release_id = submission.release_id, None
+            yield from self._fetch_release(submission, release_id, node, None)
+            require(submission.release_id == release_id, "P2: a saved release did not read back")
+            world.counters["release read again"] += 1
+        return submission
+
+    def _fetch_release(self, submission, release_id, node, known_replica):
+        """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
+
+        def read_release(coordinator, resolve, release_id=release_id):
+            release = coordinator.machine.get_release(release_id)
+            require(release is not None, "P7: an accepted request is unknown")
+            if isinstance(release, Request):
+                coordinator.watch_release(
+                    release_id, lambda: read_release(coordinator, resolve, release_id)
+                )
+            elif isinstance(release, Redirect):
+                submission.is_redirected = True
+                self._world.counters["release redirected"] += 1
+                read_release(coordinator, resolve, release.release_id)
+            elif isinstance(release, Saved):
+                resolve((release_id, coordinator.machine.archive.get_document(release)))
+            else:
+                resolve((None, release.refusal))
+
+        def read_after_barrier(coordinator, resolve):
+            node.replica.request_read(lambda: read_release(coordinator, resolve))
+
+        result = None
+        if known_replica is not None and node.replica is known_replica:
+            result = yield node.request(read_release)
+        while result is None:
+            yield 20
+            node = self._random.choice(self._world.coordinator.nodes)
+            result = yield node.request(read_after_barrier)
+        submission.release_id, content = result
+        if submission.release_id is None:
+            submission.refusal = content
+        else:
+            _, expected, _ = self._model.releases.get(submission.release_id, (None, None, None))
+            require(content == expected, "P2: a read returned other bytes than were published")
+
+    def _check_release(self, submission):
+        model, command, release_id = self._model, submission.command, submission.release_id
+        attempt, _, network_id = model.releases[release_id]
+        require(attempt.call.definitions == command.definitions, "P3: got another release")
+        self._world.counters["request shared an attempt"] += (
+            attempt.call.analyst != command.analyst
+            and not attempt.started_ms < submission.started_ms
+        )
+        if command.idempotency_key is not None:
+            key = (command.analyst, command.idempotency_key)
+            first_id = self._ids_by_key.setdefault(key, release_id)
+            # A refusal releases the key, and another analyst's request may then succeed.
+            is_stable = first_id == release_id or {first_id, release_id} & model.refused_ids
+            require(is_stable or model.superseded_numbers, f"P3: the key {key} gave two releases")
+        if submission.is_redirected or model.superseded_numbers:
+            return
+        if command.network_snapshot_id is not None:
+            self._world.counters["release pinned"] += 1
+            is_pinned = network_id == command.network_snapshot_id or len(model.rosters) > 1
+            require(is_pinned, "P8: the release is not on the pinned snapshot")
+        elif command.idempotency_key is None:
+            for name, snapshot in attempt.snapshots.items():
+                site = model.sites[name]
+                current = site.snapshot.get_possible_values(
+                    submission.started_ms, "acknowledged_ms"
+                )
+                is_current = snapshot in current or site.is_rolled_back
+                require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
+
+    def _check_refusal(self, submission):
+        """A refusal needs a cause. With no overspending, exactly k of competing requests succeed."""
+        model, refusal, command = self._model, submission.refusal, submission.command
+        self._world.counters[f"refusal: {refusal.code}"] += 1
+        sites = [model.sites[name] for name in refusal.sites]
+        if any(site.is_rolled_back for site in sites):
+            return
+        # The request may share the attempt, and so the refusal, of any equal request.
+        equals = [s for s in self._submissions if s.command.definitions == command.definitions]
+        match refusal.code:
+            case "budget_exceeded":
+                has_cause = any(self._is_over_budget(site, equals[0]) for site in sites)
+            case "quota_exceeded":
+                has_cause = any(map(self._is_over_quota, equals))
+            case "data_drift":
+                has_cause = any(self._has_drifted(site) for site in sites)
+            case "snapshot_retired":
+                has_cause = len(model.rosters) > 1 or any(
+                    setting.latest for site in sites for setting in site.is_retired.values()
+                )
+            case "site_policy":
+                has_cause = model.conflicted_numbers or any(
+                    policy.period_cap or not is_allowed(policy, query, model.unit)
+                    for site in sites
+                    for policy in site.policy.get_possible_values(equals[0].started_ms)
+                    for query in submission.queries
+                )
+            case "idempotency_conflict":
+                has_cause = any(
+                    other.command != command
+                    and other.command.idempotency_key == command.idempotency_key
+                    for other in self._submissions
+                )
+            case _:
+                has_cause = False
+        require(has_cause, f"P4: a request was refused without cause: {refusal}")
+
+    def _has_drifted(self, site):
+        return any(change.value for change in site.is_drifted.changes)
+
+    def _is_over_budget(self, site, submission):
+        totals = site.total.get_possible_values(submission.started_ms, "acknowledged_ms")
+        if len(totals) > 1 or self._model.has_replaced_site:
+            return True  # The site may refuse what was admitted under another total or roster.
+        charged = site.sent_draws | site.recorded_draws
+        return any(
+            site.get_cost(charged | {(change.value, q.definition) for q in submission.queries})
+            > totals[0]
+            for change in site.snapshot.changes
+        )
+
+    def _is_over_quota(self, submission):
+        model, analyst = self._model, submission.command.analyst
+        queries = {query.definition: query for query in submission.queries}.values()
+        cost = sum(query.get_cost(model.unit) for query in queries)
+        quota = model.quotas.get(analyst)
+        return quota is not None and model.quota_charges[analyst] + cost > quota
+
+    def check_releases_were_requested(self):
+        """A duplicated admission would charge for a release that no analyst waits for."""
+        received_ids = {submission.release_id for submission in self._submissions}
+        ambiguous = {s.command.definitions for s in self._submissions if s.is_ambiguous}
+        for release_id, (attempt, *_) in self._model.releases.items():
+            is_requested = release_id in received_ids or attempt.call.definitions in ambiguous
+            require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

@@ -1,0 +1,159 @@
+"""The simulated dataset: a schema, a catalogue of statistics, tiny tables and genesis commands."""
+
+from collections.abc import Callable
+from decimal import Decimal
+from functools import cache
+from hashlib import sha256
+from typing import NamedTuple
+
+import numpy as np
+
+from stickystats.coordinator import commands as coordinator_commands
+from stickystats.privacy.noise import sample_noise
+from stickystats.protocol.keys import get_member
+from stickystats.protocol.roster import Roster
+from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.schema import encode_schema, parse_schema
+from stickystats.query.statistic import Statistic, encode_statistic
+from stickystats.site import commands as site_commands
+from stickystats.store.sources import SourceFile
+from tests.support.documents import create_site_keys
+from tests.support.strategies import canonicalize_statistic
+
+DATASET = "patients"
+LINEAGE = bytes(range(32))
+ADMINISTRATOR = "administrator"
+SCHEMA = parse_schema("""
+dataset = "patients"
+key = "id"
+columns.age = { type = "integer", min = 0, max = 120 }
+columns.smoker = { type = "boolean" }
+""")
+ENCODED_SCHEMA = encode_schema(SCHEMA)
+
+
+class Query(NamedTuple):
+    """A statistic with an evaluator and a cost that do not go through its canonical form."""
+
+    statistic: Statistic
+    definition: bytes
+    epsilon: Decimal
+    uses_smoker: bool
+    evaluate: Callable
+
+    def get_cost(self, unit):
+        return self.epsilon if unit == "epsilon" else self.epsilon**2 / 2
+
+
+def create_query(minimum_age, epsilon="0.1", kind="count"):
+    def evaluate(rows):
+        selected = [(age, is_smoker) for age, is_smoker in rows if age >= minimum_age]
+        if kind == "histogram":
+            return [sum(is_smoker == cell for _, is_smoker in selected) for cell in (False, True)]
+        if kind == "mean":
+            return [sum(age for age, _ in selected), sum(120 - age for age, _ in selected)]
+        return [len(selected)]
+
+    fields = {"kind": kind, "where": f"age >= {minimum_age}", "epsilon": epsilon} | {
+        "count": {},
+        "histogram": {"by": [{"column": "smoker"}]},
+        "mean": {"column": "age", "lower": 0, "upper": 120},
+    }[kind]
+    statistic = canonicalize_statistic(fields, SCHEMA)
+    definition = encode_statistic(statistic)
+    return Query(statistic, definition, Decimal(epsilon), kind == "histogram", evaluate)
+
+
+WORKLOAD_QUERIES = [
+    create_query(age, "0.2" if age % 5 == 4 else "0.1", kind)
+    for age, kind in enumerate(["count", "histogram", "count", "count", "mean", "count"] * 6, 1)
+]
+# Equal in cost and never part of the workload, so each is a new draw after the faults stop.
+PROBE_QUERIES = [create_query(age) for age in range(60, 68)]
+QUERIES = {query.definition: query for query in WORKLOAD_QUERIES + PROBE_QUERIES}
+_QUERIES_BY_STATISTIC = {query.statistic: query for query in QUERIES.values()}
+
+get_site_keys = cache(create_site_keys)
+
+
+@cache
+def get_site_member(name):
+    return get_member(name, get_site_keys(name))
+
+
+def get_fingerprint(site, snapshot):
+    return sha256(f"{site}/{snapshot}".encode()).digest()
+
+
+class Table:
+    """Replaces a store. The rows, (age, smoker), are a function of the fingerprint."""
+
+    def __init__(self, fingerprint):
+        self.rows = [(byte % 121, byte > 180) for byte in fingerprint]
+
+    def evaluate(self, statistics):
+        queries = map(_QUERIES_BY_STATISTIC.get, statistics)
+        return [np.array(query.evaluate(self.rows), np.int64) for query in queries]
+
+
+@cache
+def get_expected_values(site, snapshot, definition):
+    """Return the one draw that exists for this identity: the true values plus the keyed noise."""
+    query, fingerprint = QUERIES[definition], get_fingerprint(site, snapshot)
+    true_values = query.evaluate(Table(fingerprint).rows)
+    noise = sample_noise(
+        get_site_keys(site).noise_key,
+        get_draw_id(LINEAGE, snapshot, get_statistic_id(definition)),
+        fingerprint,
+        query.statistic.cost,
+        query.statistic.sensitivity,
+        len(true_values),
+    )
+    return (noise + true_values).astype("<i8").tobytes()
+
+
+def create_roster(site_names, version=1):
+    return Roster(DATASET, LINEAGE, version, tuple(map(get_site_member, sorted(site_names))))
+
+
+def create_publish_command(site, snapshot, retire_previous=False):
+    """The path of the snapshot's one source file is the snapshot id."""
+    fingerprint, sources = get_fingerprint(site, snapshot), (SourceFile(snapshot, 0, b""),)
+    return site_commands.PublishSnapshot(
+        DATASET, snapshot, None, 1, fingerprint, sources, retire_previous
+    )
+
+
+def create_join_commands(site, roster, unit, total):
+    return (
+        site_commands.CreateDataset(roster, (ENCODED_SCHEMA,), unit, f"{total:f}"),
+        create_publish_command(site, "s0"),
+    )
+
+
+def create_coordinator_genesis(site_names, member_names, unit, quotas):
+    """`quotas` maps each analyst to an amount, or to `None` for no limit."""
+    return (
+        *(
+            coordinator_commands.RegisterSite(get_site_member(name), b"authority")
+            for name in site_names
+        ),
+        coordinator_commands.CreateDataset(LINEAGE, ENCODED_SCHEMA, unit, tuple(member_names)),
+        *(
+            coordinator_commands.CreateAnalyst(
+                name,
+                name.encode(),
+                name == ADMINISTRATOR,
+                {} if quota is None else {DATASET: f"{quota:f}"},
+            )
+            for name, quota in ({ADMINISTRATOR: None} | quotas).items()
+        ),
+    )
+
+
+def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None):
+    definitions = tuple(query.definition for query in queries)
+    costs = tuple(f"epsilon={query.epsilon}" for query in queries)
+    return coordinator_commands.Admit(
+        analyst, DATASET, pinned_id, 1, definitions, costs, "", idempotency_key
+    )

@@ -1,0 +1,159 @@
+"""The production applications on simulated hosts, with the services that surround them."""
+
+from random import Random
+
+from stickystats.coordinator import commands
+from stickystats.coordinator.archive import RefusedRelease
+from stickystats.coordinator.coordinator import Coordinator
+from stickystats.protocol import messages
+from stickystats.protocol.document import assemble_document
+from stickystats.site.jobs import DrawResult
+from stickystats.site.participant import Participant
+from stickystats.site.workers import compute_noisy_values
+from tests.simulation.fixtures import DATASET, Table, get_site_keys
+from tests.simulation.hosts import Group
+
+DRIFT_CHECK_INTERVAL_MS = 300
+
+
+class SiteGroup(Group):
+    def __init__(self, world, name, replica_count, genesis):
+        super().__init__(world, name, replica_count)
+        self._genesis = genesis
+        self._keys = get_site_keys(name)
+        self.changed_sources = set()
+        self.is_added = not genesis
+        self.is_dropped = False
+
+    def create_application(self, node, handle):
+        world = self.world
+
+        def start_job(job):
+            delay_ms = world.profile.scan_ms * world.random.random()
+            node.call_later(delay_ms, self._run_draw_job, node, job)
+
+        return Participant(
+            handle,
+            self.name,
+            node.name,
+            self._keys,
+            self._genesis,
+            start_job,
+            node.get_wall_clock_ms,
+            world.profile.failure_rate,
+            Random(world.random.random()),
+        )
+
+    def _check_sources(self, node, sources):
+        if not sources or (self.world.profile.hides_sources and node is not self.nodes[0]):
+            return None
+        return sources[0].path in self.changed_sources
+
+    def _run_draw_job(self, node, job):
+        world = self.world
+        is_drifted = self._check_sources(node, job.sources)
+        if is_drifted or world.random.random() < world.profile.failure_rate:
+            values = "retry"
+        else:
+            values = compute_noisy_values(Table(job.fingerprint), job, self._keys.noise_key)
+        result = DrawResult(is_drifted, values)
+        node.call_later(world.random.random(), node.application.finish_job, job, result)
+
+    def monitor_sources(self):
+        """The background drift check of every replica."""
+        while True:
+            for node in self.nodes:
+                dataset = node.replica and node.application.machine.state.datasets.get(DATASET)
+                if not dataset:
+                    continue
+                if dataset.drifted_hosts:
+                    self.world.model.sites[self.name].confirm_first_drift()
+                is_drifted = self._check_sources(node, dataset.sources)
+                if is_drifted is not None and is_drifted != (node.name in dataset.drifted_hosts):
+                    report = node.application.report_source_check
+                    node.call(report, DATASET, dataset.source_version, is_drifted)
+            yield DRIFT_CHECK_INTERVAL_MS
+
+    def inspect_message(self, node, peer, payload):
+        message, world = messages.decode_site_message(payload), self.world
+        for reply in message.replies if isinstance(message, messages.Replies) else ():
+            world.model.check_reply(self.name, reply)
+            is_yes = isinstance(reply, messages.Vote) and reply.refusal is None
+            if is_yes and world.is_faulty and world.random.random() < world.profile.conflict_rate:
+                self._send_conflicting_calls(node, peer, reply.attempt)
+
+    def _send_conflicting_calls(self, node, peer, attempt):
+        """Act as a cheating coordinator that asks for both the values and the refund."""
+        calls = [messages.Commit(DATASET, attempt), messages.Abort(DATASET, attempt)]
+        self.world.random.shuffle(calls)
+        self.world.model.record_conflict(attempt)
+        payload = messages.encode(messages.Calls(None, calls))
+        node.call_later(0.1, node.application.receive, peer, payload)
+
+
+class ObservedCoordinator(Coordinator):
+    model = None
+
+    def on_closed(self, request):
+        super().on_closed(request)
+        if isinstance(self.machine.archive.get_release(request.release_id), RefusedRelease):
+            self.model.refused_ids.add(request.release_id)
+
+
+class CoordinatorGroup(Group):
+    def __init__(self, world, replica_count, genesis):
+        super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
+        self._genesis = genesis
+
+    def create_application(self, node, handle):
+        world = self.world
+
+        def start_assembly(attempt, job):
+            node.call_later(5 * world.random.random(), self._run_assembly, node, attempt, job)
+
+        origin = world.random.randbytes(16)
+        coordinator = ObservedCoordinator(
+            handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
+        )
+        coordinator.model = world.model
+        return coordinator
+
+    def _run_assembly(self, node, attempt, job):
+        world = self.world
+        if world.is_faulty and world.random.random() < world.profile.failure_rate / 2:
+            world.counters["assembly failed"] += 1
+            node.application.fail_assembly(attempt)
+        else:
+            node.application.finish_assembly(attempt, assemble_document(job))
+
+    def inspect_message(self, node, peer, payload):
+        message = messages.decode_coordinator_message(payload)
+        for call in message.calls if isinstance(message, messages.Calls) else ():
+            self.world.model.check_call(call)
+
+    def inspect_command(self, application, command):
+        entry, model = commands.decode_entry(command), self.world.model
+        state = application.machine.state
+        if not state.is_initialized:
+            return
+        model.members = model.rosters[state.datasets[DATASET].roster_id].site_names
+        self.world.counters["request waiting"] += any(
+            not request.attempt for request in state.requests.values()
+        )
+        if isinstance(entry, commands.Publish):
+            model.check_publish(entry.attempt, entry.document)
+        elif isinstance(entry, commands.Refuse):
+            model.check_refuse(entry.attempt, entry.charged_sites)
+
+    def read_state(self, function):
+        """Return `function(coordinator)`, which is not `None`, after a linearizable read."""
+        while True:
+            node = self.world.random.choice(self.nodes)
+            result = yield node.request(
+                lambda coordinator, resolve, node=node: node.replica.request_read(
+                    lambda: resolve(function(coordinator))
+                )
+            )
+            if result is not None:
+                return result
+            yield 50

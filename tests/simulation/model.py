@@ -1,0 +1,291 @@
+"""An independent model of the promises.
+
+It sees what stewards and analysts do, every message between groups, and the order in which the
+coordinator's log closes attempts. It shares no budget, quota or policy logic with the product.
+"""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass, field
+from decimal import Decimal
+from math import inf
+
+import numpy as np
+
+from stickystats.protocol import messages
+from stickystats.protocol.document import expand_document
+from stickystats.protocol.roster import get_roster_id
+from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_release
+from tests.simulation.fixtures import QUERIES, get_expected_values
+from tests.simulation.scheduler import require
+
+
+@dataclass
+class Change:
+    value: object
+    submitted_ms: float
+    applied_ms: float = inf  # When the site confirmed it.
+    acknowledged_ms: float = inf  # When the coordinator confirmed it.
+
+
+class Setting:
+    """A value that a steward changes. While a change is in progress, both values are possible."""
+
+    def __init__(self, value):
+        self.changes = [Change(value, -inf, -inf, -inf)]
+
+    @property
+    def latest(self):
+        return self.changes[-1].value
+
+    def get_possible_values(self, start_ms, confirmation="applied_ms"):
+        """Return every value that may have been in effect at some time since `start_ms`."""
+        values = []
+        for change in reversed(self.changes):
+            values.append(change.value)
+            if getattr(change, confirmation) < start_ms:
+                break
+        return values
+
+
+class SiteModel:
+    """A draw is a (snapshot id, definition) pair."""
+
+    def __init__(self, scheduler, unit, total, policy):
+        self._scheduler = scheduler
+        self.unit = unit
+        self.total = Setting(total)
+        self.policy = Setting(policy)
+        self.snapshot = Setting("s0")
+        self.is_drifted = Setting(False)
+        self.is_retired = defaultdict(lambda: Setting(False))
+        self.sent_draws = set()  # Their sealed values left the site.
+        self.recorded_draws = set()  # The coordinator's log charged them.
+        # After a rollback any earlier setting may return, and any vote may be forgotten.
+        self.is_rolled_back = False
+
+    def get_cost(self, draws):
+        return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
+
+    def confirm_first_drift(self):
+        """A replica holds the drift in its state. A later drift can race with a stale report."""
+        changes = self.is_drifted.changes
+        if [change.value for change in changes].count(True) == 1 and changes[-1].value:
+            changes[-1].applied_ms = min(changes[-1].applied_ms, self._scheduler.now_ms)
+
+
+@dataclass
+class AttemptModel:
+    call: messages.Prepare
+    snapshots: dict  # By site, in roster order.
+    started_ms: float  # Of the first attempt that it supersedes, if there is one.
+    has_added_site: bool  # It has a site that an attempt which it supersedes lacked.
+    votes: dict = field(default_factory=lambda: defaultdict(set))  # Vote -> sites.
+    outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
+    is_closed: bool = False
+
+    def get_draws(self, site):
+        return {(self.snapshots[site], definition) for definition in self.call.definitions}
+
+    def get_values(self, site):
+        snapshot, definitions = self.snapshots[site], self.call.definitions
+        return b"".join(get_expected_values(site, snapshot, item) for item in definitions)
+
+
+def is_allowed(policy, query, unit):
+    return not (
+        policy.is_paused
+        or (query.uses_smoker and "smoker" in policy.forbidden_columns)
+        or (policy.statistic_cap and query.get_cost(unit) > Decimal(policy.statistic_cap))
+    )
+
+
+class Model:
+    def __init__(self, scheduler, counters, unit, quotas):
+        self._scheduler, self._counters = scheduler, counters
+        self.members = []  # The active roster, as of the last entry of the coordinator's log.
+        self.unit = unit
+        self.quotas = quotas
+        self.sites = {}
+        self.rosters = {}
+        self.attempts = {}
+        self.releases = {}  # Release id -> (attempt, stored document, network snapshot id).
+        self.refused_ids = set()
+        self.quota_charges = defaultdict(Decimal)
+        self.has_replaced_site = False
+        self.conflicted_numbers = set()
+        self.superseded_numbers = set()
+        self._replies = defaultdict(dict)  # Release id -> site -> sealed reply.
+        self._latest_replies = {}
+
+    def add_roster(self, roster):
+        self.rosters[get_roster_id(roster)] = roster
+
+    def record_conflict(self, number):
+        self._counters["conflicting calls"] += 1
+        self.conflicted_numbers.add(number)
+
+    def check_call(self, call):
+        if isinstance(call, messages.Prepare):
+            return self._record_prepare(call)
+        attempt = self.attempts[call.attempt]
+        if isinstance(call, messages.Commit):
+            is_unanimous = attempt.votes[True] == attempt.snapshots.keys()
+            require(is_unanimous, f"P6: commit of attempt {call.attempt} without every yes")
+        else:
+            require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
+
+    def _record_prepare(self, call):
+        if (attempt := self.attempts.get(call.attempt)) is not None:
+            is_same = attempt.call.release_id == call.release_id
+            return require(is_same, f"P3: attempt {call.attempt} names two releases")
+        network = messages.decode_network_snapshot(call.network_snapshot)
+        site_names = self.rosters[network.roster_id].site_names
+        predecessors = [self.attempts[n] for n in call.supersedes if n in self.attempts]
+        has_added_site = any(set(site_names) - other.snapshots.keys() for other in predecessors)
+        self.attempts[call.attempt] = AttemptModel(
+            call,
+            dict(zip(site_names, network.snapshots, strict=True)),
+            min((other.started_ms for other in predecessors), default=self._scheduler.now_ms),
+            has_added_site,
+        )
+        self.superseded_numbers.update(call.supersedes)
+        self._counters["attempt superseded"] += bool(predecessors)
+        self._counters["attempt superseded after a commit"] += any(
+            True in other.outcomes.values() for other in predecessors
+        )
+
+    def check_reply(self, site, reply):
+        attempt = self.attempts[reply.attempt]
+        self._counters[f"reply: {type(reply).__name__}"] += 1
+        if isinstance(reply, messages.Vote):
+            is_yes = reply.refusal is None
+            if is_yes and not self.sites[site].is_rolled_back:
+                self._check_yes_vote(site, attempt)
+            attempt.votes[is_yes].add(site)
+        elif isinstance(reply, messages.Committed):
+            self._check_outcome(site, attempt, True)
+            self._check_budget(site, attempt)
+            self._check_sealed_reply(site, attempt, reply.sealed)
+        elif isinstance(reply, messages.Aborted) and not reply.is_charged:
+            self._check_outcome(site, attempt, False)
+
+    def _check_yes_vote(self, name, attempt):
+        site, start_ms = self.sites[name], attempt.started_ms
+        if name in attempt.votes[True]:
+            return
+        context = f"{name} voted yes on attempt {attempt.call.attempt}"
+        is_aborted = attempt.call.attempt in self.superseded_numbers | self.conflicted_numbers
+        require(is_aborted or name not in attempt.votes[False], f"P4: {context} after its no")
+        require(False in site.is_drifted.get_possible_values(start_ms), f"P5: {context} in drift")
+        is_retired = site.is_retired[attempt.snapshots[name]].get_possible_values(start_ms)
+        require(False in is_retired, f"P8: {context}, whose snapshot is retired")
+        queries = [QUERIES[definition] for definition in attempt.call.definitions]
+        is_permitted = any(
+            all(is_allowed(policy, query, self.unit) for query in queries)
+            for policy in site.policy.get_possible_values(start_ms)
+        )
+        require(is_permitted, f"P8: {context}, against its policy")
+
+    def _check_outcome(self, site, attempt, is_committed):
+        is_final = attempt.outcomes.setdefault(site, is_committed) == is_committed
+        # A site forgets a closed attempt, and then acknowledges any late abort of it.
+        is_forgotten = attempt.is_closed or attempt.call.attempt in self.superseded_numbers
+        require(
+            is_final or is_forgotten or self.sites[site].is_rolled_back,
+            f"P4: {site} both committed and aborted attempt {attempt.call.attempt}",
+        )
+
+    def _check_budget(self, name, attempt):
+        site = self.sites[name]
+        draws = attempt.get_draws(name)
+        self._counters["draw shared"] += name not in self._replies[attempt.call.release_id] and (
+            not draws.isdisjoint(site.sent_draws)
+        )
+        site.sent_draws |= draws
+        if not site.is_rolled_back:
+            total = max(site.total.get_possible_values(self._scheduler.now_ms))
+            cost = site.get_cost(site.sent_draws)
+            require(cost <= total, f"P4: values of cost {cost} left {name}, whose total is {total}")
+
+    def _check_sealed_reply(self, site, attempt, sealed):
+        """Try to open every reply of this release that any coordinator can have received."""
+        release_id, site_names = attempt.call.release_id, list(attempt.snapshots)
+        replies = self._replies[release_id]
+        if site in replies:
+            return require(replies[site] == sealed, f"P3: {site} sent two replies for one release")
+        replies[site] = sealed
+        is_plaintext = attempt.get_values(site) in get_ciphertext(sealed, len(site_names))
+        require(not is_plaintext, f"P1: the reply of {site} holds its values in plaintext")
+        if len(replies) < len(site_names):
+            self._counters["partial opening tried"] += 1
+            opened = open_partial_release(site_names, release_id, replies, self._latest_replies)
+            require(not opened, f"P1: {len(replies)} of {len(site_names)} replies opened {opened}")
+        else:
+            for name in site_names:
+                values = decrypt_reply(site_names, release_id, name, replies)
+                require(values == attempt.get_values(name), f"P3: {name} sealed another draw")
+        self._latest_replies[site] = sealed
+
+    def _close_attempt(self, number):
+        """Return the attempt, or `None` if the log has already closed or superseded it."""
+        attempt = self.attempts[number]
+        was_closed, attempt.is_closed = attempt.is_closed, True
+        is_superseded = attempt.snapshots.keys() - self.members
+        return None if was_closed or is_superseded else attempt
+
+    def check_publish(self, number, stored_document):
+        if (attempt := self._close_attempt(number)) is None:
+            return
+        call, document = attempt.call, json.loads(expand_document(stored_document))
+        require(call.release_id not in self.releases, "P2: a release was published twice")
+        self._check_document(attempt, document)
+        self.releases[call.release_id] = (
+            attempt,
+            stored_document,
+            bytes.fromhex(document["snapshot"]),
+        )
+        self._counters["release published"] += 1
+        self.quota_charges[call.analyst] += sum(
+            QUERIES[definition].get_cost(self.unit)
+            for definition in set(call.definitions)
+            if any(
+                (snapshot, definition) not in self.sites[site].recorded_draws
+                for site, snapshot in attempt.snapshots.items()
+            )
+        )
+        charged, quota = self.quota_charges[call.analyst], self.quotas.get(call.analyst)
+        # A superseded attempt cannot be refused, and also pays for the draws of an added site.
+        is_within_quota = quota is None or charged <= quota or self.has_replaced_site
+        require(is_within_quota, f"P4: {call.analyst} spent {charged} of the quota {quota}")
+        self._record_charges(attempt, attempt.snapshots)
+
+    def _check_document(self, attempt, document):
+        snapshots = {site["name"]: site["snapshot"] for site in document["sites"]}
+        require(snapshots == attempt.snapshots, f"P8: the document names {snapshots}")
+        for site in snapshots:
+            require(attempt.outcomes.get(site) is not None, f"P1: published without {site}")
+            entries = [result["sites"][site] for result in document["statistics"]]
+            values = [np.array(entry.get("sums") or entry["values"], "<i8") for entry in entries]
+            is_exact = b"".join(array.tobytes() for array in values) == attempt.get_values(site)
+            require(is_exact, f"P3: the values of {site} are not its true values plus its noise")
+
+    def check_refuse(self, number, charged_sites):
+        if (attempt := self._close_attempt(number)) is None:
+            return
+        self._counters["attempt aborted"] += 1
+        is_disturbed = (
+            attempt.has_added_site
+            or not self.conflicted_numbers.isdisjoint((number, *attempt.call.supersedes))
+            or any(self.sites[site].is_rolled_back for site in attempt.snapshots)
+        )
+        if not is_disturbed:
+            require(not charged_sites, f"P4: the refused attempt {number} cost {charged_sites}")
+            is_unanimous = attempt.votes[True] == attempt.snapshots.keys()
+            require(not is_unanimous, f"P2: attempt {number} was refused after every yes")
+        self._counters["charge kept after a refusal"] += bool(charged_sites)
+        self._record_charges(attempt, charged_sites)
+
+    def _record_charges(self, attempt, sites):
+        for site in sites:
+            self.sites[site].recorded_draws |= attempt.get_draws(site)

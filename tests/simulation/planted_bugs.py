@@ -1,0 +1,158 @@
+"""Bugs that the simulator must find, each with the preset that exposes it most often."""
+
+from collections.abc import Callable
+from hashlib import blake2s
+from typing import NamedTuple
+from unittest.mock import patch
+
+from stickystats.consensus.election import Election
+from stickystats.consensus.follower import Follower
+from stickystats.consensus.leader import Leader
+from stickystats.consensus.quorum import Quorum
+from stickystats.consensus.raft import Raft
+from stickystats.consensus.recovery import Recovery
+from stickystats.consensus.replica import Replica
+from stickystats.coordinator import ledger as coordinator_ledger
+from stickystats.coordinator.admission import Admission
+from stickystats.coordinator.driver import Driver
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.state import Refused
+from stickystats.protocol import seal
+from stickystats.site.administration import Administration
+from stickystats.site.audit import AuditTrail
+from stickystats.site.ledger import Ledger
+from stickystats.site.participant import Participant
+from tests.consensus import test_recovery_rules as consensus_bugs
+from tests.simulation import groups
+
+
+class PlantedBug(NamedTuple):
+    preset: str
+    promise: str  # A pattern for the start of the violation's message.
+    owner: object
+    attribute: str
+    replacement: Callable
+
+    def plant(self):
+        return patch.object(self.owner, self.attribute, self.replacement)
+
+
+def refuse_before_abort_acknowledgements(self, attempt, start_abort=Driver._start_abort):
+    start_abort(self, attempt)
+    self._log_refusal(attempt)
+
+
+def refuse_blocked_request(self, request):
+    sites = self._archive.get_network(request.network_snapshot_id).record.sites
+    raise Refused("budget_exceeded", "the budget is reserved", sites)
+
+
+def check_total_against_charges_only(self, dataset, total):
+    if total < dataset.charged:
+        raise ValueError("the total is below the charges")
+
+
+def reserve_quota_in_first_holder_only(self, request, demand):
+    return max(demand.unreserved.values(), default=0)
+
+
+def apply_submission_again(self, entry, apply_submission=CoordinatorMachine._apply_submission):
+    self.state.sessions.pop(entry.origin, None)
+    apply_submission(self, entry)
+
+
+def sample_noise_per_attempt(store, job, noise_key, compute=groups.compute_noisy_values):
+    return compute(store, job, blake2s(job.entry.attempt.to_bytes(8), key=noise_key).digest())
+
+
+def ignore_drift(self, job, result, finish_job=Participant.finish_job):
+    if result.is_drifted:
+        result.is_drifted, result.values = False, "retry" if job.statistics else []
+    finish_job(self, job, result)
+
+
+def ignore_shares(release_id, site_name, combined_share, create_cipher=seal._create_cipher):
+    return create_cipher(release_id, site_name, b"")
+
+
+def ignore_release_id(release_id, key):
+    return blake2s(b"", key=key)
+
+
+PLANTED_BUGS = {
+    # The safety rules of the commit protocol.
+    "budget_freed_before_abort": PlantedBug(
+        "competition", "P[47]", Driver, "_start_abort", refuse_before_abort_acknowledgements
+    ),
+    "blocked_request_refused": PlantedBug(
+        "competition", "P4", Admission, "_on_blocked", refuse_blocked_request
+    ),
+    "abort_after_commit": PlantedBug(
+        "conflicts", "P4", Ledger, "_can_finish", lambda self, attempt: attempt.state != "aborted"
+    ),
+    "attempt_not_superseded": PlantedBug(
+        "rosters", "P7", Admission, "supersede", lambda self, dataset_name: None
+    ),
+    "vote_not_inherited": PlantedBug(
+        "rosters", "P[48]", Ledger, "inherits_vote", lambda self, dataset, entry: False
+    ),
+    "total_below_reservations": PlantedBug(
+        "budgets", "P4", Administration, "_check_total", check_total_against_charges_only
+    ),
+    "quota_reserved_once": PlantedBug(
+        "quotas",
+        "P4",
+        coordinator_ledger.Ledger,
+        "_get_quota_reservation",
+        reserve_quota_in_first_holder_only,
+    ),
+    # The safety rules of replication.
+    "recovering_replica_counted": PlantedBug(
+        "stale_leader", "P2", Quorum, "get_index", consensus_bugs.count_every_replica
+    ),
+    "match_indexes_merged": PlantedBug(
+        "stale_leader", "P2", Leader, "record_match", consensus_bugs.merge_match_indexes
+    ),
+    "vote_nonce_not_stored": PlantedBug(
+        "elections", "P2", Election, "can_vote_for", consensus_bugs.ignore_vote_nonce
+    ),
+    "vote_nonce_not_echoed": PlantedBug(
+        "elections", "P2", Election, "is_own_vote", lambda self, grant: True
+    ),
+    "vote_counted_before_witness": PlantedBug(
+        "syncs", "P2", Raft, "is_vote_durable", lambda self: True
+    ),
+    "append_counted_before_witness": PlantedBug(
+        "syncs", "P2", Follower, "get_acknowledged_index", lambda self: self.received_index
+    ),
+    "own_append_counted_before_witness": PlantedBug(
+        "syncs", "P2", Leader, "get_own_match_index", lambda self: self._raft.log.last_index
+    ),
+    "witness_not_updated": PlantedBug(
+        "disks", "P2", Replica, "write_witness", consensus_bugs.write_witness_at_boot_only
+    ),
+    # Other mistakes.
+    "old_disk_trusted": PlantedBug(
+        "stale_leader", "P2", Recovery, "is_disk_current", lambda self, witness: bool(witness)
+    ),
+    "trusted_before_nonce": PlantedBug(
+        "stale_leader", "P2", Replica, "has_caught_up", consensus_bugs.trust_once_matched
+    ),
+    "seal_key_without_shares": PlantedBug("protocol", "P1", seal, "_create_cipher", ignore_shares),
+    "shares_reused_across_releases": PlantedBug(
+        "protocol", "P1", seal, "blake2s", ignore_release_id
+    ),
+    "noise_keyed_by_attempt": PlantedBug(
+        "protocol", "P3", groups, "compute_noisy_values", sample_noise_per_attempt
+    ),
+    "refund_skipped": PlantedBug(
+        "competition", "P[47]", Ledger, "_is_refundable", lambda self, draw_id, draw: False
+    ),
+    "admission_applied_twice": PlantedBug(
+        "duplicates", "P4", CoordinatorMachine, "_apply_submission", apply_submission_again
+    ),
+    "drift_ignored": PlantedBug("drift", "P5", Participant, "finish_job", ignore_drift),
+    "rollback_ignored": PlantedBug(
+        "rollback", "P[48]", AuditTrail, "is_missing", lambda self, position: False
+    ),
+}

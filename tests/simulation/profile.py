@@ -1,0 +1,177 @@
+"""Swarm testing: each seed draws its own topology, limits, workload and subset of the faults."""
+
+from dataclasses import dataclass, replace
+
+from stickystats.consensus.settings import Settings
+
+FAULT_NAMES = (
+    "degrade_network",
+    "partition_group",
+    "partition_one_way",
+    "isolate_group",
+    "pause_process",
+    "skew_clock",
+    "crash_process",
+    "crash_at_write",
+    "crash_at_send",
+    "fill_disk",
+    "slow_disk",
+    "cut_power",
+    "cut_group_power",
+    "damage_disk",
+    "transfer_leadership",
+    "revive_stale_leader",
+    "roll_back_elected_leader",
+)
+STEWARD_ACTION_NAMES = (
+    "rotate_snapshot",
+    "retire_snapshot",
+    "rebind_snapshot",
+    "toggle_drift",
+    "change_budget",
+    "change_policy",
+)
+
+
+@dataclass(frozen=True)
+class Profile:
+    coordinator_replica_count: int
+    site_replica_counts: tuple  # One per member of the first roster.
+    settings: Settings
+    duration_ms: float
+    fault_names: tuple  # Drawn uniformly, so a repeated name has more weight.
+    fault_interval_ms: float
+    delay_ms: float  # The usual upper bound of a message's delay.
+    batch_ms: float  # Inputs that arrive this soon after a batch form the next batch.
+    scan_ms: float
+    failure_rate: float  # Of site calls, draw jobs and document assemblies.
+    unit: str
+    budget_count: int  # Budgets and quotas are multiples of the cost of one count.
+    quota_count: int | None
+    query_count: int  # Fewer queries give more shared draws and equal requests.
+    request_count: int
+    burst_size: int
+    steward_action_names: tuple
+    steward_interval_ms: float
+    forbids_smoker: bool  # One site refuses every histogram from the start.
+    hides_sources: bool  # Only one replica per site can see the source files.
+    roster_changes: tuple  # Each is "add", "drop" or "replace".
+    rolls_back_site: bool
+    conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
+
+
+def _draw_weighted_names(random, names):
+    probability = random.choice([0.15, 0.4, 0.8])
+    return tuple(
+        name
+        for name in names
+        if random.random() < probability
+        for _ in range(random.choice([1, 1, 4]))
+    )
+
+
+def _draw_settings(random):
+    scale = random.choice([1, 4, 4, 1000])
+    return Settings(
+        broadcasts_commit=random.random() < 0.5,
+        max_append_bytes=1000 * scale,
+        max_in_flight_bytes=4000 * scale,
+        max_entries_per_flush=random.choice([2, 512]),
+        segment_bytes=2000 * scale,
+        checkpoint_interval_ms=random.choice([500, 2000, 10_000]),
+        checkpoint_bytes=4000 * scale,
+        max_overlay_bytes=6000 * scale,
+        retained_log_bytes=random.choice([0, 500]) * scale,
+        chunk_bytes=1000 * scale,
+    )
+
+
+def draw_profile(random, preset="swarm"):
+    choice = random.choice
+    replica_counts = (1, 1, 1, 3, 3, 3, 3, 5)
+    roster_changes = [choice(["add", "drop", "drop", "replace"]) for _ in range(choice([1, 1, 2]))]
+    profile = Profile(
+        coordinator_replica_count=choice((1, 3, 3, 3, 3, 3, 5)),
+        site_replica_counts=tuple(
+            choice(replica_counts) for _ in range(choice([1, 2, 2, 2, 3, 3]))
+        ),
+        settings=_draw_settings(random),
+        duration_ms=choice([1000, 2500, 5000]),
+        fault_names=_draw_weighted_names(random, FAULT_NAMES) or ("crash_process",),
+        fault_interval_ms=choice([80, 250, 700]),
+        delay_ms=choice([1, 1, 10, 30]),
+        batch_ms=choice([0, 0.5, 4]),
+        scan_ms=choice([1, 30, 250]),
+        failure_rate=choice([0, 0, 0.02, 0.15]),
+        unit=choice(["epsilon", "rho"]),
+        budget_count=choice([3, 6, 12, 100]),
+        quota_count=choice([None, None, 2, 5]),
+        query_count=choice([3, 8, 36]),
+        request_count=choice([6, 12, 20]),
+        burst_size=choice([1, 3, 6]),
+        steward_action_names=_draw_weighted_names(random, STEWARD_ACTION_NAMES),
+        steward_interval_ms=choice([200, 800]),
+        forbids_smoker=random.random() < 0.3,
+        hides_sources=random.random() < 0.3,
+        roster_changes=tuple(roster_changes) if random.random() < 0.25 else (),
+        rolls_back_site=random.random() < 0.15,
+        conflict_rate=0.3 if random.random() < 0.07 else 0,
+    )
+    return replace(profile, **PRESETS[preset])
+
+
+_BASELINE = {
+    "steward_action_names": (),
+    "roster_changes": (),
+    "rolls_back_site": False,
+    "conflict_rate": 0,
+}
+_CONSENSUS = _BASELINE | {
+    "coordinator_replica_count": 3,
+    "site_replica_counts": (3,),
+    "duration_ms": 5000,
+    "fault_interval_ms": 400,
+    "request_count": 6,
+}
+_PROTOCOL = _BASELINE | {
+    "coordinator_replica_count": 1,
+    "site_replica_counts": (1, 1, 1),
+    "fault_names": ("degrade_network", "pause_process"),
+    "duration_ms": 1500,
+    "delay_ms": 30,
+    "request_count": 20,
+    "burst_size": 6,
+    "budget_count": 100,
+    "quota_count": None,
+}
+
+# A preset overrides part of the drawn profile, to make one class of bugs frequent.
+PRESETS = {
+    "swarm": {},
+    "disks": _CONSENSUS | {"fault_names": ("damage_disk", "partition_group", "crash_process")},
+    "stale_leader": _CONSENSUS | {"fault_names": ("revive_stale_leader",)},
+    "elections": _CONSENSUS | {"fault_names": ("roll_back_elected_leader",), "delay_ms": 1},
+    "syncs": _CONSENSUS | {"fault_names": ("slow_disk", "crash_process", "crash_at_write")},
+    "protocol": _PROTOCOL,
+    "competition": _PROTOCOL
+    | {"budget_count": 3, "forbids_smoker": True, "query_count": 8, "failure_rate": 0.15},
+    "quotas": _PROTOCOL | {"quota_count": 2, "forbids_smoker": True, "query_count": 8},
+    "budgets": _PROTOCOL | {"steward_action_names": ("change_budget",), "steward_interval_ms": 50},
+    "drift": _PROTOCOL | {"steward_action_names": ("toggle_drift",), "steward_interval_ms": 200},
+    "conflicts": _PROTOCOL | {"conflict_rate": 0.5},
+    "rollback": _PROTOCOL | {"rolls_back_site": True},
+    "rosters": _PROTOCOL
+    | {
+        "roster_changes": ("drop",),
+        "steward_action_names": ("change_policy", "toggle_drift"),
+        "steward_interval_ms": 200,
+    },
+    "duplicates": _PROTOCOL
+    | {
+        "coordinator_replica_count": 3,
+        "fault_names": ("degrade_network",),
+        "steward_action_names": ("rotate_snapshot",),
+        "steward_interval_ms": 200,
+        "query_count": 36,
+    },
+}

@@ -1,0 +1,49 @@
+"""Runs ranges of seeds, with or without a planted bug."""
+
+import re
+import traceback
+from collections import Counter
+from contextlib import nullcontext
+from typing import NamedTuple
+
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.simulation import Simulation
+
+
+class Failure(NamedTuple):
+    seed: int
+    message: str
+    replay_command: str
+    traceback: str
+
+    def __str__(self):
+        return f"seed {self.seed}: {self.message}\n  replay: {self.replay_command}"
+
+
+def run_seeds(seeds, preset="swarm", bug_name=None):
+    """Return the summed coverage counters of the seeds that passed, and the failures."""
+    counters, failures = Counter(), []
+    with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
+        for seed in seeds:
+            try:
+                counters.update(Simulation(seed, preset).run())
+            except Exception as error:
+                command = f"python -m tests.simulation --first {seed} --count 1 --preset {preset}"
+                command += f" --plant {bug_name}" if bug_name else ""
+                message, trace = f"{type(error).__name__}: {error}", traceback.format_exc()
+                failures.append(Failure(seed, message, command, trace))
+    return counters, failures
+
+
+def is_detection(failure, bug_name):
+    """Return whether `failure` is a violation of the promise that the planted bug breaks."""
+    return bool(re.match(f"Violation: {PLANTED_BUGS[bug_name].promise}", failure.message))
+
+
+def find_detection(bug_name, seeds):
+    """Return the first failure in `seeds` that detects the planted bug, or `None`."""
+    for seed in seeds:
+        _, failures = run_seeds([seed], PLANTED_BUGS[bug_name].preset, bug_name)
+        if failures and is_detection(failures[0], bug_name):
+            return failures[0]
+    return None

@@ -1,0 +1,233 @@
+"""A site's steward: rotations, retirements, drift, budgets, policies, rosters and restores."""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from stickystats.protocol.messages import Policy
+from stickystats.protocol.roster import get_roster_id
+from stickystats.query.identity import get_statistic_id
+from stickystats.site import commands
+from stickystats.site.participant import LeadershipLost
+from tests.simulation.fixtures import DATASET, QUERIES, create_join_commands, create_publish_command
+from tests.simulation.model import Change
+from tests.simulation.scheduler import require
+
+POLL_INTERVAL_MS = 50
+
+
+def get_recorded_charges(machine, site, unit):
+    """Return every charge of `site` in the coordinator's catalogue."""
+    charges = []
+    for number in range(machine.state.catalogue_size):
+        entry = machine.archive.get_catalogue_entry(number)
+        snapshot = machine.archive.get_network(entry.network_snapshot_id).snapshots_by_site.get(
+            site
+        )
+        for definition in entry.definitions if snapshot else ():
+            cost = f"{QUERIES[definition].get_cost(unit):f}"
+            charges.append(commands.RestoredCharge(snapshot, get_statistic_id(definition), cost))
+    return tuple(charges)
+
+
+class Steward:
+    def __init__(self, world, group):
+        self._world, self._random, self._scheduler = world, world.random, world.scheduler
+        self._group = group
+        self._model = world.model.sites[group.name]
+        self._snapshot_count = 0
+        self._is_monitoring = False
+
+    def run_workload(self):
+        profile = self._world.profile
+        while profile.steward_action_names:
+            yield self._random.uniform(0, 2 * profile.steward_interval_ms)
+            if not self._world.is_faulty:
+                return
+            yield from getattr(self, self._random.choice(profile.steward_action_names))()
+
+    def _call_leader(self, function):
+        """Return the result of `function(participant, resolve)`, retrying on each new leader."""
+        while not self._group.is_dropped:
+            if (leader := self._group.get_leader()) is not None:
+                term, future = leader.replica.term, leader.request(function)
+                while not future.is_done and self._group.get_leader() is leader:
+                    if leader.replica.term != term:
+                        break
+                    yield 10
+                if future.result is not None and not isinstance(future.result, LeadershipLost):
+                    return future.result
+            yield POLL_INTERVAL_MS
+        return LeadershipLost()
+
+    def submit_command(self, command, *settings):
+        """Return whether the site accepted `command`, which makes the (setting, value) changes."""
+        changes = [Change(value, self._scheduler.now_ms) for _, value in settings]
+        for (setting, _), change in zip(settings, changes, strict=True):
+            setting.changes.append(change)
+        result = yield from self._call_leader(
+            lambda site, resolve: site.submit(command, lambda error: resolve(error or True))
+        )
+        self._world.counters[f"steward: {type(command).__name__}"] += result is True
+        for (setting, _), change in zip(settings, changes, strict=True):
+            if result is True:
+                change.applied_ms = self._scheduler.now_ms
+            elif isinstance(result, ValueError) and not self._model.is_rolled_back:
+                setting.changes.remove(change)
+        if result is True and changes:
+            result = yield from self._call_leader(self._wait_for_event)
+            for change in changes:
+                change.acknowledged_ms = self._scheduler.now_ms if result is True else inf
+        return result is True
+
+    def _wait_for_event(self, site, resolve):
+        if site.reporter is None:
+            return resolve(None)
+        site.reporter.wait_for_event(site.machine.state.event_number, lambda: resolve(True))
+
+    def rotate_snapshot(self):
+        model = self._model
+        self._snapshot_count += 1
+        snapshot, retires_previous = f"s{self._snapshot_count}", self._random.random() < 0.3
+        settings = [(model.snapshot, snapshot), (model.is_drifted, False)]
+        if retires_previous:
+            settings += [(model.is_retired[old.value], True) for old in model.snapshot.changes]
+        command = create_publish_command(self._group.name, snapshot, retires_previous)
+        return (yield from self.submit_command(command, *settings))
+
+    def retire_snapshot(self):
+        snapshot = self._random.choice(self._model.snapshot.changes).value
+        command = commands.RetireSnapshot(DATASET, snapshot)
+        yield from self.submit_command(command, (self._model.is_retired[snapshot], True))
+
+    def rebind_snapshot(self):
+        """Publish other rows under a bound snapshot id, which the site must refuse."""
+        command = create_publish_command(self._group.name, "s0")
+        command = replace(command, fingerprint=bytes(32))
+        if not self._group.is_added:
+            is_accepted = yield from self.submit_command(command)
+            require(not is_accepted, f"P5: {self._group.name} bound s0 to other rows")
+            self._world.counters["rebinding refused"] += 1
+
+    def toggle_drift(self):
+        model, group, now_ms = self._model, self._group, self._scheduler.now_ms
+        if not self._is_monitoring:
+            self._is_monitoring = True
+            self._scheduler.start_task(group.monitor_sources())
+        group.changed_sources ^= {model.snapshot.latest}
+        is_drifted = model.snapshot.latest in group.changed_sources
+        # A leader that cannot see the files learns of the change from the log, at some later time.
+        applied_ms = inf if self._world.profile.hides_sources else now_ms
+        model.is_drifted.changes.append(Change(is_drifted, now_ms, applied_ms))
+        yield 0
+
+    def change_budget(self):
+        margin = self._random.choice([-1, 0, 0, 1, 2, 5]) * self._world.count_cost
+        yield from self.set_budget(max(self._model.get_cost(self._model.sent_draws) + margin, 0))
+
+    def set_budget(self, total):
+        model = self._model
+        command = commands.SetBudget(DATASET, model.unit, f"{total:f}")
+        spent = model.get_cost(model.sent_draws)
+        is_accepted = yield from self.submit_command(command, (model.total, total))
+        is_safe = not is_accepted or total >= spent or model.is_rolled_back
+        require(is_safe, f"P4: {self._group.name} accepted total={total} with {spent} charged")
+        self._world.counters["total refused"] += not is_accepted
+        return is_accepted
+
+    def change_policy(self):
+        cost = self._world.count_cost
+        policies = [
+            Policy(),
+            Policy(),
+            Policy(is_paused=True),
+            Policy(forbidden_columns=("smoker",)),
+            Policy(statistic_cap=f"{cost:f}"),
+            Policy(period_cap=f"{3 * cost:f}", period_days=1),
+        ]
+        yield from self.set_policy(self._random.choice(policies))
+
+    def set_policy(self, policy):
+        command = commands.SetPolicy(DATASET, policy)
+        return (yield from self.submit_command(command, (self._model.policy, policy)))
+
+    def remove_refusal_causes(self):
+        model = self._model
+        if model.is_rolled_back or any(change.value for change in model.is_drifted.changes):
+            while not (yield from self.rotate_snapshot()):
+                yield POLL_INTERVAL_MS
+        if model.is_rolled_back or model.policy.latest != Policy():
+            yield from self.set_policy(Policy())
+
+    def _get_pending_commands(self):
+        """Return the commands that approve the coordinator's offer; `None` if there is none yet."""
+        leader, name = self._group.get_leader(), self._group.name
+        if leader is None or leader.application.reporter.offers is None:
+            return None
+        offer = leader.application.reporter.offers.get(DATASET)
+        dataset = leader.application.machine.state.datasets.get(DATASET)
+        for roster in offer.rosters if offer else ():
+            if name not in roster.site_names:
+                continue
+            if dataset is None or not dataset.snapshots:
+                total = self._model.total.changes[0].value
+                return create_join_commands(name, roster, offer.unit, total)
+            if get_roster_id(roster) not in dataset.roster_versions:
+                return [commands.PinRoster(DATASET, roster)]
+        return []
+
+    def maintain_site(self):
+        """Approve each offered roster, and restore the ledger whenever the site finds a rollback."""
+        while not self._group.is_dropped:
+            yield 2 * POLL_INTERVAL_MS
+            pending_commands = self._get_pending_commands()
+            for command in pending_commands or ():
+                yield from self.submit_command(command)
+            if pending_commands == [] and (position := self._get_missing_position()):
+                yield from self._resume_site(position)
+
+    def _get_missing_position(self):
+        leader = self._group.get_leader()
+        return leader and leader.application.machine.state.missing_position
+
+    def is_idle(self):
+        """Return whether the site has passed the rollback check and has approved every offer."""
+        if self._get_pending_commands() != [] or self._get_missing_position():
+            return False
+        site = self._group.get_leader().application
+        position = site.reporter.acknowledgement.position
+        return position is None or not site.machine.audit.is_missing(position)
+
+    def _restore_charges(self):
+        """Copy the recorded charges. Return the site's record and the open attempts with them."""
+        name, unit = self._group.name, self._model.unit
+
+        def read_ledger(coordinator):
+            state = coordinator.machine.state
+            site = replace(state.sites[name])
+            attempts = {request.attempt for request in state.requests.values() if request.attempt}
+            return get_recorded_charges(coordinator.machine, name, unit), site, attempts
+
+        charges, site, attempts = yield from self._world.coordinator.read_state(read_ledger)
+        yield from self.submit_command(commands.RestoreCharges(DATASET, charges))
+        return site, attempts
+
+    def _resume_site(self, missing_position):
+        name = self._group.name
+        require(self._model.is_rolled_back, f"P7: {name} stopped serving without a rollback")
+        site, open_attempts = yield from self._restore_charges()
+        positions = [missing_position, site.position or missing_position]
+        position = max(positions, key=lambda position: position.sequence)
+        self._world.start_work(self._restore_late_charges(open_attempts))
+        yield from self.submit_command(commands.Resume(position, site.datasets))
+
+    def _restore_late_charges(self, attempts):
+        """An open attempt can still be published from a reply that preceded the rollback."""
+
+        def is_any_open(coordinator):
+            requests = coordinator.machine.state.requests.values()
+            return any(attempts & {request.attempt, *request.supersedes} for request in requests)
+
+        while (yield from self._world.coordinator.read_state(is_any_open)):
+            yield 4 * POLL_INTERVAL_MS
+        yield from self._restore_charges()
