@@ -17,6 +17,7 @@ from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.seal import InvalidReply
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.identity import get_statistic_id
+from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
     Pooling,
     canonicalize_request,
@@ -29,6 +30,7 @@ from stickystats.query.statistic import encode_statistic
 WORKER_MODULE = "stickystats.coordinator.worker"
 # A body up to this size is canonicalized on the event loop; see journal/http-api.md.
 MAX_INLINE_BODY_BYTES = 1024
+MAX_INLINE_STEPS = 2000
 HEAVY_BODY_BYTES = 16 << 10
 HEAVY_ASSEMBLY_BYTES = 1 << 20
 # A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
@@ -88,9 +90,11 @@ _decode_result = msgspec.msgpack.Decoder(_Result).decode
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
 
 
-def _canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
+def _canonicalize_body(
+    body: bytes, schema: bytes, pooling: Pooling, max_step_count: int = MAX_CANONICALIZATION_STEPS
+) -> CanonicalRequest:
     request = decode_request(body)
-    statistics = canonicalize_request(request, _decode_schema(schema), pooling)
+    statistics = canonicalize_request(request, _decode_schema(schema), pooling, max_step_count)
     definitions = tuple(map(encode_statistic, statistics))
     return CanonicalRequest(
         request.purpose,
@@ -136,15 +140,23 @@ async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool) -> object:
     return result
 
 
+def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
+    """Return None if `body` is too costly for the event loop. Raises `InvalidRequest`."""
+    # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
+    if len(body) > MAX_INLINE_BODY_BYTES or any(
+        fields.get("margin") is not None for fields in decode_request(body).statistics
+    ):
+        return None
+    try:
+        return _canonicalize_body(body, schema, pooling, MAX_INLINE_STEPS)
+    except TooLarge:
+        return None
+
+
 async def run_canonicalization(
     pool: WorkerPool, body: bytes, schema: bytes, pooling: Pooling
 ) -> CanonicalRequest:
     """Raises `InvalidRequest`, `TooLarge` or `WorkerError`."""
-    # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
-    if len(body) <= MAX_INLINE_BODY_BYTES and all(
-        fields.get("margin") is None for fields in decode_request(body).statistics
-    ):
-        return _canonicalize_body(body, schema, pooling)
     job = _Canonicalize(body, schema, pooling)
     result = await _run_job(pool, job, len(body) > HEAVY_BODY_BYTES)
     assert isinstance(result, CanonicalRequest)

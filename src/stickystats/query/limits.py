@@ -26,3 +26,7 @@ MAX_PREDICATE_DEPTH = 48
 # Bounds the CPU time and memory of canonicalizing one request. A step visits one condition,
 # range or code pattern, or copies one character of a category value.
 MAX_CANONICALIZATION_STEPS = 4_000_000
+# Within that, the steps so far are bounded by the size of the expressions read so far, so that a
+# request whose work is out of proportion to its size is refused early.
+BASE_CANONICALIZATION_STEPS = 1_000_000
+CANONICALIZATION_STEPS_PER_BYTE = 3

@@ -72,6 +72,7 @@ def parse_where(text: str, simplifier: Simplifier) -> Predicate:
     check_limit("the expression's size in bytes", size_bytes, limits.MAX_WHERE_BYTES)
     if invalid := _INVALID_CHARACTER.search(text):
         raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
+    simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * size_bytes)
     predicate = _Parser(text, simplifier).parse_expression().when_true
     _check_depth(predicate)
     return simplifier.simplify_predicate(predicate)

@@ -20,6 +20,7 @@ from stickystats.query.errors import (
 from stickystats.query.limits import (
     MAX_AXES,
     MAX_BODY_BYTES,
+    MAX_CANONICALIZATION_STEPS,
     MAX_CASES,
     MAX_CELLS,
     MAX_CODE_PATTERNS,
@@ -105,11 +106,14 @@ def decode_request(body: bytes) -> ReleaseRequest:
 
 
 def canonicalize_request(
-    request: ReleaseRequest, schema: Schema, pooling: Pooling | None = None
+    request: ReleaseRequest,
+    schema: Schema,
+    pooling: Pooling | None = None,
+    max_step_count: int = MAX_CANONICALIZATION_STEPS,
 ) -> list[Statistic]:
     """Return the canonical statistics in request order. Raises InvalidRequest or TooLarge."""
     _check_request(request)
-    canonicalizer = _Canonicalizer(schema, pooling)
+    canonicalizer = _Canonicalizer(schema, pooling, max_step_count)
     statistics = []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
@@ -138,10 +142,10 @@ def read_expected_count(fields: dict[str, Any]) -> int | None:
 
 
 class _Canonicalizer:
-    def __init__(self, schema: Schema, pooling: Pooling | None) -> None:
+    def __init__(self, schema: Schema, pooling: Pooling | None, max_step_count: int) -> None:
         self._pooling = pooling
         self._schema = schema
-        self._simplifier = Simplifier(schema)
+        self._simplifier = Simplifier(schema, max_step_count)
         # A baseline table repeats one cohort in every statistic.
         self._predicates_by_text: dict[str, Predicate] = {}
 

@@ -50,16 +50,23 @@ _STEPS_PER_NODE = 4
 class Simplifier:
     """Simplifies the predicates of one request, under one limit on the total work."""
 
-    def __init__(self, schema: Schema) -> None:
+    def __init__(
+        self, schema: Schema, max_step_count: int = limits.MAX_CANONICALIZATION_STEPS
+    ) -> None:
         self.schema = schema
         self._step_count = 0
+        self._max_step_count = max_step_count
+        self._step_limit = min(limits.BASE_CANONICALIZATION_STEPS, max_step_count)
+
+    def raise_step_limit(self, step_count: int) -> None:
+        self._step_limit = min(self._step_limit + step_count, self._max_step_count)
 
     def add_steps(self, step_count: int) -> None:
         self._step_count += step_count
-        if self._step_count > limits.MAX_CANONICALIZATION_STEPS:
+        if self._step_count > self._step_limit:
             raise TooLarge(
                 "the request's conditions are too complex: canonicalizing them takes more than "
-                f"{limits.MAX_CANONICALIZATION_STEPS:,} steps; split or simplify the request"
+                f"{self._step_limit:,} steps; split or simplify the request"
             )
 
     def simplify_predicate(self, predicate: Predicate) -> Predicate:
@@ -87,7 +94,9 @@ class Simplifier:
             return node
         values = self.schema.get_column(node.column).values
         names = [name for low, high in node.ranges for name in values[low : high + 1]]
-        self.add_steps(sum(map(len, names)))
+        step_count = sum(map(len, names))
+        self.raise_step_limit(step_count)  # This work depends on the schema, not on the request.
+        self.add_steps(step_count)
         return CategorySet(node.column, tuple(sorted(names)), node.includes_null)
 
     def _merge_tree(self, node: Predicate) -> Predicate:

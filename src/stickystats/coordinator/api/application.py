@@ -5,6 +5,7 @@ import logging
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.api.analysts import AnalystHandlers
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.catalogue import CatalogueHandlers
@@ -41,6 +42,9 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except InvalidRequest as error:
         code = "too_large" if isinstance(error, TooLarge) else "invalid_request"
         return create_problem_response(Problem(code, str(error)))
+    except DamagedState:
+        # The replica restarts and recovers by itself, and another one can answer meanwhile.
+        return create_problem_response(Problem("unavailable", "this replica's database is damaged"))
     except WorkerError:
         logger.exception("a worker job failed")
         return create_problem_response(Problem("unavailable", "a worker process failed"))

@@ -146,7 +146,11 @@ class EstimateHandlers:
         body = await read_body(request)
         for _ in range(MAX_SCHEMA_RETRIES):
             command, canonical = await self._releases.build_command(caller.name, body)
-            forecasts = await run_forecast(self._pool, canonical, command.site_count)
+            forecasts = await self._releases.queues.run_job(
+                caller.name,
+                sum(map(len, canonical.definitions)),
+                partial(run_forecast, self._pool, canonical, command.site_count),
+            )
             machine = self._backend.machine
             if not machine.admission.is_stale(command, machine.admission.resolve_network(command)):
                 estimate = create_estimate(machine, command, canonical.statistic_ids, forecasts)

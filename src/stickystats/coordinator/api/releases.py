@@ -1,6 +1,7 @@
 """`POST /v1/releases` and `GET /v1/releases/ID`."""
 
 import asyncio
+from functools import partial
 from hashlib import sha256
 
 import msgspec
@@ -9,6 +10,7 @@ from aiohttp import web
 from stickystats.coordinator.admission import STALE_SCHEMA
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.documents import DocumentSender
+from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.requests import (
     Authenticator,
@@ -24,13 +26,16 @@ from stickystats.coordinator.archive import Redirect, RefusedRelease, Saved
 from stickystats.coordinator.commands import Admit
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.coordinator.state import Refused, Request
-from stickystats.coordinator.worker import CanonicalRequest, run_canonicalization
+from stickystats.coordinator.worker import (
+    CanonicalRequest,
+    canonicalize_inline,
+    run_canonicalization,
+)
 from stickystats.query.errors import quote_input
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling, decode_request
 
 REQUEST_CACHE_BYTES = 8 << 20
-MAX_CANONICALIZING_BYTES = 32 << 20
 MAX_SCHEMA_RETRIES = 3
 
 
@@ -80,7 +85,7 @@ class ReleaseHandlers:
         self._requests: SizedCache[tuple[bytes, int, int], CanonicalRequest]
         self._requests = SizedCache(REQUEST_CACHE_BYTES)
         self._documents = DocumentSender(backend)
-        self._canonicalizing_bytes = 0
+        self.queues = AnalystQueues()
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -136,11 +141,11 @@ class ReleaseHandlers:
             # An invalid request gets its own error, not one that invites a retry.
             site_count = len(machine.archive.get_roster(dataset.roster_id).members)
             pooling = Pooling(dataset.unit, site_count)
-            await self._canonicalize_body(body, schemas, len(schemas), pooling)
+            await self._canonicalize_body(analyst, body, schemas, len(schemas), pooling)
             raise
         version = record.schema_version if record.dataset == dataset_name else len(schemas)
         pooling = Pooling(dataset.unit, len(record.sites))
-        canonical = await self._canonicalize_body(body, schemas, version, pooling)
+        canonical = await self._canonicalize_body(analyst, body, schemas, version, pooling)
         command = msgspec.structs.replace(
             command,
             schema_version=version,
@@ -152,18 +157,15 @@ class ReleaseHandlers:
         return command, canonical
 
     async def _canonicalize_body(
-        self, body: bytes, schemas: list[bytes], version: int, pooling: Pooling
+        self, analyst: str, body: bytes, schemas: list[bytes], version: int, pooling: Pooling
     ) -> CanonicalRequest:
         cache_key = (sha256(body).digest(), version, pooling.site_count)
         if (canonical := self._requests.get(cache_key)) is not None:
             return canonical
-        if self._canonicalizing_bytes + len(body) > MAX_CANONICALIZING_BYTES:
-            raise Problem("unavailable", "too many large requests are being parsed")
-        self._canonicalizing_bytes += len(body)
-        try:
-            canonical = await run_canonicalization(self._pool, body, schemas[version - 1], pooling)
-        finally:
-            self._canonicalizing_bytes -= len(body)
+        schema = schemas[version - 1]
+        canonical = canonicalize_inline(body, schema, pooling) or await self.queues.run_job(
+            analyst, len(body), partial(run_canonicalization, self._pool, body, schema, pooling)
+        )
         size_bytes = len(canonical.purpose) + sum(len(item) + 200 for item in canonical.definitions)
         self._requests.put(cache_key, canonical, size_bytes)
         return canonical
