@@ -6,10 +6,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from stickystats.cli import ledgers, maintenance
+from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
+
 if TYPE_CHECKING:
     from stickystats.cluster.status import NodeStatus
 
 app = typer.Typer(help="Create, start, stop and inspect a cluster.", no_args_is_help=True)
+app.add_typer(ledgers.cluster_app)
+app.add_typer(maintenance.app)
 
 Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one group's.")]
 NodeOption = Annotated[str | None, typer.Option(help="Only the replica with this name.")]
@@ -18,18 +23,14 @@ HostOption = Annotated[str | None, typer.Option(help="Only the replicas on this 
 
 @app.command("init")
 def create_cluster(
-    directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    directory: Annotated[Path, typer.Argument(help="A directory that holds no cluster yet.")],
     sites: Annotated[int, typer.Option(help="The number of sites.")],
     schema: Annotated[list[Path], typer.Option(help="A schema file; repeat for more datasets.")],
     budget: Annotated[str, typer.Option(help="Per site and dataset: rho=1 or epsilon=10.")],
     replicas: Annotated[int, typer.Option(help="Replicas per site.")] = 3,
     coordinators: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
-    base_port: Annotated[
-        int | None, typer.Option(help="The first of consecutive ports. Default: free ports.")
-    ] = None,
-    hosts: Annotated[
-        str | None, typer.Option(help="H1,H2,... to spread replicas over. The API then uses TLS.")
-    ] = None,
+    base_port: BasePortOption = None,
+    hosts: HostsOption = None,
     fault_rate: Annotated[
         float, typer.Option(help="For tests: the probability that a call to a site fails.")
     ] = 0.0,
@@ -38,7 +39,6 @@ def create_cluster(
     from stickystats.cluster.layout import CLIENT_CONFIG_NAME, init_cluster
     from stickystats.privacy.amounts import parse_cost
 
-    host_names = None if hosts is None else [host.strip() for host in hosts.split(",")]
     init_cluster(
         directory,
         sites,
@@ -47,7 +47,7 @@ def create_cluster(
         replica_count=replicas,
         coordinator_count=coordinators,
         base_port=base_port,
-        hosts=host_names,
+        hosts=parse_hosts(hosts),
         fault_rate=fault_rate,
     )
     print(f"Created {sites * replicas + coordinators} replicas in {directory}.")

@@ -15,6 +15,8 @@ COMMAND_MODULES = {
     "node": "node",
     "site": "site",
     "schema": "schema",
+    "backup": "backup",
+    "certificates": "certificates",
     "analyst": "administration",
     "derive": "derive",
 }

@@ -1,5 +1,6 @@
 """Plain-text tables. They print in linear time, which matters for 20,000 cells."""
 
+import json
 from collections.abc import Iterable, Sequence
 
 from stickystats.client.release import Release
@@ -11,6 +12,11 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[Value]], text_cou
     """Print `rows`, with the first `text_count` columns aligned left and the others right."""
     columns = [format_column(column[1:]) for column in zip(header, *rows, strict=True)]
     print(align_columns(header, columns, text_count))
+
+
+def print_ascii_json(value: object) -> None:
+    """Print one line of JSON in printable ASCII, so that no text in it can control a terminal."""
+    print(json.dumps(value, separators=(",", ":")))
 
 
 def print_release(release: Release, include_sites: bool = False) -> None:

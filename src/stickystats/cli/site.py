@@ -1,16 +1,22 @@
 """`stickystats site`: a steward's commands."""
 
-import sys
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from stickystats.cli import ledgers, site_audit, site_control, site_joining
 from stickystats.cli.client_options import JsonOption, print_json
 from stickystats.cli.load_options import add_load_options, show_progress
 from stickystats.cli.output import print_table
+from stickystats.cli.site_options import (
+    DatasetOption,
+    SiteDirectory,
+    TimeoutOption,
+    print_warning,
+    tolerate_coordinator_timeout,
+)
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.query.schema import load_schema
 from stickystats.site import steward
@@ -19,22 +25,14 @@ from stickystats.store.options import LoadOptions
 if TYPE_CHECKING:
     from stickystats.store.ingest import LoadReport
 
-app = typer.Typer(help="Load data into a site and manage its budget.", no_args_is_help=True)
+app = typer.Typer(
+    help="Join a network, load data, set limits and audit a site.", no_args_is_help=True
+)
+for module in (site_joining, site_control, site_audit):
+    app.add_typer(module.app)
+app.add_typer(ledgers.site_app)
 
-SiteDirectory = Annotated[
-    Path, typer.Argument(metavar="SITE_DIRECTORY", help="The directory that holds group.toml.")
-]
-DatasetOption = Annotated[str, typer.Option(metavar="NAME", help="The dataset.")]
 SnapshotOption = Annotated[str, typer.Option(metavar="ID", help="A snapshot id, such as 2027-01.")]
-TimeoutOption = Annotated[
-    float,
-    typer.Option(
-        "--timeout",
-        metavar="SECONDS",
-        min=0.1,
-        help="How long to wait for the site's leader, and for the coordinator.",
-    ),
-]
 
 
 @app.command("publish")
@@ -71,11 +69,11 @@ def publish_snapshot(
             on_upload_progress=progress.update_upload,
         )
     for column, count in publication.report.invalid_counts.items():
-        _print_warning(f"column {column}: {count:,} invalid values were loaded as null")
+        print_warning(f"column {column}: {count:,} invalid values were loaded as null")
     for replica, reason in publication.replicas_without_store.items():
-        _print_warning(f"{replica} will fetch the store from a peer later: {reason}")
+        print_warning(f"{replica} will fetch the store from a peer later: {reason}")
     if not publication.can_leader_read_sources:
-        _print_warning(
+        print_warning(
             "the site's leader cannot read the source files; only a replica that can read them, "
             "at the same paths, detects drift"
         )
@@ -128,7 +126,7 @@ def retire_snapshot(
     timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
 ) -> None:
     """Refuse new releases on an old snapshot and erase its rows. Saved releases stay readable."""
-    with _tolerate_coordinator_timeout():
+    with tolerate_coordinator_timeout():
         _warn_of_pending_erasures(
             steward.retire_snapshot(site_directory, dataset, snapshot, timeout_s)
         )
@@ -170,7 +168,7 @@ def show_budget(
 ) -> None:
     """Show the budget from the site's own ledger, or change its total."""
     if total is not None:
-        with _tolerate_coordinator_timeout():
+        with tolerate_coordinator_timeout():
             steward.set_budget(site_directory, dataset, parse_cost(total), timeout_s)
     budget = steward.get_budget(site_directory, dataset, timeout_s)
     if as_json:
@@ -198,22 +196,11 @@ def show_ledger(
         print_table(["draw", "dataset", "snapshot", "state", "cost"], rows, text_count=4)
 
 
-@contextmanager
-def _tolerate_coordinator_timeout() -> Iterator[None]:
-    """For changes that the site enforces, which take effect without the coordinator."""
-    try:
-        yield
-    except steward.CoordinatorTimeout as error:
-        _print_warning(str(error))
-
-
 def _warn_of_pending_erasures(reasons: Mapping[str, str]) -> None:
     for replica, reason in reasons.items():
-        _print_warning(f"{replica} may hold the retired rows until it rejoins the site: {reason}")
-
-
-def _print_warning(message: str) -> None:
-    print(f"warning: {message}", file=sys.stderr)
+        print_warning(f"{replica} may hold the retired rows until it rejoins the site: {reason}")
+    if reasons:
+        print_warning("the erasure is not confirmed by every replica; check with `site erasure`")
 
 
 def _print_load_report(report: "LoadReport") -> None:

@@ -1,35 +1,27 @@
-"""Creates a cluster directory: the coordinator, every site and `client.toml`."""
+"""Creates a cluster directory: the coordinator, every site and `client.toml`.
 
-import hashlib
-import itertools
-import re
-import secrets
-from collections.abc import Iterator, Sequence
+The groups are made as `network init` and `site init` make them. Since one person holds every
+directory, the registrations and approvals go into the genesis files instead of over the network.
+"""
+
+from collections.abc import Sequence
 from pathlib import Path
 
-import tomli_w
-
-from stickystats.cluster.groups import (
-    AUTHORITY_NAME,
-    CoordinatorAddresses,
-    create_coordinator_directory,
-    create_site_directory,
-    get_replica_names,
-    write_genesis,
-    write_private_file,
+from stickystats.cluster.groups import create_site_directory, write_genesis
+from stickystats.cluster.network import (
+    CLIENT_CONFIG_NAME,
+    build_dataset_command,
+    create_coordinator,
 )
-from stickystats.cluster.ports import allocate_ports
-from stickystats.coordinator import commands as coordinator_commands
-from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.protocol.roster import LINEAGE_SIZE_BYTES, MAX_MEMBERS, Member, Roster
-from stickystats.query.schema import Schema, encode_schema, load_schema
-from stickystats.runtime.config import COORDINATOR_GROUP, format_address
-from stickystats.site import commands as site_commands
+from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
+from stickystats.coordinator.commands import RegisterSite
+from stickystats.privacy.amounts import Cost
+from stickystats.protocol.roster import MAX_MEMBERS, Roster
+from stickystats.query.schema import Schema, load_schema
+from stickystats.runtime.config import COORDINATOR_GROUP, GROUP_CONFIG_NAME
+from stickystats.site.offers import Approval
 
-CLIENT_CONFIG_NAME = "client.toml"
-ADMINISTRATOR_NAME = "admin"
-LOOPBACK_HOST = "127.0.0.1"
-MAX_REPLICAS = 9
+__all__ = ["CLIENT_CONFIG_NAME", "get_site_names", "init_cluster"]
 
 
 def get_site_names(site_count: int) -> list[str]:
@@ -53,68 +45,47 @@ def init_cluster(
     Replicas go to `hosts` in rotation; the API then uses TLS.
     """
     directory = Path(directory).absolute()
-    _check_arguments(directory, site_count, replica_count, coordinator_count, hosts, fault_rate)
+    _check_arguments(directory, site_count, replica_count, coordinator_count, fault_rate)
     schemas = _load_schemas([schema_path] if isinstance(schema_path, str | Path) else schema_path)
-    ports = _get_ports(base_port, 3 * coordinator_count + site_count * replica_count)
-    host_cycle = itertools.cycle(hosts or [LOOPBACK_HOST])
-
-    coordinators = {}
-    api_ports = list(itertools.islice(ports, coordinator_count))
-    coordinator_names = get_replica_names(COORDINATOR_GROUP, coordinator_count)
-    for name, api_port in zip(coordinator_names, api_ports, strict=True):
-        host = next(host_cycle)
-        coordinators[name] = CoordinatorAddresses(
-            *(format_address(host, port) for port in (next(ports), next(ports), api_port))
-        )
-    coordinator_authority = create_coordinator_directory(
-        directory / COORDINATOR_GROUP, coordinators, has_api_tls=bool(hosts)
+    port_count = PORTS_PER_COORDINATOR * coordinator_count + site_count * replica_count
+    placement = Placement(hosts, base_port, port_count)
+    authority, site_addresses, coordinator_genesis = create_coordinator(
+        directory / COORDINATOR_GROUP, placement, coordinator_count, directory / CLIENT_CONFIG_NAME
     )
 
-    site_addresses = {name: addresses.site for name, addresses in coordinators.items()}
-    sites = []
+    members = {}
     for site in get_site_names(site_count):
-        peers = {
-            name: format_address(next(host_cycle), next(ports))
-            for name in get_replica_names(site, replica_count)
-        }
-        sites.append(
-            create_site_directory(
-                directory / site, site, peers, site_addresses, coordinator_authority, fault_rate
-            )
+        peers = placement.place_site(site, replica_count)
+        members[site], site_authority = create_site_directory(
+            directory / site, site, peers, site_addresses, authority, fault_rate
         )
+        coordinator_genesis.append(RegisterSite(members[site], site_authority))
 
-    token = secrets.token_urlsafe(32)
-    _write_genesis_files(directory, sites, schemas, budget, token)
-    scheme = "https" if hosts else "http"
-    client_config = {
-        "urls": [f"{scheme}://{addresses.api}" for addresses in coordinators.values()],
-        "token": token,
-    }
-    if hosts:
-        client_config["ca_file"] = str(directory / COORDINATOR_GROUP / AUTHORITY_NAME)
-    write_private_file(directory / CLIENT_CONFIG_NAME, tomli_w.dumps(client_config).encode())
+    site_genesis, sites = [], tuple(sorted(members))
+    for schema in schemas:
+        command = build_dataset_command(schema, budget.unit, sites)
+        coordinator_genesis.append(command)
+        roster = Roster(schema.dataset, command.lineage, 1, tuple(map(members.__getitem__, sites)))
+        approval = Approval("dataset", schema.dataset, budget.unit, roster, (command.schema,))
+        site_genesis.append(approval.create_command(budget))
+    write_genesis(directory / COORDINATOR_GROUP, coordinator_genesis)
+    for site in sites:
+        write_genesis(directory / site, site_genesis)
 
 
 def _check_arguments(
-    directory: Path,
-    site_count: int,
-    replica_count: int,
-    coordinator_count: int,
-    hosts: Sequence[str] | None,
-    fault_rate: float,
+    directory: Path, site_count: int, replica_count: int, coordinator_count: int, fault_rate: float
 ) -> None:
     if not 1 <= site_count <= MAX_MEMBERS:
         raise ValueError(f"the site count must be 1 to {MAX_MEMBERS}, got {site_count}")
-    for label, count in (("replica", replica_count), ("coordinator", coordinator_count)):
-        if not 1 <= count <= MAX_REPLICAS:
-            raise ValueError(f"the {label} count must be 1 to {MAX_REPLICAS}, got {count}")
-    if not 0 <= fault_rate < 1:
-        raise ValueError(f"the fault rate must be at least 0 and below 1, got {fault_rate}")
-    for host in hosts or ():
-        if not re.fullmatch(r"[A-Za-z0-9_.-]+|[0-9A-Fa-f.]*(:[0-9A-Fa-f.]*){2,}", host):
-            raise ValueError(f"a host must be a name or an IP address with no port, got {host!r}")
-    if directory.exists() and any(directory.iterdir()):
-        raise FileExistsError(f"directory {directory} is not empty; choose a new directory")
+    check_replica_count("replica", replica_count)
+    check_replica_count("coordinator", coordinator_count)
+    if not 0 <= fault_rate <= 1:
+        raise ValueError(f"the fault rate must be 0 to 1, got {fault_rate}")
+    names = (CLIENT_CONFIG_NAME, GROUP_CONFIG_NAME, COORDINATOR_GROUP, *get_site_names(site_count))
+    for path in (*(directory / name for name in names), *directory.glob(f"*/{GROUP_CONFIG_NAME}")):
+        if path.exists():
+            raise FileExistsError(f"{path} already exists; choose another directory")
 
 
 def _load_schemas(paths: Sequence[Path]) -> list[Schema]:
@@ -123,45 +94,3 @@ def _load_schemas(paths: Sequence[Path]) -> list[Schema]:
     if len(set(datasets)) != len(datasets):
         raise ValueError(f"every schema must name another dataset, got {datasets}")
     return schemas
-
-
-def _get_ports(base_port: int | None, count: int) -> Iterator[int]:
-    if base_port is None:
-        return iter(allocate_ports(count))
-    if not 1 <= base_port <= 65536 - count:
-        raise ValueError(
-            f"the cluster needs {count} ports, so the base port must be 1 to {65536 - count}, "
-            f"got {base_port}"
-        )
-    return iter(range(base_port, base_port + count))
-
-
-def _write_genesis_files(
-    directory: Path,
-    sites: Sequence[tuple[Member, bytes]],
-    schemas: Sequence[Schema],
-    budget: Cost,
-    token: str,
-) -> None:
-    members = tuple(sorted((member for member, _ in sites), key=lambda member: member.name))
-    site_names = tuple(member.name for member in members)
-    token_hash = hashlib.sha256(token.encode()).digest()
-    coordinator_genesis: list[coordinator_commands.Command] = [
-        coordinator_commands.CreateAnalyst(ADMINISTRATOR_NAME, token_hash, is_administrator=True),
-        *(coordinator_commands.RegisterSite(member, authority) for member, authority in sites),
-    ]
-    site_genesis = []
-    for schema in schemas:
-        lineage = secrets.token_bytes(LINEAGE_SIZE_BYTES)
-        encoded_schema = encode_schema(schema)
-        coordinator_genesis.append(
-            coordinator_commands.CreateDataset(lineage, encoded_schema, budget.unit, site_names)
-        )
-        roster = Roster(schema.dataset, lineage, 1, members)
-        total = format_amount(budget.amount)
-        site_genesis.append(
-            site_commands.CreateDataset(roster, (encoded_schema,), budget.unit, total)
-        )
-    write_genesis(directory / COORDINATOR_GROUP, coordinator_genesis)
-    for name in site_names:
-        write_genesis(directory / name, site_genesis)

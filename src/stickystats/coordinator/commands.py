@@ -6,6 +6,9 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent
 from stickystats.protocol.roster import Member
 
+# An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
+SUBMIT_METHOD = "submit_command"
+
 
 class Admit(Message, frozen=True, tag=1):
     """Request a release. `definitions` are canonical under `schema_version`."""
@@ -49,7 +52,10 @@ class RegisterSite(Message, frozen=True, tag=5):
 
 
 class CreateDataset(Message, frozen=True, tag=6):
-    """Create a dataset whose roster, version 1, is `sites`. The schema holds its name."""
+    """Create a dataset whose roster, version 1, is `sites`. The schema holds its name.
+
+    With no sites, the roster is empty and has version 0.
+    """
 
     lineage: bytes
     schema: bytes
@@ -68,6 +74,39 @@ class ExtendSchema(Message, frozen=True, tag=8):
     schema: bytes
 
 
+class InviteSite(Message, frozen=True, tag=20):
+    """Issue the invitation of `site`, which replaces any earlier one."""
+
+    site: str
+    authority: bytes  # The issuer of the invitation's certificate, PEM.
+    certificate_hash: bytes
+    expires_ms: int
+
+
+class RedeemInvitation(Message, frozen=True, tag=21):
+    """Register a site. Repeating it with the same keys and authority changes nothing."""
+
+    certificate_hash: bytes
+    member: Member
+    authority: bytes
+
+
+class RemoveSite(Message, frozen=True, tag=22):
+    """Revoke a site's invitation, and refuse its certificates. Its history stays."""
+
+    site: str
+    is_forced: bool = False  # Even while a roster lists it.
+
+
+class ChangeRoster(Message, frozen=True, tag=23):
+    """Propose a roster relative to the proposed one, or else to the active one."""
+
+    dataset: str
+    added_sites: tuple[str, ...]
+    dropped_sites: tuple[str, ...]
+    discards_proposal: bool = False
+
+
 Command = (
     Admit
     | CreateAnalyst
@@ -77,6 +116,10 @@ Command = (
     | CreateDataset
     | ProposeRoster
     | ExtendSchema
+    | InviteSite
+    | RedeemInvitation
+    | RemoveSite
+    | ChangeRoster
 )
 
 
@@ -116,7 +159,17 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     charged_sites: tuple[str, ...]
 
 
-AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | Refuse
+class RecordSiteCharges(Message, frozen=True, tag=16):
+    """Charges that `site` has made on its own `snapshot`, and that a rollback lost here."""
+
+    site: str
+    dataset: str
+    snapshot: str
+    definitions: tuple[bytes, ...]
+    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+
+
+AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | Refuse | RecordSiteCharges
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
 # A genesis file is `messages.encode` of a list of commands.

@@ -45,6 +45,8 @@ class CoordinatorMachine:
                 for site, position in entry.positions.items():
                     self.registry.record_position(site, position)
                 self.admission.close(entry)
+            case commands.RecordSiteCharges():
+                self.admission.record_site_charges(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
                 self._refresh_datasets()
@@ -82,7 +84,9 @@ class CoordinatorMachine:
             return Outcome(refusal=Refusal("invalid_request", str(error)[:1000]))
         if isinstance(command, commands.SetQuota):
             self.admission.retry_waiting()
-        elif isinstance(command, commands.CreateDataset | commands.ProposeRoster):
+        elif isinstance(
+            command, commands.CreateDataset | commands.ProposeRoster | commands.ChangeRoster
+        ):
             self._refresh_datasets()
         return Outcome()
 

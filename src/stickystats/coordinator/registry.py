@@ -4,10 +4,10 @@ import re
 
 from stickystats.coordinator import commands
 from stickystats.coordinator.archive import Archive, NetworkRecord
-from stickystats.coordinator.state import Account, Analyst, CoordinatorState, Dataset, Refused, Site
+from stickystats.coordinator.sites import invite_site, redeem_invitation, register_site, remove_site
+from stickystats.coordinator.state import Account, Analyst, CoordinatorState, Dataset, Refused
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import (
-    COORDINATOR_GROUP,
     DatasetOffer,
     DatasetView,
     Position,
@@ -18,7 +18,6 @@ from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema import check_schema_extension, decode_schema
 
 ANALYST_NAME_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,100}")
-SITE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,47}")
 
 
 class Registry:
@@ -64,6 +63,8 @@ class Registry:
                 if self._get_current_snapshot(site, dataset_name) is None
             )
             detail = f"no snapshot of {dataset_name!r} is published yet by {', '.join(sites)}"
+            if not sites:
+                detail = f"dataset {dataset_name!r} has no active roster yet"
             raise Refused("unavailable", detail, sites)
         return dataset.network_snapshot_id
 
@@ -105,7 +106,15 @@ class Registry:
             case commands.SetToken():
                 return self._set_token(command.name, command.token_hash)
             case commands.RegisterSite():
-                self._register_site(command)
+                register_site(self._state, command.member, command.authority)
+            case commands.InviteSite():
+                invite_site(self._state, command)
+            case commands.RedeemInvitation():
+                redeem_invitation(self._state, command)
+            case commands.RemoveSite():
+                remove_site(self._state, command, list(self.get_offers(command.site)))
+            case commands.ChangeRoster():
+                self._change_roster(command)
             case commands.CreateDataset():
                 self._create_dataset(command)
             case commands.ProposeRoster():
@@ -161,6 +170,8 @@ class Registry:
         """Record the active roster's network snapshot: `preferred` ids, or else current ones."""
         dataset = self._state.datasets[dataset_name]
         sites = tuple(self._archive.get_roster(dataset.roster_id).site_names)
+        if not sites:
+            return None
         names, snapshots = [], []
         for site in sites:
             view = self.get_view(site, dataset_name)
@@ -220,25 +231,26 @@ class Registry:
                 raise ValueError(f"the quota names the unknown dataset {name[:100]!r}")
         return {name: parse_amount(amount) for name, amount in quota.items()}
 
-    def _register_site(self, command: commands.RegisterSite) -> None:
-        name = command.member.name
-        if not SITE_NAME_PATTERN.fullmatch(name) or name == COORDINATOR_GROUP:
-            raise ValueError(
-                f"site name {name[:100]!r} must be 1 to 48 lower-case letters, digits or hyphens, "
-                f"and not {COORDINATOR_GROUP!r}"
-            )
-        site = self._state.sites.get(name)
-        if site is not None and site.member != command.member:
-            raise ValueError(f"site {name} is already registered with other keys")
-        self._state.sites.setdefault(name, Site(command.member, b"")).authority = command.authority
-
     def _create_dataset(self, command: commands.CreateDataset) -> None:
         name = decode_schema(command.schema).dataset
         if name in self._state.datasets:
+            if self._state.datasets[name].lineage == command.lineage:
+                return
             raise ValueError(f"dataset {name!r} already exists")
-        roster_id = self._create_roster(name, command.lineage, 1, command.sites)
+        roster_id = (
+            self._create_roster(name, command.lineage, 1, command.sites)
+            if command.sites
+            else self._archive.put_roster(Roster(name, command.lineage, 0, ()))
+        )
         dataset = Dataset(command.lineage, command.unit, [command.schema], roster_id)
         self._state.datasets[name] = dataset
+
+    def _change_roster(self, command: commands.ChangeRoster) -> None:
+        dataset = self.get_dataset(command.dataset)
+        proposed_id = None if command.discards_proposal else dataset.proposed_roster_id
+        sites = set(self._archive.get_roster(proposed_id or dataset.roster_id).site_names)
+        sites = sites.union(command.added_sites).difference(command.dropped_sites)
+        self._propose_roster(commands.ProposeRoster(command.dataset, tuple(sorted(sites))))
 
     def _propose_roster(self, command: commands.ProposeRoster) -> None:
         """Proposing the active roster's sites withdraws a proposal."""
@@ -257,6 +269,8 @@ class Registry:
     ) -> bytes:
         if unknown := [site for site in sites if site not in self._state.sites]:
             raise ValueError(f"these sites have not joined the network: {', '.join(unknown)}")
+        if removed := [site for site in sites if not self._state.sites[site].authority]:
+            raise ValueError(f"a roster cannot list removed sites: {', '.join(removed)}")
         members = tuple(self._state.sites[site].member for site in sorted(sites))
         roster = Roster(dataset, lineage, version, members)
         check_roster(roster)

@@ -17,12 +17,14 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
 from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
+from stickystats.coordinator.health import CoordinatorHealth
 from stickystats.coordinator.membership import MembershipServer
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.host import Host
+from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.transport import Transport
 
@@ -35,13 +37,15 @@ _decode_command = msgspec.msgpack.Decoder(Command).decode
 
 
 class CoordinatorService:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, lifecycle: Lifecycle) -> None:
         self._config = config
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._tasks: set[asyncio.Task[None]] = set()
         self._pool = WorkerPool(WORKER_MODULE)
         self._transport = Transport(config)
-        self._host = Host(config, self._transport, self._create_coordinator)
+        self._host = Host(config, self._transport, self._create_coordinator, overrides_quorum=lifecycle.overrides_quorum)
+        self._health = CoordinatorHealth(self._host)
+        self._operations = OperationsServer(config, self._host, self._transport, self._health, lifecycle)
         self._backend = Backend(config.name, self._host)
         self._membership = MembershipServer(self._backend, self._transport)
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
@@ -50,7 +54,9 @@ class CoordinatorService:
         """Serve until cancelled. The first exception of any task ends the replica."""
         application = create_application(self._backend, self._transport, self._pool)
         application.add_routes(extra_routes)
+        application.middlewares.insert(0, self._health.measure_request)
         self._start_task(self._host.run())
+        self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
         try:
             # The API stops first, because its handlers read the host's records.
@@ -130,5 +136,5 @@ class CoordinatorService:
             previous_attempt = state.last_attempt
 
 
-async def run_coordinator(config: NodeConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
-    await CoordinatorService(config).run(extra_routes)
+async def run_coordinator(config: NodeConfig, lifecycle: Lifecycle, extra_routes: Sequence[web.RouteDef] = ()) -> None:
+    await CoordinatorService(config, lifecycle).run(extra_routes)

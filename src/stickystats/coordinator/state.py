@@ -28,10 +28,17 @@ class Analyst(msgspec.Struct):
 
 class Site(msgspec.Struct):
     member: Member
-    authority: bytes
+    authority: bytes  # Empty once the site is removed.
     event_number: int = 0
     position: Position | None = None
     datasets: dict[str, DatasetView] = {}
+
+
+class Invitation(msgspec.Struct):
+    authority: bytes
+    certificate_hash: bytes
+    expires_ms: int
+    is_used: bool = False
 
 
 class Dataset(msgspec.Struct):
@@ -92,6 +99,7 @@ class CoordinatorState(msgspec.Struct):
     offer_version: int = 1  # Counts changes to sites, rosters and schemas.
     analysts: dict[str, Analyst] = {}
     sites: dict[str, Site] = {}
+    invitations: dict[str, Invitation] = {}  # By site.
     datasets: dict[str, Dataset] = {}
     requests: dict[bytes, Request] = {}  # By release id, in order of admission.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.

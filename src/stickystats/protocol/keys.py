@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from stickystats.protocol.roster import Member
 
@@ -42,6 +42,16 @@ def get_member(name: str, keys: SiteKeys) -> Member:
         Ed25519PrivateKey.from_private_bytes(keys.signing_key).public_key().public_bytes_raw(),
         X25519PrivateKey.from_private_bytes(keys.exchange_key).public_key().public_bytes_raw(),
     )
+
+
+def check_exchange_key(member: Member) -> None:
+    """Raise ValueError for a low-order point, with which no other site could seal a reply."""
+    try:
+        X25519PrivateKey.from_private_bytes(bytes(KEY_SIZE_BYTES)).exchange(
+            X25519PublicKey.from_public_bytes(member.exchange_key)
+        )
+    except ValueError:
+        raise ValueError(f"the exchange_key of {member.name} is not a valid X25519 key") from None
 
 
 def encode_site_keys(keys: SiteKeys) -> bytes:

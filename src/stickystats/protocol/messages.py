@@ -5,7 +5,7 @@ on a site's records, except `Committed.sealed`, whose size is fixed by the reque
 """
 
 from collections.abc import Callable
-from typing import Annotated, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -77,6 +77,7 @@ class DatasetView(Message, frozen=True):
     roster_ids: tuple[Digest, ...]
     current_snapshot: Name | None
     snapshots: dict[Name, SnapshotView]
+    schema_count: Number = 1  # The schema versions that the steward has approved.
 
 
 class DatasetOffer(Message, frozen=True):
@@ -177,10 +178,46 @@ class Status(Message, frozen=True, tag=2):
     is_serving: bool
     offer_version: Number
     event: SiteEvent | None  # Present until it is acknowledged.
+    # By dataset. It shows a coordinator that was rolled back that its ledger is behind.
+    charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
 
 
-CoordinatorMessage = Calls | Acknowledgement
-SiteMessage = Replies | Status
+Section = Literal["view", "open", "catalogue"]
+
+
+class ChargedStatistics(Message, frozen=True):
+    """The statistics of one release, on the site's own `snapshot`."""
+
+    dataset: Name
+    snapshot: Name
+    definitions: tuple[bytes, ...]
+    attempt: Number = 0  # Set if the release is open, and the site may have committed it.
+
+
+class HistoryQuery(Message, frozen=True, tag=16):
+    """A site asks for one page of what the coordinator has recorded about it."""
+
+    query_id: Number
+    section: Section
+    cursor: Number
+    # The site's own charges that the coordinator lacks, and is to record.
+    missing: Annotated[tuple[ChargedStatistics, ...], msgspec.Meta(max_length=256)] = ()
+
+
+class HistoryPage(Message, frozen=True, tag=16):
+    """Section "view" fills `views` and `offers`, with the rosters that the site had pinned."""
+
+    position: Position | None
+    query_id: Number
+    charges: tuple[ChargedStatistics, ...] = ()
+    cursor: Number = 0  # Where the next page starts.
+    is_last: bool = True
+    views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
+    offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
+
+
+CoordinatorMessage = Calls | Acknowledgement | HistoryPage
+SiteMessage = Replies | Status | HistoryQuery
 
 encode = msgspec.msgpack.Encoder().encode
 decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode

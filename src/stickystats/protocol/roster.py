@@ -1,5 +1,6 @@
 """A dataset's versioned list of sites and their public keys."""
 
+from collections.abc import Iterable
 from itertools import pairwise
 
 import msgspec
@@ -40,6 +41,12 @@ def get_roster_id(roster: Roster) -> bytes:
     return hash_fields("roster", *fields)
 
 
+def get_key_fingerprint(member: Member) -> str:
+    """Return 160 bits of the hash of a site's name and public keys, for people to compare."""
+    fields = (member.name.encode(), member.signing_key, member.exchange_key)
+    return hash_fields("member", *fields)[:20].hex("-", 4)
+
+
 def check_roster(roster: Roster) -> None:
     """Raise ValueError unless `roster` is well formed."""
     if len(roster.lineage) != LINEAGE_SIZE_BYTES:
@@ -54,8 +61,13 @@ def check_roster(roster: Roster) -> None:
                 f"roster members must be unique and sorted by name: {name!r} follows "
                 f"{previous_name!r}"
             )
+    check_members(roster.members)
+
+
+def check_members(members: Iterable[Member]) -> None:
+    """Raise ValueError unless every public key is well formed and belongs to one name."""
     key_owners: dict[bytes, str] = {}
-    for member in roster.members:
+    for member in members:
         for key in (member.signing_key, member.exchange_key):
             if len(key) != PUBLIC_KEY_SIZE_BYTES:
                 raise ValueError(

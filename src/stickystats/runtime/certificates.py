@@ -60,9 +60,19 @@ def issue_certificate(
     return _encode_credentials(builder.sign(authority_key, hashes.SHA256()), key)
 
 
+def get_expiry(certificate: bytes) -> datetime:
+    """Return the end of the validity of the first certificate in the PEM `certificate`."""
+    return x509.load_pem_x509_certificate(certificate).not_valid_after_utc
+
+
 def get_serial(certificate: bytes) -> int:
     """Return the serial number of a PEM `certificate`, by which it is revoked."""
     return x509.load_pem_x509_certificate(certificate).serial_number
+
+
+def get_fingerprint(certificate: bytes) -> str:
+    """Return 160 bits of the SHA-256 of a PEM `certificate`, for people to compare."""
+    return x509.load_pem_x509_certificate(certificate).fingerprint(hashes.SHA256())[:20].hex("-", 4)
 
 
 def check_authority(authority: bytes, group: str) -> None:

@@ -3,6 +3,7 @@
 Relative paths are resolved against the file's directory, so a group's directory can be moved.
 """
 
+import ipaddress
 import os
 import tomllib
 from pathlib import Path
@@ -63,18 +64,14 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise ValueError(f"peers {sorted(self.peers)} does not contain name {self.name!r}")
         if (self.role == "coordinator") != (self.group == COORDINATOR_GROUP):
             raise ValueError(f"group {self.group!r} is not valid for role {self.role!r}")
-        if not 0 <= self.fault_rate < 1:
-            raise ValueError(f"fault_rate must be in [0, 1), got {self.fault_rate}")
+        if not 0 <= self.fault_rate <= 1:
+            raise ValueError(f"fault_rate must be in [0, 1], got {self.fault_rate}")
         if missing := [name for name in _ROLE_FIELDS[self.role] if getattr(self, name) is None]:
             raise ValueError(f"role {self.role!r} requires {', '.join(missing)}")
         listen_addresses = filter(None, (self.site_address, self.api_address))
         for address in (*self.peers.values(), *self.coordinators.values(), *listen_addresses):
             parse_address(address)
-        if self.proxy is not None:
-            url = urlsplit(self.proxy)
-            if url.scheme != "http" or not url.hostname or url.port == 0:
-                # The value is omitted because it may hold a password.
-                raise ValueError("proxy must be http://[USER:PASSWORD@]HOST[:PORT]")
+        check_proxy(self.proxy)
 
     def get_bind_address(self, address: str) -> tuple[str, int]:
         """Return the (host, port) to listen on for the advertised `address`."""
@@ -99,6 +96,21 @@ def parse_address(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise ValueError(f"address must be HOST:PORT with a port in 1..65535, got {address!r}")
     return host.strip("[]"), int(port)
+
+
+def check_proxy(proxy: str | None) -> None:
+    if proxy is not None:
+        url = urlsplit(proxy)
+        if url.scheme != "http" or not url.hostname or url.port == 0:
+            # The value is omitted because it may hold a password.
+            raise ValueError("proxy must be http://[USER:PASSWORD@]HOST[:PORT]")
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def format_address(host: str, port: int) -> str:

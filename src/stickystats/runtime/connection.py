@@ -26,15 +26,17 @@ ADMIN_NAME = "admin"
 MAX_GROUP_FRAME_BYTES = 2**30
 MAX_SEND_BUFFER_BYTES = 64 * 2**20  # Checked before a frame is added, so any frame can be sent.
 MAX_PEER_FRAME_BYTES = 16 * 2**20
+MAX_JOIN_FRAME_BYTES = 16 * 2**10
 MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 15.0
 UNACKNOWLEDGED_TIMEOUT_MS = 5000
 
+_MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
 _LENGTH = struct.Struct("<I")
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later; the `socket` module does not define it.
 
-Channel = Literal["replica", "peer", "rpc"]
+Channel = Literal["replica", "peer", "rpc", "join"]
 
 
 class Hello(msgspec.Struct):
@@ -194,8 +196,7 @@ class Connection(asyncio.Protocol):
             self._send_hello()
         assert self._hello_timer is not None
         self._hello_timer.cancel()
-        is_peer = self.channel == "peer"
-        self._max_frame_bytes = MAX_PEER_FRAME_BYTES if is_peer else MAX_GROUP_FRAME_BYTES
+        self._max_frame_bytes = _MAX_FRAME_BYTES.get(self.channel, MAX_GROUP_FRAME_BYTES)
         self.is_established = True
         self._settled.set()
         if self.on_established:

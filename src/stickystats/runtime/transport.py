@@ -10,7 +10,7 @@ import logging
 import random
 import socket
 import ssl
-from collections.abc import Callable, Collection, Coroutine, Mapping
+from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
 from functools import partial
 from typing import Protocol
 
@@ -29,7 +29,13 @@ from stickystats.runtime.connection import (
     create_tls_context,
     dial_connection,
 )
-from stickystats.runtime.rpc import Handler, RpcClient, RpcServer, check_identity
+from stickystats.runtime.joining import JoinServer
+from stickystats.runtime.revocations import (
+    REVOCATION_FRAME_PREFIX,
+    REVOCATION_METHOD,
+    RevocationStore,
+)
+from stickystats.runtime.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
 
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
@@ -66,7 +72,10 @@ class Transport:
         self._is_closed = False
         self._site_authorities: dict[str, bytes] = {}
         self._has_site_authorities = asyncio.Event()
-        self._revoked_serials: Mapping[str, Collection[int]] = {}
+        self._invitation_authorities: set[bytes] = set()
+        self.join_server: JoinServer | None = None  # Set by a coordinator.
+        self._revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
+        self._revoked_serials: Mapping[str, Collection[int]] = self._revocations.get_all_serials()
         self._group_context = self._create_context(is_server=False)
         self._site_port_context = (
             create_tls_context(config.certificate_file, config.key_file, None, is_server=True)
@@ -75,6 +84,7 @@ class Transport:
         )
         self._rpc_server = RpcServer()
         self.register_method("connections", self._report_connections)
+        self.register_method(REVOCATION_METHOD, self._exchange_revocations)
         self._rpc_client = RpcClient(config.group, config.peers, self._group_context)
         self._rpc_client.is_revoked = self._is_revoked
 
@@ -113,6 +123,8 @@ class Transport:
             task.cancel()
         for server in self._servers:
             server.close()
+        if self.join_server:
+            self.join_server.close()
         self._rpc_server.close()
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
@@ -176,12 +188,58 @@ class Transport:
             if previous.get(peer.group) != self._site_authorities.get(peer.group):
                 self._recheck_connection(self._links[peer], self._check_site)
 
+    def add_invitation_authorities(self, authorities: Iterable[bytes]) -> None:
+        """Let their leaves finish the TLS handshake. Only `join_server` may then accept them."""
+        assert self._site_port_context is not None
+        for authority in set(authorities) - self._invitation_authorities:
+            self._invitation_authorities.add(authority)
+            try:
+                self._site_port_context.load_verify_locations(cadata=authority.decode())
+            except (ValueError, ssl.SSLError) as error:
+                logger.error("invalid invitation authority", extra={"reason": error})
+            self._has_site_authorities.set()
+
     def set_revoked_serials(self, serials: Mapping[str, Collection[int]]) -> None:
         """Refuse and disconnect the certificates with these serial numbers, listed by group."""
         self._revoked_serials = serials
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
             self._recheck_connection(connection, self._check_revocation)
+
+    async def _exchange_revocations(self, pem: bytes) -> bytes:
+        try:
+            self._update_revocations(self._config.group, pem)
+        except (ValueError, OSError) as error:
+            raise RpcError(str(error)) from error
+        return self._revocations.get_pem(self._config.group)
+
+    def _receive_revocations(self, peer: Peer, frame: bytes) -> None:
+        group, _, pem = frame.removeprefix(REVOCATION_FRAME_PREFIX).partition(b"\n")
+        try:
+            if group.decode() in (self._config.group, peer.group):
+                self._update_revocations(group.decode(), pem)
+        except (ValueError, OSError) as error:
+            logger.warning("ignored a revocation list", extra={"peer": peer, "reason": error})
+
+    def _update_revocations(self, group: str, pem: bytes) -> None:
+        config = self._config
+        if group == config.group:
+            authority = config.authority_file.read_bytes()
+        elif config.coordinator_authority_file is not None:
+            authority = config.coordinator_authority_file.read_bytes()
+        else:
+            authority = self._site_authorities.get(group, b"")
+        if self._revocations.update_list(group, pem, authority):
+            logger.info("updated a revocation list", extra={"group": group})
+            self.set_revoked_serials(self._revocations.get_all_serials())
+            for peer in list(self._links):
+                self._send_revocations(peer, {group})
+
+    def _send_revocations(self, peer: Peer, groups: Collection[str]) -> None:
+        # A group also gets its own list back, in case it was restored from an older backup.
+        for group in {self._config.group, peer.group}.intersection(groups):
+            header = REVOCATION_FRAME_PREFIX + f"{group}\n".encode()
+            self.send_to_peer(peer, header + self._revocations.get_pem(group))
 
     async def _report_connections(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(self.get_connected_peers())
@@ -290,6 +348,8 @@ class Transport:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
 
     def _accept_site(self, connection: Connection) -> None:
+        if connection.channel == "join" and self.join_server:
+            return self.join_server.accept_connection(connection)
         self._check_site(connection)
         group, name, _ = connection.identity
         others = sum(peer.group == group and peer.replica != name for peer in self._links)
@@ -333,12 +393,18 @@ class Transport:
         listener = self._listener
         notify: Callable[[bool], None]
         if connection.channel == "replica":
-            connection.on_frame = partial(listener.on_replica_message, peer.replica)
+            deliver = partial(listener.on_replica_message, peer.replica)
             notify = partial(listener.on_replica_connection, peer.replica)
         else:
-            connection.on_frame = partial(listener.on_peer_message, peer)
+            deliver = partial(listener.on_peer_message, peer)
             notify = partial(listener.on_peer_connection, peer)
         extra = {"group": peer.group, "replica": peer.replica}
+
+        def receive_frame(frame: bytes) -> None:
+            if frame.startswith(REVOCATION_FRAME_PREFIX):
+                self._receive_revocations(peer, frame)
+            else:
+                deliver(frame)
 
         def add_link() -> None:
             if previous := self._links.get(peer):
@@ -346,6 +412,7 @@ class Transport:
             self._links[peer] = connection
             connection.on_close = remove_link
             logger.info("connected", extra=extra)
+            self._send_revocations(peer, self._revocations.lists)
             notify(True)
 
         def remove_link() -> None:
@@ -358,4 +425,5 @@ class Transport:
                 logger.info("disconnected", extra={**extra, "reason": connection.close_reason})
                 notify(False)
 
+        connection.on_frame = receive_frame
         connection.on_established = add_link

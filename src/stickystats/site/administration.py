@@ -5,6 +5,7 @@ import re
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.keys import check_exchange_key
 from stickystats.protocol.messages import DatasetView, encode
 from stickystats.protocol.roster import Member, Roster, check_roster, get_roster_id
 from stickystats.query.identity import get_draw_id, hash_fields
@@ -12,9 +13,14 @@ from stickystats.query.schema import check_schema_extension, decode_schema
 from stickystats.site import commands
 from stickystats.site.audit import AuditTrail
 from stickystats.site.ledger import Ledger
+from stickystats.site.policy_update import describe_policy, update_policy
 from stickystats.site.state import Dataset, SiteState, Snapshot
 
 ROSTER_PREFIX = b"r"
+OBSOLETE_PUBLICATION = (
+    "a publication with --retire-previous ran during this one, and erased its upload; "
+    "check that the source has no withdrawn rows, and publish again"
+)
 SNAPSHOT_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,63}")
 
 
@@ -66,7 +72,10 @@ class Administration:
                 kind, detail = "set_budget", self._set_budget(dataset, command)
             case commands.SetPolicy():
                 dataset.policy = command.policy
-                kind, detail = "set_policy", repr(command.policy)
+                kind, detail = "set_policy", describe_policy(dataset.policy)
+            case commands.UpdatePolicy():
+                dataset.policy = update_policy(dataset, command)
+                kind, detail = "set_policy", describe_policy(dataset.policy)
             case commands.PublishSnapshot():
                 kind, detail = "publish", self._publish(dataset, command)
             case commands.RetireSnapshot():
@@ -88,10 +97,16 @@ class Administration:
 
     def _create_dataset(self, command: commands.CreateDataset) -> None:
         name = command.roster.dataset
-        if name in self._state.datasets:
+        if (existing := self._state.datasets.get(name)) is not None:
+            is_pinned = get_roster_id(command.roster) in existing.roster_versions
+            settings = (command.schemas, command.unit, parse_amount(command.total))
+            if is_pinned and settings == (existing.schemas, existing.unit, existing.total):
+                return  # The same approval, sent again after a leader change.
             raise ValueError(f"this site already has dataset {name!r}")
         dataset = Dataset(command.roster.lineage, (), command.unit, parse_amount(command.total))
         self._approve_schemas(dataset, command.schemas)
+        if decode_schema(command.schemas[0]).dataset != name:
+            raise ValueError(f"the schema belongs to another dataset than {name!r}")
         detail = self._pin_roster(dataset, commands.PinRoster(name, command.roster))
         self._state.datasets[name] = dataset
         budget = f"budget {command.unit}={command.total}"
@@ -104,6 +119,8 @@ class Administration:
             raise ValueError(f"the roster belongs to another lineage than {command.dataset!r}")
         if self._member not in roster.members:
             raise ValueError(f"the roster does not list {self._member.name} with its public keys")
+        for member in roster.members:
+            check_exchange_key(member)
         roster_id = get_roster_id(roster)
         self._records.put(ROSTER_PREFIX + roster_id, encode(roster))
         dataset.roster_versions[roster_id] = roster.version
@@ -159,6 +176,9 @@ class Administration:
         if not 1 <= command.schema_version <= len(dataset.schemas):
             raise ValueError(f"schema version {command.schema_version} is not approved")
         binding = self.check_publish(dataset, command.snapshot, command.fingerprint)
+        is_obsolete = command.erasure_count not in (None, dataset.erasure_count)
+        if is_obsolete and command.snapshot not in dataset.snapshots:
+            raise ValueError(OBSOLETE_PUBLICATION)
         snapshot = dataset.snapshots.setdefault(
             command.snapshot, Snapshot(command.as_of, command.schema_version, b"", binding)
         )
@@ -167,6 +187,7 @@ class Administration:
         dataset.sources = command.sources
         detail = f"snapshot {command.snapshot}, binding {binding.hex()}"
         if command.retire_previous:
+            dataset.erasure_count += 1
             for name, other in dataset.snapshots.items():
                 if other is not snapshot and not other.is_retired:
                     other.is_retired = True
@@ -214,6 +235,7 @@ class Administration:
                 raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
         for name, view in command.datasets.items():
             self._restore_view(state.datasets[name], view)
+            state.datasets[name].restored_attempts = list(command.open_attempts.get(name, ()))
         # Skipping the lost sequences makes every new position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)

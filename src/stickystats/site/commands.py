@@ -49,6 +49,7 @@ class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
     fingerprint: bytes
     sources: tuple[SourceFile, ...]
     retire_previous: bool = False
+    erasure_count: int | None = None  # The dataset's, before the store was uploaded.
 
 
 class RetireSnapshot(DatasetCommand, frozen=True, tag=7):
@@ -72,6 +73,19 @@ class Resume(Message, frozen=True, tag=9):
 
     position: Position
     datasets: dict[str, DatasetView]
+    # By dataset: the open attempts whose draws were restored as charged.
+    open_attempts: dict[str, list[int]] = msgspec.field(default_factory=dict)
+
+
+class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
+    """Change some settings. `None` keeps a setting, and an empty string removes a cap."""
+
+    is_paused: bool | None = None
+    statistic_cap: str | None = None
+    period_cap: str | None = None
+    period_days: int | None = None
+    forbidden_columns: tuple[str, ...] = ()
+    allowed_columns: tuple[str, ...] = ()
 
 
 StewardCommand = (
@@ -80,6 +94,7 @@ StewardCommand = (
     | ApproveSchemas
     | SetBudget
     | SetPolicy
+    | UpdatePolicy
     | PublishSnapshot
     | RetireSnapshot
     | RestoreCharges

@@ -20,7 +20,7 @@ class NoiseKeyMismatch(Exception):
 class SiteMachine:
     def __init__(self, name: str, keys: SiteKeys, records: Records, encoded: bytes | None) -> None:
         self._records = records
-        self._name = name
+        self.name = name
         self.key_check_value = get_key_check_value(keys.noise_key)
         self.state = SiteState() if encoded is None else decode_state(encoded, SiteState)
         self.audit = AuditTrail(self.state, records, keys.noise_key)
@@ -75,7 +75,7 @@ class SiteMachine:
         if self.state.key_check_value not in (b"", self.key_check_value):
             raise NoiseKeyMismatch(
                 f"the noise key of this replica does not match the check value in the log of "
-                f"{self._name}; copy the keys file from another replica or from a backup"
+                f"{self.name}; copy the keys file from another replica or from a backup"
             )
 
     def _record_source_check(self, entry: commands.RecordSourceCheck) -> None:

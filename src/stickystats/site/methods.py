@@ -5,10 +5,11 @@ from typing import Annotated, Any, Generic, Literal, TypeVar, get_args
 
 import msgspec
 
-from stickystats.protocol.messages import encode
+from stickystats.protocol.messages import Policy, encode
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport
 from stickystats.site.commands import StewardCommand
+from stickystats.site.offers import Approval
 from stickystats.site.state import Snapshot
 from stickystats.site.stores import FileName, StoreKey
 from stickystats.store.sources import SourceFile
@@ -36,6 +37,9 @@ class DatasetStatus(msgspec.Struct):
     snapshots: dict[str, Snapshot]
     current_snapshot: str | None
     drifted_hosts: list[str]
+    policy: Policy
+    period_spending: str  # Charged or reserved in the policy's period, up to now.
+    erasure_count: int
 
 
 class LedgerEntry(msgspec.Struct, gc=False):
@@ -51,6 +55,10 @@ class LedgerEntry(msgspec.Struct, gc=False):
 
 class GetDataset(Request[DatasetStatus], frozen=True):
     dataset: str
+
+
+class ListApprovals(Request[list[Approval] | None], frozen=True):
+    """Long-poll: return what the coordinator offers now, or None if it does not answer."""
 
 
 class CheckPublish(Request[None], frozen=True):
@@ -87,10 +95,12 @@ class WaitForEvent(Request[bool], frozen=True):
 # Served by every replica.
 
 
-class RenewStore(Request[bool], frozen=True):
+class BeginUpload(Request[bool], frozen=True):
     """Return whether the replica has an intact store, and postpone its erasure if unbound."""
 
+    upload_id: UploadId
     key: StoreKey
+    erasure_count: int
 
 
 class ListStoreFiles(Request[dict[FileName, Offset]], frozen=True):
@@ -124,7 +134,7 @@ class DiscardUpload(Request[None], frozen=True):
 
 
 class EraseRetiredStores(Request[None], frozen=True):
-    """Return once every store whose retirement was committed before this call is erased."""
+    """Return once every store and upload that was retired before this call is erased."""
 
 
 async def call_method(channel: Channel, request: Request[ResponseT], timeout_s: float) -> ResponseT:

@@ -80,6 +80,8 @@ class Participant:
         self._calls: dict[CallKey, tuple[messages.AnyCall, Peer | None]] = {}
         self._replies: dict[Peer, list[messages.AnyReply]] = {}
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
+        self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
+        self._history_queries: list[bytes] = []
         self._ticket_count = 0
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
@@ -132,7 +134,8 @@ class Participant:
         return math.inf if self.reporter is None else max(self._now_ms, self.reporter.deadline_ms)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
-        output = []
+        output = [(peer, query) for query in self._history_queries for peer in self._coordinators]
+        self._history_queries.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
@@ -155,6 +158,9 @@ class Participant:
         if isinstance(message, messages.Acknowledgement):
             self.reporter.receive(self.machine, message)
             self._unpin_rosters(message.oldest_roster_versions)
+        elif isinstance(message, messages.HistoryPage):
+            if callback := self._history_callbacks.pop(message.query_id, None):
+                callback(message)
         elif is_current and self.machine.is_serving:
             for call in message.calls:
                 self._receive_call(peer, call)
@@ -172,6 +178,14 @@ class Participant:
         ticket = (self._group.term, self._ticket_count)
         self._steward_callbacks[ticket] = callback
         self._propose(commands.StewardAction(self._get_time_ms(), ticket, command))
+
+    def query_history(
+        self, query: messages.HistoryQuery, callback: Callable[[messages.HistoryPage], None]
+    ) -> Callable[[], object]:
+        """Send `query` once; the coordinator's leader answers. Return a function that cancels."""
+        self._history_callbacks[query.query_id] = callback
+        self._history_queries.append(encode(query))
+        return lambda: self._history_callbacks.pop(query.query_id, None)
 
     def report_source_check(self, name: str, source_version: int, is_drifted: bool | None) -> None:
         """Replicate the result of a drift check, from any replica, if it is news."""
@@ -218,6 +232,11 @@ class Participant:
             versions, oldest = dataset.roster_versions.values(), oldest_versions.get(name, 0)
             if min(versions) < oldest <= max(versions):
                 self._propose(commands.UnpinRosters(self._get_time_ms(), name, oldest))
+            elif oldest > max(versions):
+                # This site was dropped, so no call will ever end the attempts that it prepared.
+                for number, attempt in dataset.attempts.items():
+                    if attempt.state == "prepared":
+                        self._propose(commands.AbortAttempt(self._get_time_ms(), name, number))
 
     def _receive_call(self, sender: Peer, call: messages.AnyCall) -> None:
         peer: Peer | None = sender
@@ -271,7 +290,8 @@ class Participant:
             state = "aborted" if attempt is None else attempt.state
             if state == "prepared":
                 return None
-            return messages.Aborted(call.attempt, state == "committed")
+            is_restored = dataset is not None and call.attempt in dataset.restored_attempts
+            return messages.Aborted(call.attempt, state == "committed" or is_restored)
         if attempt is None:
             refusal = UNKNOWN_DATASET_REFUSAL if dataset is None else CLOSED_REFUSAL
             return messages.Vote(call.attempt, refusal)

@@ -28,9 +28,13 @@ def check_policy(
     refusal = check_draws(policy, unit, draws)
     if refusal is not None or policy.period_cap is None:
         return refusal
-    first_day = day - policy.period_days + 1
-    spent = sum(cost for when, cost in dataset.spending_by_day.items() if when >= first_day)
-    return check_period_cap(policy, unit, added_cost, spent)
+    return check_period_cap(policy, unit, added_cost, get_period_spending(dataset, day))
+
+
+def get_period_spending(dataset: Dataset, day: int) -> int:
+    """Return what is charged or reserved in the policy's period that ends with `day`."""
+    first_day = day - dataset.policy.period_days + 1
+    return sum(cost for when, cost in dataset.spending_by_day.items() if when >= first_day)
 
 
 def check_budget(dataset: Dataset, added_cost: int) -> Refusal | None:

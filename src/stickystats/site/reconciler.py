@@ -18,6 +18,7 @@ from stickystats.site.methods import Channel, call_method, register_method
 from stickystats.site.replica import SiteReplica
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
 from stickystats.site.transfer import fetch_store
+from stickystats.site.uploads import UploadReceiver
 
 RECONCILE_INTERVAL_S = 2.0
 LIST_TIMEOUT_S = 10.0
@@ -39,11 +40,13 @@ class StoreReconciler:
         self,
         replica: SiteReplica,
         stores: StoreDirectory,
+        uploads: UploadReceiver,
         peers: Mapping[str, Channel],
         task_group: asyncio.TaskGroup,
     ) -> None:
         self._replica = replica
         self._stores = stores
+        self._uploads = uploads
         self._peers = peers
         self._task_group = task_group
         self._wake_event = asyncio.Event()
@@ -52,13 +55,9 @@ class StoreReconciler:
         self._unavailable_since_s: dict[StoreKey, float] = {}
 
     def register_methods(self, transport: Transport) -> None:
-        stores, to_thread = self._stores, asyncio.to_thread
-        register_method(transport, methods.RenewStore, lambda it: to_thread(stores.renew, it.key))
+        self._uploads.register_methods(transport)
         register_method(transport, methods.ListStoreFiles, self._list_store_files)
         register_method(transport, methods.ReadChunk, self._read_chunk)
-        register_method(transport, methods.WriteChunk, self._write_chunk)
-        register_method(transport, methods.InstallStore, self._install_store)
-        register_method(transport, methods.DiscardUpload, self._discard_upload)
         register_method(transport, methods.EraseRetiredStores, self._confirm_erasure)
 
     async def run(self) -> None:
@@ -116,6 +115,7 @@ class StoreReconciler:
             self._stores.release_memory(key)
 
     async def _erase_retired_stores(self) -> None:
+        await self._uploads.erase_obsolete_uploads(lambda: self._get_keys(is_retired=False))
         # A retirement is final, so acting on a stale state is safe.
         keys = self._get_keys(is_retired=True)
         if not keys:
@@ -228,13 +228,3 @@ class StoreReconciler:
     async def _read_chunk(self, request: methods.ReadChunk) -> bytes:
         arguments = (request.key, request.file_name, request.offset, methods.CHUNK_SIZE_BYTES)
         return await asyncio.to_thread(self._stores.read_chunk, *arguments)
-
-    async def _write_chunk(self, request: methods.WriteChunk) -> None:
-        arguments = (request.upload_id, request.file_name, request.offset, request.content)
-        await asyncio.to_thread(self._stores.write_chunk, *arguments)
-
-    async def _install_store(self, request: methods.InstallStore) -> None:
-        await asyncio.to_thread(self._stores.install, request.upload_id, request.key)
-
-    async def _discard_upload(self, request: methods.DiscardUpload) -> None:
-        await asyncio.to_thread(self._stores.discard_upload, request.upload_id)

@@ -10,29 +10,34 @@ from stickystats.consensus.interface import Group
 from stickystats.protocol.keys import SiteKeys, decode_site_keys
 from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
 from stickystats.runtime.host import Host
+from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.transport import Transport
+from stickystats.site.audit_server import AuditServer
 from stickystats.site.commands import decode_genesis
 from stickystats.site.drift import DriftMonitor
+from stickystats.site.health import SiteHealth
+from stickystats.site.history_server import HistoryServer
 from stickystats.site.jobs import DrawJob
 from stickystats.site.participant import Participant
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica
 from stickystats.site.steward_server import StewardServer
 from stickystats.site.stores import StoreDirectory
+from stickystats.site.uploads import UploadReceiver
 from stickystats.site.workers import DrawWorkers
 
 # At least two, so that one heavy scan does not delay every light one. Threads start on demand.
 DRAW_THREAD_COUNT = max(2, min(8, os.cpu_count() or 1))
 
 
-async def run_site(config: NodeConfig) -> None:
+async def run_site(config: NodeConfig, lifecycle: Lifecycle) -> None:
     """Run one site replica until cancelled. An exception in any of its tasks ends it."""
     transport = Transport(config)
     executor = ThreadPoolExecutor(DRAW_THREAD_COUNT, "draw")
     try:
         async with asyncio.TaskGroup() as task_group:
             # A cancellation reaches the host first, so jobs run while it hands over leadership.
-            await _start_services(config, transport, executor, task_group).run()
+            await _start_services(config, lifecycle, transport, executor, task_group).run()
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from errors.exceptions[0].__cause__
     finally:
@@ -41,7 +46,7 @@ async def run_site(config: NodeConfig) -> None:
 
 
 def _start_services(
-    config: NodeConfig, transport: Transport, executor: Executor, task_group: asyncio.TaskGroup
+    config: NodeConfig, lifecycle: Lifecycle, transport: Transport, executor: Executor, task_group: asyncio.TaskGroup
 ) -> Host[Participant]:
     keys = _load_keys(config)
     genesis = decode_genesis(config.genesis_file.read_bytes())
@@ -62,18 +67,23 @@ def _start_services(
             config.fault_rate,
         )
 
-    host = Host(config, transport, create_participant)
+    host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     replica = SiteReplica(host)
     stores = StoreDirectory(config.data_directory)
     stores.discard_idle_uploads(idle_timeout_s=0)
     peers = {
         name: partial(transport.call_replica, name) for name in config.peers if name != config.name
     }
-    reconciler = StoreReconciler(replica, stores, peers, task_group)
+    uploads = UploadReceiver(replica, stores, config.data_directory)
+    reconciler = StoreReconciler(replica, stores, uploads, peers, task_group)
     drift_monitor = DriftMonitor(replica)
     workers = DrawWorkers(replica, stores, reconciler, drift_monitor, executor, keys.noise_key)
     reconciler.register_methods(transport)
+    AuditServer(replica).register_methods(transport)
     StewardServer(replica, reconciler, drift_monitor).register_methods(transport)
+    HistoryServer(replica).register_methods(transport)
+    operations = OperationsServer(config, host, transport, SiteHealth(replica), lifecycle)
+    task_group.create_task(operations.log_problems())
     task_group.create_task(reconciler.run())
     task_group.create_task(drift_monitor.run())
     return host

@@ -50,8 +50,11 @@ class Dataset(msgspec.Struct):
     sources: tuple[SourceFile, ...] = ()  # Of the current snapshot.
     source_version: int = 0
     drifted_hosts: list[str] = []
+    erasure_count: int = 0  # Publications with `retire_previous`; see uploads.py.
     floor: int = 0
     attempts: dict[int, Attempt] = {}
+    # Attempts that were open at a restore. Their draws stay charged even if they abort.
+    restored_attempts: list[int] = []
 
     def get_budget(self) -> dict[str, str]:
         return {
@@ -72,6 +75,7 @@ class Dataset(msgspec.Struct):
                 name: SnapshotView(item.as_of, item.schema_version, item.binding, item.is_retired)
                 for name, item in self.snapshots.items()
             },
+            len(self.schemas),
         )
 
 

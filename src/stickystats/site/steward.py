@@ -5,11 +5,12 @@ A refused or failed operation raises RpcError, and an invalid argument or source
 
 import asyncio
 import fcntl
+import logging
 import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import date
@@ -23,7 +24,9 @@ from stickystats.runtime.config import ConfigError, load_group_config
 from stickystats.runtime.rpc import GroupClient, RpcError, RpcUnavailable
 from stickystats.site import commands, methods
 from stickystats.site.administration import check_snapshot_id
+from stickystats.site.history_server import ROLLBACK_MESSAGE, GetLocalState
 from stickystats.site.methods import DatasetStatus, LedgerEntry, Request, ResponseT, call_method
+from stickystats.site.offers import Approval
 from stickystats.site.stores import StoreKey
 from stickystats.site.transfer import UploadCallback, upload_to_majority
 from stickystats.store.options import LoadOptions, ProgressCallback
@@ -35,6 +38,8 @@ DEFAULT_TIMEOUT_S = 30.0
 LEADER_CALL_TIMEOUT_S = 4.0
 ERASE_TIMEOUT_S = 10.0
 _BUILD_DIRECTORY_PREFIX = ".publish-"
+
+logger = logging.getLogger(__name__)
 
 
 class CoordinatorTimeout(RpcError):
@@ -54,15 +59,22 @@ class Publication:
 class StewardClient:
     """A blocking client of one site's replicas. `timeout_s` bounds each wait for a leader."""
 
-    def __init__(self, site_directory: Path | str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+    def __init__(
+        self,
+        site_directory: Path | str,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        warns_of_rollback: bool = True,
+    ) -> None:
         config = load_group_config(site_directory)
         if config.role != "site":
             raise ConfigError(f"{site_directory} is the coordinator's directory, not a site's")
         self._timeout_s = timeout_s
+        self._is_rollback_check_due = warns_of_rollback
         self._client = GroupClient(config)
         self._channels = {name: partial(self._client.call, name) for name in config.peers}
         self._runner = asyncio.Runner()
         self.site_name = config.group
+        self.replica_names = list(config.peers)
 
     def __enter__(self) -> Self:
         return self
@@ -73,28 +85,66 @@ class StewardClient:
 
     def call_leader(self, request: Request[ResponseT]) -> ResponseT:
         """Send an idempotent `request` to the leader, across elections."""
+        if self._is_rollback_check_due:
+            self._is_rollback_check_due = False
+            if self.call_leader(GetLocalState()).missing_position is not None:
+                logger.warning("warning: %s: %s", self.site_name, ROLLBACK_MESSAGE)
         return self._runner.run(self._call_leader(request))
+
+    def read_ledger(self) -> Iterator[LedgerEntry]:
+        """Yield one entry per draw identity. Each page is at least as recent as the first call."""
+        start = b""
+        while True:
+            page = self.call_leader(methods.ReadLedger(start))
+            yield from page
+            if len(page) < methods.LEDGER_PAGE_SIZE:
+                return
+            start = bytes.fromhex(page[-1].draw) + b"\x00"
+
+    def call_replica(self, name: str, request: Request[ResponseT]) -> ResponseT:
+        """Send `request` to one replica, once."""
+        return self._runner.run(call_method(self._channels[name], request, LEADER_CALL_TIMEOUT_S))
+
+    def list_approvals(self) -> list[Approval]:
+        deadline_s = time.monotonic() + self._timeout_s
+        while time.monotonic() < deadline_s:
+            if (approvals := self.call_leader(methods.ListApprovals())) is not None:
+                return approvals
+        raise RpcUnavailable(
+            f"the coordinator has not answered {self.site_name} within {self._timeout_s:g} s; "
+            "the replicas' node.log files name the cause"
+        )
 
     def submit_command(self, command: commands.StewardCommand) -> int:
         """Apply `command` at the site, and return its event number."""
         return self.call_leader(methods.SubmitCommand(command))
 
-    def wait_for_coordinator(self, event_number: int, description: str) -> None:
+    def wait_for_coordinator(
+        self, event_number: int, description: str, unerased_replicas: Collection[str] = ()
+    ) -> None:
         """Return once the coordinator has logged the event; else raise CoordinatorTimeout."""
+        if unerased_replicas:
+            description += f" ({', '.join(unerased_replicas)} did not confirm the erasure)"
         deadline_s = time.monotonic() + self._timeout_s
         with suppress(RpcUnavailable):
             while time.monotonic() < deadline_s:
                 if self.call_leader(methods.WaitForEvent(event_number)):
                     return
+                if self.call_leader(GetLocalState()).missing_position is not None:
+                    raise CoordinatorTimeout(
+                        f"{self.site_name} has saved {description}, but {ROLLBACK_MESSAGE}"
+                    )
         raise CoordinatorTimeout(
             f"{self.site_name} has saved {description}, but the coordinator has not confirmed it "
             f"within {self._timeout_s:g} s; the site keeps reporting it, so no retry is needed"
         )
 
     def upload_store(
-        self, directory: Path, key: StoreKey, on_progress: UploadCallback
+        self, directory: Path, key: StoreKey, erasure_count: int, on_progress: UploadCallback
     ) -> dict[str, str]:
-        return self._runner.run(upload_to_majority(self._channels, directory, key, on_progress))
+        return self._runner.run(
+            upload_to_majority(self._channels, directory, key, erasure_count, on_progress)
+        )
 
     def erase_retired_stores(self) -> dict[str, str]:
         """Return the reason for each replica that did not confirm; it erases them by itself."""
@@ -158,16 +208,23 @@ def publish_snapshot(
             key = StoreKey(dataset, snapshot, report.fingerprint)
             client.call_leader(methods.CheckPublish(key))
             upload_failures = client.upload_store(
-                store_directory, key, on_upload_progress or (lambda *_: None)
+                store_directory, key, status.erasure_count, on_upload_progress or (lambda *_: None)
             )
         source_files = tuple(report.source_files)
         is_readable = _check_sources(client, methods.CheckSources(dataset, source_files))
         command = commands.PublishSnapshot(
-            dataset, snapshot, as_of, schema_version, key.fingerprint, source_files, retire_previous
+            dataset,
+            snapshot,
+            as_of,
+            schema_version,
+            key.fingerprint,
+            source_files,
+            retire_previous,
+            status.erasure_count,
         )
         event_number = client.submit_command(command)
         erase_failures = client.erase_retired_stores() if retire_previous else {}
-        client.wait_for_coordinator(event_number, f"snapshot {snapshot}")
+        client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
     is_rebinding = snapshot in status.snapshots
     return Publication(report, is_rebinding, is_readable, upload_failures, erase_failures)
 
@@ -195,7 +252,9 @@ def retire_snapshot(
     with StewardClient(site_directory, timeout_s) as client:
         event_number = client.submit_command(commands.RetireSnapshot(dataset, snapshot))
         erase_failures = client.erase_retired_stores()
-        client.wait_for_coordinator(event_number, f"the retirement of snapshot {snapshot}")
+        client.wait_for_coordinator(
+            event_number, f"the retirement of snapshot {snapshot}", erase_failures
+        )
     return erase_failures
 
 
@@ -221,18 +280,30 @@ def set_budget(
         client.wait_for_coordinator(client.submit_command(command), "the new budget")
 
 
+def approve_offer(
+    site_directory: Path | str,
+    digest: str,
+    budget: Cost | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+) -> Approval:
+    """Approve the offer with `digest`, which is computed here from the content that is applied."""
+    with StewardClient(site_directory, timeout_s) as client:
+        approval = next((it for it in client.list_approvals() if it.digest == digest.lower()), None)
+        if approval is None:
+            raise ValueError(
+                f"no pending offer has digest {digest[:80]!r}: it is approved already, or the "
+                "coordinator changed it; run `site offers` again"
+            )
+        event_number = client.submit_command(approval.create_command(budget))
+        client.wait_for_coordinator(event_number, f"the approval of the {approval.kind}")
+    return approval
+
+
 def read_ledger(
     site_directory: Path | str, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> Iterator[LedgerEntry]:
-    """Yield one entry per draw identity. Each page is at least as recent as the first call."""
     with StewardClient(site_directory, timeout_s) as client:
-        start = b""
-        while True:
-            page = client.call_leader(methods.ReadLedger(start))
-            yield from page
-            if len(page) < methods.LEDGER_PAGE_SIZE:
-                return
-            start = bytes.fromhex(page[-1].draw) + b"\x00"
+        yield from client.read_ledger()
 
 
 def _check_sources(client: StewardClient, request: methods.CheckSources) -> bool:

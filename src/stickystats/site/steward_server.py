@@ -1,18 +1,23 @@
 """The leader's side of steward commands. Reads are linearizable."""
 
 import asyncio
+import time
 from functools import partial
 from itertools import islice
 
+from stickystats.privacy.amounts import format_amount
 from stickystats.runtime.rpc import NotLeader
 from stickystats.runtime.transport import Transport
 from stickystats.site import methods
 from stickystats.site.drift import DriftMonitor
 from stickystats.site.machine import SiteMachine
 from stickystats.site.methods import DatasetStatus, LedgerEntry, register_method
+from stickystats.site.offers import Approval, list_approvals
 from stickystats.site.participant import LeadershipLost
+from stickystats.site.policy import get_period_spending
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica, wait_for_callback
+from stickystats.site.state import MILLISECONDS_PER_DAY
 
 LONG_POLL_TIMEOUT_S = 1.0
 
@@ -27,6 +32,7 @@ class StewardServer:
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, methods.GetDataset, self._get_dataset)
+        register_method(transport, methods.ListApprovals, self._list_approvals)
         register_method(transport, methods.CheckPublish, self._check_publish)
         register_method(transport, methods.CheckSources, self._check_sources)
         register_method(transport, methods.ReadLedger, self._read_ledger)
@@ -34,11 +40,7 @@ class StewardServer:
         register_method(transport, methods.WaitForEvent, self._wait_for_event)
 
     async def _read_machine(self) -> SiteMachine:
-        """Return a state that includes every entry committed before this call."""
-        if not self._replica.is_leader or not self._replica.machine.state.key_check_value:
-            raise NotLeader
-        await self._replica.wait_for_read_index()
-        return self._replica.machine
+        return await self._replica.read_machine()
 
     async def _get_dataset(self, request: methods.GetDataset) -> DatasetStatus:
         dataset = (await self._read_machine()).administration.get_dataset(request.dataset)
@@ -48,7 +50,26 @@ class StewardServer:
             dataset.snapshots,
             dataset.current_snapshot,
             dataset.drifted_hosts,
+            dataset.policy,
+            format_amount(
+                get_period_spending(dataset, int(time.time() * 1000) // MILLISECONDS_PER_DAY)
+            ),
+            dataset.erasure_count,
         )
+
+    async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:
+        await self._read_machine()
+        reporter = self._replica.wake_participant().reporter
+        if reporter is None:
+            raise NotLeader
+        # The first acknowledgement may have left the coordinator before this call.
+        for _index in range(2):
+            self._replica.wake_participant()
+            if not await wait_for_callback(
+                partial(reporter.wait_for_event, 0), LONG_POLL_TIMEOUT_S
+            ):
+                return None
+        return list_approvals(self._replica.machine, reporter.offers or {})
 
     async def _check_publish(self, request: methods.CheckPublish) -> None:
         administration, key = (await self._read_machine()).administration, request.key

@@ -45,7 +45,11 @@ async def fetch_store(
 
 
 async def upload_to_majority(
-    channels: Mapping[str, Channel], directory: Path, key: StoreKey, on_progress: UploadCallback
+    channels: Mapping[str, Channel],
+    directory: Path,
+    key: StoreKey,
+    erasure_count: int,
+    on_progress: UploadCallback,
 ) -> dict[str, str]:
     """Upload the store in `directory` to every replica, and raise RpcError without a majority.
 
@@ -54,7 +58,7 @@ async def upload_to_majority(
     file_sizes = get_file_sizes(directory, read_manifest(directory))
     tasks = {
         asyncio.create_task(
-            _upload_store(replica, channel, directory, key, file_sizes, on_progress)
+            _upload_store(replica, channel, directory, key, erasure_count, file_sizes, on_progress)
         ): replica
         for replica, channel in channels.items()
     }
@@ -91,6 +95,7 @@ async def _upload_store(
     channel: Channel,
     directory: Path,
     key: StoreKey,
+    erasure_count: int,
     file_sizes: Mapping[str, int],
     on_progress: UploadCallback,
 ) -> str | None:
@@ -109,7 +114,8 @@ async def _upload_store(
         on_progress(replica, sent_bytes, total_bytes)
 
     try:
-        if not await call_method(channel, methods.RenewStore(key), verify_timeout_s):
+        request = methods.BeginUpload(upload_id, key, erasure_count)
+        if not await call_method(channel, request, verify_timeout_s):
             try:
                 await _copy_chunks(file_sizes, copy_chunk)
             except BaseException:

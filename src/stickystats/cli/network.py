@@ -1,0 +1,163 @@
+"""`stickystats network`: the operator's commands for sites, datasets and rosters."""
+
+from datetime import timedelta
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.client_options import JsonOption, print_json
+from stickystats.cli.output import print_table
+from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
+from stickystats.cluster import network
+from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient
+from stickystats.coordinator.overview import DatasetOverview
+from stickystats.protocol.times import format_time
+from stickystats.query.schema import load_schema
+from stickystats.runtime.certificates import get_fingerprint
+
+app = typer.Typer(
+    help="Create a network, invite sites, and manage datasets and rosters.", no_args_is_help=True
+)
+
+Directory = Annotated[
+    Path, typer.Argument(metavar="COORDINATOR_DIRECTORY", help="The coordinator's directory.")
+]
+SiteName = Annotated[str, typer.Argument(help="Lower-case letters, digits and hyphens.")]
+SchemaFile = Annotated[Path, typer.Option("--schema", metavar="FILE", help="Names the dataset.")]
+TimeoutOption = Annotated[
+    float,
+    typer.Option("--timeout", metavar="SECONDS", min=0.1, help="The wait for the coordinator."),
+]
+
+
+class BudgetUnit(StrEnum):
+    rho = "rho"
+    epsilon = "epsilon"
+
+
+@app.command("init")
+def create_network(
+    directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    replicas: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
+) -> None:
+    """Create the coordinator of a network with no sites, and client.toml."""
+    network.init_network(directory, replicas, base_port, parse_hosts(hosts))
+    print(f"Created the coordinator in {directory}.")
+    print(f"The administrator's token is in {directory / network.CLIENT_CONFIG_NAME}.")
+    if hosts is None:
+        print("It listens on loopback; sites on other machines need a network made with --hosts.")
+    print(f"Next: stickystats cluster up {directory}")
+
+
+@app.command("create-dataset")
+def create_dataset(
+    directory: Directory,
+    schema_file: SchemaFile,
+    unit: Annotated[BudgetUnit, typer.Option(help="Of every budget; final.")] = BudgetUnit.rho,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Create a dataset with an empty roster."""
+    schema = load_schema(schema_file)
+    OperatorClient(directory, timeout_s).create_dataset(schema, unit.value)
+    print(f"Created dataset {schema.dataset}, with budgets in {unit}.")
+    print(f"Next: stickystats network roster {directory} --dataset {schema.dataset} --add SITE")
+
+
+@app.command("extend-schema")
+def extend_schema(
+    directory: Directory, schema_file: SchemaFile, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Offer a schema version that adds columns or category values. Budgets stay as they are."""
+    schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
+    client.extend_schema(schema)
+    _print_dataset(client.get_dataset(schema.dataset))
+
+
+@app.command("invite")
+def invite_site(
+    directory: Directory,
+    site: SiteName,
+    output: Annotated[Path, typer.Option(metavar="FILE", help="A new file for the invitation.")],
+    days: Annotated[
+        float, typer.Option(min=0, max=network.MAX_INVITATION_LIFETIME.days, help="Its lifetime.")
+    ] = network.DEFAULT_INVITATION_LIFETIME.days,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Issue a single-use invitation, which replaces the site's earlier one."""
+    invitation = OperatorClient(directory, timeout_s).invite_site(site, output, timedelta(days))
+    print(f"Wrote the invitation of {site} to {output}. It expires at {invitation.expires_at}.")
+    print("It is a secret until it is used: send it to the steward over a confidential channel.")
+    print(f"Coordinator fingerprint: {get_fingerprint(invitation.coordinator_authority.encode())}")
+
+
+@app.command("roster")
+def change_roster(
+    directory: Directory,
+    dataset: Annotated[str, typer.Option(metavar="NAME", help="The dataset.")],
+    add: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
+    drop: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
+    discards_proposal: Annotated[
+        bool, typer.Option("--withdraw", help="First withdraw the proposed roster.")
+    ] = False,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show a dataset's roster, or propose a change, which every remaining steward must approve."""
+    client = OperatorClient(directory, timeout_s)
+    if add or drop or discards_proposal:
+        client.change_roster(dataset, add or (), drop or (), discards_proposal)
+    (print_json if as_json else _print_dataset)(client.get_dataset(dataset))
+
+
+@app.command("remove")
+def remove_site(
+    directory: Directory,
+    site: SiteName,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Even if a roster lists it; its releases then wait.")
+    ] = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Disconnect a site, refuse its certificates from now on, and revoke its invitation."""
+    OperatorClient(directory, timeout_s).remove_site(site, is_forced)
+    print(f"Removed {site}.")
+
+
+@app.command("status")
+def show_status(
+    directory: Directory, as_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Show sites, invitations and datasets, and who has yet to approve or publish."""
+    overview = OperatorClient(directory, timeout_s).get_overview()
+    if as_json:
+        return print_json(overview)
+    rows = [
+        [
+            site.name,
+            site.state,
+            site.fingerprint,
+            site.invitation_expires_ms and format_time(site.invitation_expires_ms),
+        ]
+        for site in overview.sites
+    ]
+    print_table(["site", "state", "key fingerprint", "invitation expires"], rows, text_count=4)
+    for dataset in overview.datasets:
+        print()
+        _print_dataset(dataset)
+
+
+def _print_dataset(dataset: DatasetOverview) -> None:
+    print(f"Dataset {dataset.name}: {dataset.unit}, schema version {dataset.schema_version}")
+    if dataset.roster_version:
+        print(f"Active roster: version {dataset.roster_version}, {dataset.roster}")
+    if dataset.proposed_roster is not None:
+        print(f"Proposed roster: version {dataset.roster_version + 1}, {dataset.proposed_roster}")
+    rows = [
+        [site.name, site.membership, site.snapshot, ", ".join(site.pending_steps) or None]
+        for site in dataset.sites
+    ]
+    print_table(["site", "membership", "snapshot", "has yet to"], rows, text_count=4)

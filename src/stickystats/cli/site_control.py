@@ -1,0 +1,107 @@
+"""`site policy` and `site erasure`."""
+
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.client_options import JsonOption, print_json
+from stickystats.cli.output import print_table
+from stickystats.cli.site_options import (
+    DatasetOption,
+    SiteDirectory,
+    TimeoutOption,
+    tolerate_coordinator_timeout,
+)
+from stickystats.privacy.amounts import format_amount, parse_cost
+from stickystats.site.commands import UpdatePolicy
+from stickystats.site.methods import DatasetStatus, GetDataset
+from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
+
+app = typer.Typer()
+
+CAP_METAVAR = "UNIT=AMOUNT|none"
+
+
+@app.command("policy")
+def show_policy(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    statistic_cap: Annotated[
+        str | None, typer.Option(metavar=CAP_METAVAR, help="The highest cost of one statistic.")
+    ] = None,
+    period_cap: Annotated[
+        str | None, typer.Option(metavar=CAP_METAVAR, help="The highest spending in any period.")
+    ] = None,
+    period_days: Annotated[
+        int | None, typer.Option(metavar="DAYS", help="The sliding period, 1 to 366 UTC days.")
+    ] = None,
+    forbid: Annotated[
+        list[str] | None, typer.Option(metavar="COLUMN", help="Refuse its use. Repeatable.")
+    ] = None,
+    allow: Annotated[
+        list[str] | None, typer.Option(metavar="COLUMN", help="Undo --forbid. Repeatable.")
+    ] = None,
+    is_paused: Annotated[
+        bool | None,
+        typer.Option("--pause/--resume", help="Refuse every new release, or stop that."),
+    ] = None,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show the limits that this site enforces, or change some and keep the others."""
+    with StewardClient(site_directory, timeout_s) as client:
+        unit = client.call_leader(GetDataset(dataset)).budget["unit"]
+        command = UpdatePolicy(
+            dataset,
+            is_paused,
+            _parse_cap("--statistic-cap", statistic_cap, unit),
+            _parse_cap("--period-cap", period_cap, unit),
+            period_days,
+            tuple(forbid or ()),
+            tuple(allow or ()),
+        )
+        if command != UpdatePolicy(dataset):
+            with tolerate_coordinator_timeout():
+                client.wait_for_coordinator(client.submit_command(command), "the new policy")
+        _print_policy(client.call_leader(GetDataset(dataset)), as_json)
+
+
+@app.command("erasure")
+def confirm_erasure(
+    site_directory: SiteDirectory, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Ask every replica to confirm that it holds no retired rows. Fail unless all do."""
+    with StewardClient(site_directory, timeout_s) as client:
+        failures = client.erase_retired_stores()
+    rows = [
+        [name, f"not confirmed: {failures[name]}" if name in failures else "erased"]
+        for name in client.replica_names
+    ]
+    print_table(["replica", "retired rows"], rows, text_count=2)
+    if failures:
+        raise typer.Exit(1)
+
+
+def _parse_cap(option: str, text: str | None, unit: str) -> str | None:
+    if text is None:
+        return None
+    if text == "none":
+        return ""
+    if not text.startswith(f"{unit}="):
+        raise ValueError(f"{option} must be {unit}=AMOUNT, like the budget, or none; got {text!r}")
+    return format_amount(parse_cost(text).amount)
+
+
+def _print_policy(status: DatasetStatus, as_json: bool) -> None:
+    policy, unit = status.policy, status.budget["unit"]
+    if as_json:
+        settings = {name: getattr(policy, name) for name in policy.__struct_fields__}
+        return print_json({"unit": unit, **settings, "period_spending": status.period_spending})
+    rows = [
+        ["releases", "paused" if policy.is_paused else "allowed"],
+        [f"cap per statistic ({unit})", policy.statistic_cap or "none"],
+        [f"cap per {policy.period_days} days ({unit})", policy.period_cap or "none"],
+        [f"spent in the last {policy.period_days} days", status.period_spending],
+        ["forbidden columns", ", ".join(policy.forbidden_columns) or "none"],
+    ]
+    print_table(["setting", "value"], rows, text_count=2)

@@ -1,0 +1,186 @@
+"""`site init`, `site fingerprint`, `site offers` and `site approve`."""
+
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from stickystats.cli.client_options import JsonOption
+from stickystats.cli.output import print_ascii_json, print_table
+from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
+from stickystats.cli.site_options import (
+    SiteDirectory,
+    TimeoutOption,
+    print_warning,
+    tolerate_coordinator_timeout,
+)
+from stickystats.client.tables import format_value
+from stickystats.privacy.amounts import parse_cost
+from stickystats.protocol.roster import Roster, get_key_fingerprint, get_roster_id
+from stickystats.query.schema import decode_schema, encode_schema
+from stickystats.site import steward
+from stickystats.site.offers import Approval
+
+app = typer.Typer()
+
+
+@app.command("init")
+def create_site(
+    directory: Annotated[Path, typer.Argument(help="A new directory, or that of an earlier try.")],
+    invitation_file: Annotated[
+        Path, typer.Option("--invitation", metavar="FILE", help="From the network's operator.")
+    ],
+    replicas: Annotated[int | None, typer.Option(help="The replica count. Default: 3.")] = None,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
+    proxy: Annotated[
+        str | None,
+        typer.Option(
+            metavar="URL",
+            envvar="STICKYSTATS_PROXY",
+            help="An HTTP CONNECT proxy to the coordinator: http://USER:PASSWORD@HOST:PORT.",
+        ),
+    ] = None,
+    timeout_s: TimeoutOption = 15.0,
+) -> None:
+    """Make the site's keys on this machine, and join a network. Safe to run again."""
+    from stickystats.cluster import joining
+    from stickystats.runtime.certificates import get_fingerprint
+
+    invitation = joining.load_invitation(invitation_file)
+    member = joining.init_site(
+        directory, invitation, replicas, base_port, parse_hosts(hosts), proxy or None, timeout_s
+    )
+    print(f"Joined as {member.name}. Back up {directory}: its keys cannot be replaced.")
+    print(f"Key fingerprint:         {get_key_fingerprint(member)}")
+    print(f"Coordinator fingerprint: {get_fingerprint(invitation.coordinator_authority.encode())}")
+    print(f"Next: stickystats cluster up {directory}")
+
+
+@app.command("fingerprint")
+def show_fingerprint(site_directory: SiteDirectory) -> None:
+    """Print the fingerprint of this site's public keys, which other stewards compare."""
+    from stickystats.cluster.joining import read_member
+
+    member = read_member(site_directory)
+    print(member.name, get_key_fingerprint(member))
+
+
+@app.command("offers")
+def list_offers(
+    site_directory: SiteDirectory,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show the datasets, rosters and schema versions that await this site's approval."""
+    with steward.StewardClient(site_directory, timeout_s) as client:
+        approvals = client.list_approvals()
+    offers = []
+    for approval in approvals:
+        try:
+            offers.append(describe_approval(approval))
+        except ValueError as error:
+            print_warning(format_value(f"ignored an offer for {approval.dataset}: {error}"))
+    if as_json:
+        return print_ascii_json({"offers": offers})
+    for offer in offers:
+        _print_offer(offer)
+        budget = f" --budget {offer['unit']}=AMOUNT" if offer["kind"] == "dataset" else ""
+        print(
+            f"\nTo approve: stickystats site approve {site_directory} {offer['digest']}{budget}\n"
+        )
+    print(f"Pending offers: {len(offers)}")
+
+
+@app.command("approve")
+def approve_offer(
+    site_directory: SiteDirectory,
+    digest: Annotated[str, typer.Argument(help="As `site offers` shows it.")],
+    budget: Annotated[
+        str | None,
+        typer.Option(metavar="UNIT=AMOUNT", help="This site's budget for a new dataset."),
+    ] = None,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Approve exactly the offer that has this digest."""
+    total = None if budget is None else parse_cost(budget)
+    with tolerate_coordinator_timeout():
+        approval = steward.approve_offer(site_directory, digest, total, timeout_s)
+        subject = "dataset" if approval.kind == "dataset" else f"the {approval.kind} of"
+        print(f"Approved {subject} {approval.dataset}.")
+
+
+def describe_approval(approval: Approval) -> dict[str, Any]:
+    """Return the offer as JSON values. Raise ValueError if a schema is invalid."""
+    offer: dict[str, Any] = {
+        "digest": approval.digest,
+        "kind": approval.kind,
+        "dataset": approval.dataset,
+        "unit": approval.unit,
+    }
+    if (roster := approval.roster) is not None:
+        offer["roster"] = {
+            "id": get_roster_id(roster).hex(),
+            "version": roster.version,
+            "sites": _compare_rosters(approval.previous_roster, roster),
+        }
+    if approval.schemas:
+        schemas = [msgspec.json.decode(encode_schema(decode_schema(it))) for it in approval.schemas]
+        count = approval.previous_schema_count
+        previous_columns = schemas[count - 1]["columns"] if count else {}
+        offer["schema"] = {
+            "version": len(schemas),
+            "key": schemas[-1]["key"],
+            "columns": _compare_columns(previous_columns, schemas[-1]["columns"]),
+        }
+    return offer
+
+
+def _compare_rosters(previous: Roster | None, roster: Roster) -> list[dict[str, str]]:
+    old = {member.name: member for member in (previous or roster).members}
+    new = {member.name: member for member in roster.members}
+    sites = []
+    for name, member in sorted((old | new).items()):
+        change = "" if old.get(name) == member else "KEYS CHANGED" if name in old else "added"
+        fingerprint = get_key_fingerprint(member)
+        sites.append(
+            {
+                "name": name,
+                "fingerprint": fingerprint,
+                "change": change if name in new else "dropped",
+            }
+        )
+    return sites
+
+
+def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return the columns that are new or differ, with the category values that they gain."""
+    return [
+        {
+            "name": name,
+            "definition": fields,
+            "added_values": fields.get("values", [])[len(previous[name].get("values", [])) :]
+            if name in previous
+            else None,
+        }
+        for name, fields in columns.items()
+        if previous.get(name) != fields
+    ]
+
+
+def _print_offer(offer: dict[str, Any]) -> None:
+    title = "New dataset" if offer["kind"] == "dataset" else f"New {offer['kind']} of"
+    print(format_value(f"{title} {offer['dataset']}, with budgets in {offer['unit']}"))
+    if roster := offer.get("roster"):
+        print(f"\nRoster version {roster['version']}, id {roster['id']}")
+        rows = [list(site.values()) for site in roster["sites"]]
+        print_table(["site", "key fingerprint", "change"], rows, text_count=3)
+    if schema := offer.get("schema"):
+        print("\n" + format_value(f"Schema version {schema['version']}, key {schema['key']}"))
+        for column in schema["columns"]:
+            if column["added_values"] is None:
+                fields = ", ".join(f"{key} {value}" for key, value in column["definition"].items())
+                print(format_value(f"  new column {column['name']}: {fields}"))
+            else:
+                print(format_value(f"  column {column['name']} gains {column['added_values']}"))

@@ -1,0 +1,187 @@
+"""A network operator's operations on the coordinator. Every function blocks.
+
+A refused or failed operation raises RpcError, and an invalid argument ValueError.
+"""
+
+import hashlib
+import os
+import secrets
+import ssl
+import time
+from collections.abc import Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import tomli_w
+import uvloop
+
+from stickystats.cluster.groups import (
+    AUTHORITY_NAME,
+    create_coordinator_directory,
+    write_genesis,
+    write_private_file,
+)
+from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
+from stickystats.cluster.status import list_nodes
+from stickystats.coordinator import commands
+from stickystats.coordinator.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
+from stickystats.coordinator.sites import check_site_name
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
+from stickystats.protocol.messages import encode
+from stickystats.protocol.roster import LINEAGE_SIZE_BYTES
+from stickystats.protocol.times import format_time
+from stickystats.query.schema import Schema, encode_schema
+from stickystats.runtime.certificates import create_authority, issue_certificate
+from stickystats.runtime.config import ConfigError, GroupConfig, load_group_config
+from stickystats.runtime.joining import hash_certificate
+from stickystats.runtime.rpc import GroupClient
+
+CLIENT_CONFIG_NAME = "client.toml"
+ADMINISTRATOR_NAME = "admin"
+DEFAULT_TIMEOUT_S = 30.0
+DEFAULT_INVITATION_LIFETIME = timedelta(days=7)
+MAX_INVITATION_LIFETIME = timedelta(days=90)
+
+
+class NewCoordinator(NamedTuple):
+    authority: bytes
+    site_addresses: dict[str, str]
+    genesis: list[commands.Command]
+
+
+def init_network(
+    directory: Path,
+    replica_count: int = 3,
+    base_port: int | None = None,
+    hosts: Sequence[str] | None = None,
+) -> None:
+    """Create the coordinator of a network with no sites, and `client.toml`, in `directory`."""
+    directory = Path(directory).absolute()
+    check_replica_count("replica", replica_count)
+    placement = Placement(hosts, base_port, PORTS_PER_COORDINATOR * replica_count)
+    create_coordinator(directory, placement, replica_count, directory / CLIENT_CONFIG_NAME)
+
+
+def create_coordinator(
+    directory: Path, placement: Placement, replica_count: int, client_config_path: Path
+) -> NewCoordinator:
+    """Create the coordinator's directory, whose genesis has the first administrator."""
+    replicas = placement.place_coordinators(replica_count)
+    authority = create_coordinator_directory(directory, replicas, has_api_tls=placement.has_hosts)
+    token = secrets.token_urlsafe(32)
+    token_hash = hashlib.sha256(token.encode()).digest()
+    administrator = commands.CreateAnalyst(ADMINISTRATOR_NAME, token_hash, is_administrator=True)
+    write_genesis(directory, [administrator])
+    scheme = "https" if placement.has_hosts else "http"
+    client_config = {"urls": [f"{scheme}://{it.api}" for it in replicas.values()], "token": token}
+    if placement.has_hosts:
+        client_config["ca_file"] = str(directory / AUTHORITY_NAME)
+    write_private_file(client_config_path, tomli_w.dumps(client_config).encode())
+    site_addresses = {name: addresses.site for name, addresses in replicas.items()}
+    return NewCoordinator(authority, site_addresses, [administrator])
+
+
+def build_dataset_command(
+    schema: Schema, unit: Unit, sites: tuple[str, ...] = ()
+) -> commands.CreateDataset:
+    """Return the command that creates a dataset with a new lineage."""
+    lineage = secrets.token_bytes(LINEAGE_SIZE_BYTES)
+    return commands.CreateDataset(lineage, encode_schema(schema), unit, sites)
+
+
+class OperatorClient:
+    """`timeout_s` bounds each wait for a quorum of coordinators."""
+
+    def __init__(self, directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self._directory = Path(directory)
+        self._config: GroupConfig = load_group_config(directory)
+        self._timeout_s = timeout_s
+        if self._config.role != "coordinator":
+            raise ConfigError(f"{directory} is a site's directory, not the coordinator's")
+
+    def get_overview(self) -> NetworkOverview:
+        return msgspec.msgpack.decode(self._call(DESCRIBE_METHOD, b""), type=NetworkOverview)
+
+    def get_dataset(self, name: str) -> DatasetOverview:
+        datasets = {dataset.name: dataset for dataset in self.get_overview().datasets}
+        if name not in datasets:
+            known = ", ".join(datasets) or "none"
+            raise ValueError(f"there is no dataset {name!r}; datasets: {known}")
+        return datasets[name]
+
+    def create_dataset(self, schema: Schema, unit: Unit) -> None:
+        self.submit_command(build_dataset_command(schema, unit))
+
+    def extend_schema(self, schema: Schema) -> None:
+        self.submit_command(commands.ExtendSchema(encode_schema(schema)))
+
+    def invite_site(
+        self, site: str, path: Path, lifetime: timedelta = DEFAULT_INVITATION_LIFETIME
+    ) -> Invitation:
+        """Write the invitation of `site` to the new file `path`. It replaces any earlier one."""
+        check_site_name(site)
+        if not timedelta() < lifetime <= MAX_INVITATION_LIFETIME:
+            raise ValueError(
+                f"an invitation's lifetime must be positive and at most "
+                f"{MAX_INVITATION_LIFETIME.days} days, got {lifetime}"
+            )
+        expires_ms = int(1000 * (time.time() + lifetime.total_seconds()))
+        authority = create_authority(site)
+        # The leaf outlives the invitation, so that an expiry gets a message and not a TLS alert.
+        leaf = issue_certificate(authority, site, INVITATION_NAME)
+        invitation = Invitation(
+            site=site,
+            expires_at=format_time(expires_ms),
+            coordinators={
+                node.name: node.config.site_address or "" for node in list_nodes(self._directory)
+            },
+            coordinator_authority=self._config.authority_file.read_text(),
+            certificate=leaf.certificate.decode(),
+            key=leaf.key.decode(),
+        )
+        leaf_hash = hash_certificate(ssl.PEM_cert_to_DER_cert(invitation.certificate))
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            try:
+                command = commands.InviteSite(site, authority.certificate, leaf_hash, expires_ms)
+                self.submit_command(command)
+            except BaseException:
+                path.unlink()
+                raise
+            file.write(encode_invitation(invitation))
+        return invitation
+
+    def change_roster(
+        self,
+        dataset: str,
+        added_sites: Sequence[str] = (),
+        dropped_sites: Sequence[str] = (),
+        discards_proposal: bool = False,
+    ) -> None:
+        members = {site.name for site in self.get_dataset(dataset).sites}
+        if unknown := [site for site in dropped_sites if site not in members]:
+            raise ValueError(f"no roster of {dataset!r} lists {', '.join(unknown)}")
+        if both := sorted(set(added_sites) & set(dropped_sites)):
+            raise ValueError(f"cannot both add and drop {', '.join(both)}")
+        self.submit_command(
+            commands.ChangeRoster(
+                dataset, tuple(added_sites), tuple(dropped_sites), discards_proposal
+            )
+        )
+
+    def remove_site(self, site: str, is_forced: bool = False) -> None:
+        if all(item.name != site for item in self.get_overview().sites):
+            raise ValueError(f"site {site!r} has neither joined nor been invited")
+        self.submit_command(commands.RemoveSite(site, is_forced))
+
+    def submit_command(self, command: commands.Command) -> None:
+        self._call(commands.SUBMIT_METHOD, encode(command))
+
+    def _call(self, method: str, payload: bytes) -> bytes:
+        async def call_coordinator() -> bytes:
+            async with GroupClient(self._config) as client:
+                return await client.call_leader(method, payload, self._timeout_s)
+
+        return uvloop.run(call_coordinator())
