@@ -1,5 +1,6 @@
 """`stickystats cluster`: create, start, stop and inspect a cluster."""
 
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -107,10 +108,12 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
             str(status.pid or "-"),
             status.details.get("term"),
             status.details.get("commit_index"),
+            _format_date(status.details.get("certificate_expiry_s")),
         )
         for status in statuses
     ]
-    print_table(("replica", "state", "address", "pid", "term", "commit index"), rows, text_count=3)
+    header = ("replica", "state", "address", "pid", "term", "commit index", "certified until")
+    print_table(header, rows, text_count=3)
     groups = dict.fromkeys(status.group for status in statuses)
     led_groups = {status.group for status in statuses if status.state == "leader"}
     up_count = sum(status.state != "down" for status in statuses)
@@ -118,3 +121,21 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
     print(f"Groups with a leader: {len(led_groups)} of {len(groups)}.")
     if leaderless := [group for group in groups if group not in led_groups]:
         print(f"No leader: {', '.join(leaderless)}")
+    replicas_by_problem: dict[str, list[str]] = {}
+    for status in statuses:
+        for problem in _list_problems(status, status.group in led_groups):
+            replicas_by_problem.setdefault(problem, []).append(status.name)
+    for problem, names in replicas_by_problem.items():
+        print(f"{', '.join(names)}: {problem}")
+
+
+def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
+    if status.state == "down" and status.pid:
+        return [status.details["error"]]
+    if status.state == "recovering" and not has_leader:
+        return ["its disk is not trusted; start every replica, or see `cluster override-quorum`"]
+    return list(status.details.get("problems", ()))
+
+
+def _format_date(time_s: float | None) -> str:
+    return "-" if time_s is None else time.strftime("%Y-%m-%d", time.gmtime(time_s))

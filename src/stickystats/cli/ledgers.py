@@ -47,6 +47,9 @@ def restore_ledger(
 @cluster_app.command("reconcile")
 def reconcile_ledgers(
     directory: Annotated[Path, typer.Argument(help="The cluster's directory, or one site's.")],
+    repairs: Annotated[
+        bool, typer.Option("--repair", help="Add to the coordinator what only a site has charged.")
+    ] = False,
     timeout_s: TimeoutOption = 30.0,
 ) -> None:
     """Compare each site's ledger with the coordinator's, draw by draw. Exit 1 on a difference."""
@@ -60,7 +63,7 @@ def reconcile_ledgers(
     failure_count = 0
     for site_directory in sites:
         try:
-            failure_count += not _reconcile_site(site_directory, timeout_s)
+            failure_count += not _reconcile_site(site_directory, repairs, timeout_s)
         except RpcError as error:
             failure_count += 1
             print(f"{site_directory.name}: not compared: {error}")
@@ -68,16 +71,23 @@ def reconcile_ledgers(
         raise ValueError(f"{failure_count} of {len(sites)} sites do not agree with the coordinator")
 
 
-def _reconcile_site(site_directory: Path, timeout_s: float) -> bool:
+def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bool:
     from itertools import islice
 
     from stickystats.privacy.amounts import format_amount
     from stickystats.site.reconciliation import Source, compare_ledgers
+    from stickystats.site.restore import repair_coordinator
     from stickystats.site.steward import StewardClient
 
+    if repairs:
+        with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:
+            if totals := before.sum_differences("site"):
+                draw_count = sum(draw_count for draw_count, _ in totals.values())
+                print(f"{client.site_name}: reporting {draw_count:,} draws to the coordinator")
+                repair_coordinator(client, before)
     remedies: dict[Source, str] = {
         "coordinator": "`site restore` adds them to the site",
-        "site": "the site still enforces its budget",
+        "site": "`--repair` adds them to the coordinator",
     }
     with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as comparison:
         name, is_equal = client.site_name, comparison.local.missing_position is None

@@ -12,9 +12,7 @@
 Nothing here needs another group's secrets, so each organisation can create its own directory.
 """
 
-import os
 import secrets
-import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -34,6 +32,7 @@ from stickystats.runtime.config import (
     parse_address,
 )
 from stickystats.runtime.connection import ADMIN_NAME
+from stickystats.runtime.files import write_private_file as write_private_file
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
@@ -123,8 +122,7 @@ def create_replica_directory(
     config = NodeConfig(
         name=name,
         data_directory=directory / "data",
-        # Random, so that a new replica never reads the witness of an earlier one with its name.
-        witness_path=MEMORY_DIRECTORY / f"stickystats-{name}-{secrets.token_hex(8)}.witness",
+        witness_path=create_witness_path(name),
         certificate_file=directory / "certificate.pem",
         key_file=directory / "private.key",
         authority_file=directory.parent / AUTHORITY_NAME,
@@ -156,15 +154,9 @@ def write_credentials(credentials: Credentials, certificate_file: Path, key_file
     write_private_file(certificate_file, credentials.certificate)
 
 
-def write_private_file(path: Path, content: bytes) -> Path:
-    """Atomically replace `path` by a synced file with mode 0600."""
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
-    with open(descriptor, "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(descriptor)
-    os.replace(temporary_path, path)
-    return path
+def create_witness_path(name: str, directory: Path = MEMORY_DIRECTORY) -> Path:
+    # Random, so that a new replica never reads the witness of an earlier one with its name.
+    return directory / f"stickystats-{name}-{secrets.token_hex(8)}.witness"
 
 
 def _create_group(directory: Path, group: str, role: Role, peers: Mapping[str, str]) -> Credentials:

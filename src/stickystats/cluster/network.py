@@ -78,7 +78,9 @@ def create_coordinator(
     scheme = "https" if placement.has_hosts else "http"
     client_config = {"urls": [f"{scheme}://{it.api}" for it in replicas.values()], "token": token}
     if placement.has_hosts:
-        client_config["ca_file"] = str(directory / AUTHORITY_NAME)
+        # Relative inside the coordinator's directory, which is copied to other machines.
+        is_inside = client_config_path.parent == directory
+        client_config["ca_file"] = AUTHORITY_NAME if is_inside else str(directory / AUTHORITY_NAME)
     write_private_file(client_config_path, tomli_w.dumps(client_config).encode())
     site_addresses = {name: addresses.site for name, addresses in replicas.items()}
     return NewCoordinator(authority, site_addresses, [administrator])

@@ -17,24 +17,32 @@ import sys
 import time
 from collections.abc import Coroutine
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import uvloop
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
+from stickystats.runtime.connection import create_tls_context
 from stickystats.runtime.logs import configure_logging
+
+if TYPE_CHECKING:
+    from stickystats.runtime.operations import Lifecycle
 
 LOCK_NAME = "node.lock"
 MAX_OPEN_FILES = 65536
 RESTART_DELAY_S = 0.5
+RESPONSE_DELAY_S = 0.01  # Lets the response to a restart call leave first.
+OVERRIDE_ARGUMENT = "--override-quorum"
 
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
 logger = logging.getLogger("stickystats.node")
 
 
-def get_node_command(config_path: Path) -> list[str]:
-    return [sys.executable, "-P", "-m", "stickystats.cluster.node", str(config_path)]
+def get_node_command(config_path: Path, overrides_quorum: bool = False) -> list[str]:
+    command = [sys.executable, "-P", "-m", "stickystats.cluster.node", str(config_path)]
+    return [*command, OVERRIDE_ARGUMENT] if overrides_quorum else command
 
 
 def get_node_pid(config_path: Path) -> int | None:
@@ -55,8 +63,11 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
 
 
-def run_node(config_path: Path) -> int:
-    """Run the replica until SIGTERM or SIGINT, and return the exit status."""
+def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
+    """Run the replica until SIGTERM or SIGINT, and return the exit status.
+
+    A restart replaces the process image, and never inherits `overrides_quorum`.
+    """
     config = load_node_config(config_path)
     os.umask(0o077)
     lock_descriptor = _acquire_lock(config_path.resolve(), config.name)
@@ -65,17 +76,18 @@ def run_node(config_path: Path) -> int:
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
     configure_logging(config.name, config.log_level)
     try:
-        service = _create_service(config)
-        gc.freeze()  # Keeps the imported modules out of every later collection.
-        uvloop.run(_run_until_signal(service))
+        next_override = uvloop.run(_run_service(config_path, config, overrides_quorum))
     except DamagedState as error:
         logger.error("restarting to recover from the group: %s", error)
         time.sleep(RESTART_DELAY_S)
-        os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.
-        os.execv(sys.executable, get_node_command(config_path))
+        next_override = False
     except Exception as error:
         logger.critical("replica failed: %s", error, exc_info=not isinstance(error, ConfigError))
         return 1
+    if next_override is not None:
+        logger.info("restarting", extra={"overrides_quorum": next_override})
+        os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.
+        os.execv(sys.executable, get_node_command(config_path, next_override))
     logger.info("stopped")
     return 0
 
@@ -90,29 +102,59 @@ def _acquire_lock(config_path: Path, name: str) -> int:
     return descriptor
 
 
-def _create_service(config: NodeConfig) -> Coroutine[None, None, None]:
-    if config.role == "site":
-        from stickystats.site.service import run_site
+async def _run_service(
+    config_path: Path, config: NodeConfig, overrides_quorum: bool
+) -> bool | None:
+    """Return `None` after a signal, or the next boot's `overrides_quorum` after a restart call."""
+    from stickystats.runtime.operations import Lifecycle
 
-        return run_site(config)
-    from stickystats.console.routes import get_console_routes
-    from stickystats.coordinator.service import run_coordinator
+    loop = asyncio.get_running_loop()
+    next_override: bool | None = None
 
-    return run_coordinator(config, get_console_routes())
+    def stop_service(override: bool | None) -> None:
+        nonlocal next_override
+        if not task.cancelling():
+            next_override = override
+            task.cancel()
+        elif override is None:
+            next_override = None
 
+    def request_restart(override: bool) -> None:
+        _check_files(load_node_config(config_path))
+        loop.call_later(RESPONSE_DELAY_S, stop_service, override)
 
-async def _run_until_signal(service: Coroutine[None, None, None]) -> None:
+    service = _create_service(config, Lifecycle(overrides_quorum, request_restart))
+    gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        loop.add_signal_handler(signal_number, stop_service, None)
     logger.info("started", extra={"pid": os.getpid()})
     await asyncio.wait([task])
     if not task.cancelled():
         task.result()
+    return next_override
+
+
+def _create_service(config: NodeConfig, lifecycle: "Lifecycle") -> Coroutine[None, None, None]:
+    if config.role == "site":
+        from stickystats.site.service import run_site
+
+        return run_site(config, lifecycle)
+    from stickystats.console.routes import get_console_routes
+    from stickystats.coordinator.service import run_coordinator
+
+    return run_coordinator(config, lifecycle, get_console_routes())
+
+
+def _check_files(config: NodeConfig) -> None:
+    """Raise unless the certificate, key and authority load, so that a restart can succeed."""
+    create_tls_context(
+        config.certificate_file, config.key_file, config.authority_file, is_server=True
+    )
 
 
 if __name__ == "__main__":
     try:
-        sys.exit(run_node(Path(sys.argv[1])))
+        sys.exit(run_node(Path(sys.argv[1]), OVERRIDE_ARGUMENT in sys.argv[2:]))
     except ConfigError as config_error:
         sys.exit(f"error: {config_error}")

@@ -52,7 +52,7 @@ def start_cluster(
     """
     nodes = list_nodes(directory)
     is_whole_cluster = node is None and host is None
-    selected = _select_nodes(nodes, node, host)
+    selected = select_nodes(nodes, node, host)
     if is_whole_cluster:
         local_hosts = set(filter(can_bind, {item.host for item in nodes}))
         selected = [item for item in nodes if item.host in local_hosts]
@@ -63,7 +63,7 @@ def start_cluster(
 
 def stop_cluster(directory: Path, node: str | None = None, host: str | None = None) -> list[str]:
     """Stop the selected replicas that run on this machine; return their names."""
-    nodes = _select_nodes(list_nodes(directory), node, host)
+    nodes = select_nodes(list_nodes(directory), node, host)
     stopped_names = [item.name for item in nodes if get_node_pid(item.config_path)]
     for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
         for item in nodes:
@@ -92,7 +92,7 @@ def remove_witnesses(directory: Path) -> None:
         node.config.witness_path.unlink(missing_ok=True)
 
 
-def _select_nodes(nodes: Sequence[Node], name: str | None, host: str | None) -> list[Node]:
+def select_nodes(nodes: Sequence[Node], name: str | None, host: str | None) -> list[Node]:
     if name is not None and all(node.name != name for node in nodes):
         examples = ", ".join(node.name for node in nodes[:6])
         raise ValueError(f"there is no replica {name!r}; `cluster status` lists them: {examples}")
@@ -116,7 +116,7 @@ async def _start_nodes(
             for node in selected:
                 if get_node_pid(node.config_path) is None:
                     if node.name not in started:
-                        started[node.name] = _spawn_node(node)
+                        started[node.name] = spawn_node(node)
                     elif (exit_status := started[node.name].poll()) is not None:
                         raise ClusterError(_describe_exit(node, exit_status))
             statuses = await client.get_statuses(all_nodes or selected)
@@ -143,11 +143,11 @@ def _is_started(status: NodeStatus, config_path: Path) -> bool:
     return status.state != "down" or is_paused(status.pid)
 
 
-def _spawn_node(node: Node) -> subprocess.Popen[bytes]:
+def spawn_node(node: Node, overrides_quorum: bool = False) -> subprocess.Popen[bytes]:
     log_descriptor = os.open(node.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
     with open(log_descriptor, "ab") as log_file:
         process = subprocess.Popen(
-            get_node_command(node.config_path),
+            get_node_command(node.config_path, overrides_quorum),
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,

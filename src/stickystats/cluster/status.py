@@ -95,9 +95,13 @@ class StatusClient:
         for client in self._clients.values():
             client.close()
 
-    async def get_statuses(self, nodes: Sequence[Node]) -> list[NodeStatus]:
-        for node in nodes:  # Before any timeout runs: a TLS context takes milliseconds to build.
+    def prepare_clients(self, nodes: Sequence[Node]) -> None:
+        """Call this before any timeout runs: a TLS context takes milliseconds to build."""
+        for node in nodes:
             self._get_client(node)
+
+    async def get_statuses(self, nodes: Sequence[Node]) -> list[NodeStatus]:
+        self.prepare_clients(nodes)
         return await asyncio.gather(*map(self._get_status, nodes))
 
     async def find_unready_reasons(
@@ -112,7 +116,7 @@ class StatusClient:
         if reasons or coordinator is None:
             return reasons
         try:
-            connected = {replica for _, replica in await self._call(coordinator, "connections")}
+            connected = {replica for _, replica in await self.call(coordinator, "connections")}
         except RpcError as error:
             return [str(error)]
         return [
@@ -127,8 +131,8 @@ class StatusClient:
             self._clients[group] = GroupClient(load_group_config(node.config_path.parents[1]))
         return self._clients[group]
 
-    async def _call(self, node: Node, method: str) -> Any:
-        response = await self._get_client(node).call(node.name, method, b"", STATUS_TIMEOUT_S)
+    async def call(self, node: Node, method: str, payload: bytes = b"") -> Any:
+        response = await self._get_client(node).call(node.name, method, payload, STATUS_TIMEOUT_S)
         return msgspec.msgpack.decode(response)
 
     async def _get_status(self, node: Node) -> NodeStatus:
@@ -138,7 +142,7 @@ class StatusClient:
             details = {"error": "the process is paused"}
         else:
             try:
-                details = await self._call(node, "status")
+                details = await self.call(node, "status")
             except RpcError as error:
                 details, pid = {"error": str(error)}, get_node_pid(node.config_path)
         config = node.config

@@ -52,6 +52,11 @@ class Checkpoints:
             return inf
         return self._download.deadline_ms if self._download else self._checkpoint_deadline_ms
 
+    def request_checkpoint(self) -> None:
+        """Make a checkpoint due now, if any applied entry is not in one."""
+        if self._machine.applied_index != self.index and not self._is_job_running:
+            self._checkpoint_deadline_ms = self._raft.now_ms
+
     def is_apply_paused(self) -> bool:
         is_overlay_full = self._overlay.size_bytes >= self._raft.settings.max_overlay_bytes
         return self._is_installing or (self._is_job_running and is_overlay_full)

@@ -13,11 +13,11 @@ from stickystats.coordinator.archive import (
     Saved,
     get_idempotency_id,
 )
-from stickystats.coordinator.commands import Admit, CloseAttempt, Publish, Refuse
+from stickystats.coordinator.commands import Admit, CloseAttempt, Publish, RecordSiteCharges, Refuse
 from stickystats.coordinator.ledger import Demand, Ledger
 from stickystats.coordinator.registry import Registry
 from stickystats.coordinator.state import CoordinatorState, Refused, Request, Requester
-from stickystats.privacy.amounts import format_amount, parse_cost
+from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields
 
@@ -141,6 +141,28 @@ class Admission:
             self._refuse(request, entry.refusal)
         self.retry_waiting()
 
+    def record_site_charges(self, entry: RecordSiteCharges) -> None:
+        """Like the charges of a refused release, they cost no analyst any quota."""
+        site, snapshot = entry.site, entry.snapshot
+        dataset = self._registry.get_dataset(entry.dataset)
+        costs = dict(zip(entry.definitions, map(parse_amount, entry.costs), strict=True))
+        if site not in dataset.accounts:
+            raise ValueError(f"{site} has no budget of {entry.dataset!r}")
+        network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
+        record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
+        self._archive.put_network(network_id, record)
+        definitions = tuple(
+            definition
+            for definition, cost in costs.items()
+            if self.ledger.charge_site(
+                entry.dataset, get_statistic_id(definition), network_id, cost
+            )
+        )
+        if definitions:
+            request = Request(b"", entry.dataset, network_id, definitions, {}, [])
+            self._add_to_catalogue(request, None, network_id)
+            self.retry_waiting()
+
     def retry_waiting(self) -> None:
         if not self._waiting_count:
             return
@@ -172,7 +194,9 @@ class Admission:
                     f"needs {dataset.unit} {format_amount(cost)}, "
                     f"{site} has {format_amount(max(0, remaining))} left"
                 )
-            elif site in unreserved and unreserved[site] > remaining - account.reserved:
+            # A lowered total can leave more reserved than remains. Some of those attempts will be
+            # refused, so even a request that only shares their draws must wait.
+            elif unreserved.get(site, 0) > remaining - account.reserved:
                 fits = False
         if shortfalls:
             detail = describe_sites(list(shortfalls.values()))

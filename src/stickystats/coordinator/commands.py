@@ -107,6 +107,16 @@ class ChangeRoster(Message, frozen=True, tag=23):
     discards_proposal: bool = False
 
 
+class RecordSiteCharges(Message, frozen=True, tag=16):
+    """Charges that `site` has made on its own `snapshot`, and that a rollback lost here."""
+
+    site: str
+    dataset: str
+    snapshot: str
+    definitions: tuple[bytes, ...]
+    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+
+
 Command = (
     Admit
     | CreateAnalyst
@@ -116,6 +126,7 @@ Command = (
     | CreateDataset
     | ProposeRoster
     | ExtendSchema
+    | RecordSiteCharges
     | InviteSite
     | RedeemInvitation
     | RemoveSite
@@ -159,17 +170,7 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     charged_sites: tuple[str, ...]
 
 
-class RecordSiteCharges(Message, frozen=True, tag=16):
-    """Charges that `site` has made on its own `snapshot`, and that a rollback lost here."""
-
-    site: str
-    dataset: str
-    snapshot: str
-    definitions: tuple[bytes, ...]
-    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
-
-
-AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | Refuse | RecordSiteCharges
+AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | Refuse
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
 # A genesis file is `messages.encode` of a list of commands.

@@ -1,6 +1,7 @@
 """A coordinator replica without I/O: the replicated machine and the volatile logic around it."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -8,6 +9,11 @@ from functools import partial
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator import commands
 from stickystats.coordinator.driver import Driver
+from stickystats.coordinator.history import (
+    MAX_PENDING_QUERIES_PER_SITE,
+    create_charge_command,
+    read_history,
+)
 from stickystats.coordinator.links import Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.state import Outcome, Request
@@ -18,6 +24,8 @@ from stickystats.protocol.state_format import encode_state
 
 SUBMISSION_CHECK_INTERVAL_MS = 25.0
 SUBMISSION_RESEND_TIMEOUT_MS = 1000.0
+# Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
+MAX_EVENT_BYTES = 4 * 2**20
 
 
 @dataclass(slots=True)
@@ -59,6 +67,8 @@ class Coordinator:
         self._unacknowledged: dict[Link, int] = {}  # With the offer version that the site has.
         self._proposed_events: dict[str, int] = {}
         self._site_offer_versions: dict[str, int] = {}
+        self._history_query_counts: Counter[str] = Counter()
+        self._history_pages: list[tuple[Peer, bytes]] = []
         self.driver: Driver | None = None  # Present while this replica leads.
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
@@ -109,7 +119,7 @@ class Coordinator:
         return [site for site in sites if not self.is_site_up(site)]
 
     def is_site_up(self, site: str) -> bool:
-        return self._get_link(site).is_up(self._now_ms)
+        return self.get_link(site).is_up(self._now_ms)
 
     def finish_assembly(self, attempt: int, document: bytes) -> None:
         if self.driver is not None:
@@ -144,7 +154,7 @@ class Coordinator:
         if self.machine.state.offer_version != offer_version:
             self.on_registry_change()
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
-            link = self._get_link(entry.site)
+            link = self.get_link(entry.site)
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
         is_own = isinstance(entry, commands.Submission) and entry.origin == self._origin
         self._notify([entry.sequence] if isinstance(entry, commands.Submission) and is_own else [])
@@ -161,7 +171,7 @@ class Coordinator:
         if not machine.state.is_initialized:
             self._propose(commands.Genesis(self._genesis))
         self.driver = Driver(
-            machine.state, machine.archive, self._get_link, self._propose, self._start_assembly
+            machine.state, machine.archive, self.get_link, self._propose, self._start_assembly
         )
         self.driver.now_ms = self._now_ms
 
@@ -186,11 +196,14 @@ class Coordinator:
             message = messages.decode_site_message(payload)
         except messages.DECODE_ERRORS:
             return
-        link = self._get_link(peer.group)
+        link = self.get_link(peer.group)
         if isinstance(message, messages.Status):
-            return self._receive_status(peer, link, message)
-        if link.position is None or message.position.sequence > link.position.sequence:
-            link.position = message.position
+            return self._receive_status(peer, link, message, len(payload))
+        if isinstance(message, messages.HistoryQuery):
+            if message.missing is None or link.take_log_credit(len(payload), self._now_ms):
+                self._receive_history_query(peer, link, message)
+            return
+        link.record_position(message.position)
         if self.driver is not None:
             for reply in message.replies:
                 self.driver.receive(link, reply)
@@ -201,17 +214,21 @@ class Coordinator:
         if self.driver is None:
             return []
         self.driver.advance()
-        output = self._flush_acknowledgements() if self._unacknowledged else []
+        output, self._history_pages = self._history_pages, []
+        if self._unacknowledged:
+            output += self._flush_acknowledgements()
         for link in self.driver.pending_links:
             if link.peer is not None:
                 create_calls = partial(messages.Calls, self._get_position(link))
-                for payload in messages.encode_batches(create_calls, link.outbox):
+                for payload in messages.encode_batches(create_calls, list(link.outbox.values())):
                     output.append((link.peer, payload))
             link.outbox.clear()
         self.driver.pending_links.clear()
         return output
 
-    def _receive_status(self, peer: Peer, link: Link, status: messages.Status) -> None:
+    def _receive_status(
+        self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
+    ) -> None:
         previous = (link.peer, link.term, link.is_up(self._now_ms))
         if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
             return
@@ -219,9 +236,29 @@ class Coordinator:
             self.driver.on_link_up(link)
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
-        if event is not None and event.number > self._proposed_events.get(link.name, logged_number):
+        if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
+            return
+        if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
+            # If the site is rolled back before this entry applies, its next call must show that.
+            link.record_position(event.position)
             self._proposed_events[link.name] = event.number
             self._propose(commands.RecordSiteEvent(link.name, event))
+
+    def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
+        def answer_query() -> None:
+            self._history_query_counts[link.name] -= 1
+            if self.driver is not None and link.name in self.machine.state.sites:
+                position, may_be_committed = self._get_position(link), self.driver.may_be_committed
+                page = read_history(self.machine, link.name, position, query, may_be_committed)
+                self._history_pages.append((peer, encode(page)))
+
+        # Without the read barrier, a deposed leader would omit the latest charges.
+        if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
+            self._history_query_counts[link.name] += 1
+            if command := create_charge_command(self.machine, link.name, query.missing):
+                self.submit(command, lambda _: answer_query())
+            else:
+                self._group.request_read(answer_query)
 
     def _flush_acknowledgements(self) -> list[tuple[Peer, bytes]]:
         state, registry = self.machine.state, self.machine.registry
@@ -272,7 +309,7 @@ class Coordinator:
     def _get_leadership(self) -> tuple[int, str | None]:
         return self._group.term, self._group.leader_name
 
-    def _get_link(self, site: str) -> Link:
+    def get_link(self, site: str) -> Link:
         link = self._links.get(site)
         if link is None:
             link = self._links[site] = Link(site)

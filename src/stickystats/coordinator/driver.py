@@ -23,8 +23,11 @@ from stickystats.coordinator.state import CoordinatorState, Request
 from stickystats.protocol import messages
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Position, Refusal
+from stickystats.protocol.seal import get_reply_size
+from stickystats.query.limits import MAX_CELLS
 
 MAX_ACTIVE_ATTEMPTS = 128
+MAX_VALUES_PER_RELEASE = 3 * MAX_CELLS  # A variance has three values per cell.
 RESEND_BACKOFF = 1.5
 # If sites refuse for several causes, the answer carries the first of these codes.
 SITE_REFUSAL_CODES = ("data_drift", "snapshot_retired", "budget_exceeded", "site_policy")
@@ -45,6 +48,7 @@ class Attempt:
     refusals: dict[str, Refusal] = field(default_factory=dict)
     sealed: dict[str, bytes] = field(default_factory=dict)
     charged_sites: list[str] = field(default_factory=list)
+    has_sent_commit: bool = False
 
 
 def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
@@ -58,7 +62,7 @@ def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
         return Refusal("site_policy", detail, tuple(sorted(refusals)))
     codes = {refusal.code for refusal in causes.values()}
     code = next((code for code in SITE_REFUSAL_CODES if code in codes), "site_policy")
-    details = [f"{site}: {refusal.detail[:1000]}" for site, refusal in causes.items()]
+    details = [f"{site}: {refusal.detail}" for site, refusal in causes.items()]
     return Refusal(code, describe_sites(details), tuple(causes))
 
 
@@ -82,6 +86,7 @@ class Driver:
         self._active: dict[int, Attempt] = {}
         self._active_counts: dict[str, int] = {}  # By dataset.
         self._timers: list[tuple[float, int]] = []
+        self._last_inherited_attempt = state.last_attempt
         self._may_start = False
         self.now_ms = 0.0
         self.pending_links: dict[Link, None] = {}  # Those with calls in their outbox.
@@ -102,6 +107,16 @@ class Driver:
     def get_unanswered_sites(self, request: Request) -> list[str] | None:
         attempt = self._active.get(request.attempt)
         return None if attempt is None else sorted(attempt.due_ms)
+
+    def may_be_committed(self, request: Request, site: str) -> bool:
+        """Return whether this leader or an earlier one may have received the site's values."""
+        attempt = self._active.get(request.attempt)
+        is_aborted = attempt and attempt.refusals and attempt.phase in ("aborting", "closing")
+        if attempt is not None and is_aborted and site not in attempt.due_ms:
+            # The site is not asked again, so a charge restored now would never be recorded here.
+            return site in attempt.charged_sites
+        is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)
+        return is_inherited or (attempt is not None and attempt.has_sent_commit)
 
     def get_round_age_ms(self, request: Request) -> float:
         attempt = self._active.get(request.attempt)
@@ -137,8 +152,11 @@ class Driver:
         phase = attempt.phase
         if isinstance(reply, messages.Vote) and phase == "preparing":
             if reply.refusal is not None:
-                attempt.refusals[site] = reply.refusal
+                attempt.refusals[site] = Refusal(reply.refusal.code, reply.refusal.detail[:1000])
         elif isinstance(reply, messages.Committed) and phase == "committing":
+            site_count = len(attempt.network.record.sites)
+            if len(reply.sealed) > get_reply_size(site_count, MAX_VALUES_PER_RELEASE):
+                return
             attempt.sealed[site] = reply.sealed
             # Only commits are timed: a prepare also waits for a scan of unknown length.
             link.record_round_trip(self._get_round_trip_ms(attempt, link))
@@ -212,10 +230,11 @@ class Driver:
     def _start_round(self, attempt: Attempt, phase: Phase, call: messages.AnyCall) -> None:
         attempt.phase, attempt.call, attempt.started_ms = phase, call, self.now_ms
         attempt.resend_counts, attempt.deadline_ms = {}, math.inf
+        attempt.has_sent_commit |= phase == "committing"
         attempt.due_ms = due_ms = {}
         for site in attempt.network.record.sites:
             link = self._get_link(site)
-            link.outbox.append(call)
+            link.outbox[call.attempt] = call
             self.pending_links[link] = None
             due_ms[site] = self.now_ms + link.resend_timeout_ms
         self._set_deadline(attempt, min(due_ms.values()))
@@ -281,7 +300,7 @@ class Driver:
         count = attempt.resend_counts[link.name] = attempt.resend_counts.get(link.name, 0) + 1
         timeout_ms = MAX_RESEND_TIMEOUT_MS
         if link.peer is not None:
-            link.outbox.append(attempt.call)
+            link.outbox[attempt.call.attempt] = attempt.call
             self.pending_links[link] = None
             timeout_ms = min(link.resend_timeout_ms * RESEND_BACKOFF ** min(count, 20), timeout_ms)
         due_ms = attempt.due_ms[link.name] = self.now_ms + timeout_ms

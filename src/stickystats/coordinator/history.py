@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
+from stickystats.coordinator.commands import RecordSiteCharges
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.state import Request
 from stickystats.protocol.messages import (
@@ -11,6 +12,8 @@ from stickystats.protocol.messages import (
     HistoryQuery,
     Position,
 )
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.pricing import get_definition_cost
 
 MAX_PENDING_QUERIES_PER_SITE = 4
 MAX_PAGE_ENTRIES = 256
@@ -25,7 +28,7 @@ def read_history(
     site: str,
     position: Position | None,
     query: HistoryQuery,
-    may_be_committed: Callable[[Request], bool],
+    may_be_committed: Callable[[Request, str], bool],
 ) -> HistoryPage:
     if query.section == "view":
         views = machine.state.sites[site].datasets
@@ -41,13 +44,28 @@ def read_history(
         else _iterate_open_attempts(machine, site, query.cursor, may_be_committed)
     )
     charges, size_bytes, cursor = [], 0, query.cursor
-    for entry_count, (cursor, entry) in enumerate(entries, 1):
+    for entry_count, (next_cursor, entry) in enumerate(entries, 1):
+        cursor = next_cursor
         if entry is not None:
             charges.append(entry)
             size_bytes += sum(map(len, entry.definitions))
         if entry_count >= MAX_PAGE_ENTRIES or size_bytes >= MAX_PAGE_BYTES:
             return HistoryPage(position, query.query_id, tuple(charges), cursor, is_last=False)
     return HistoryPage(position, query.query_id, tuple(charges), cursor)
+
+
+def create_charge_command(
+    machine: CoordinatorMachine, site: str, report: ChargedStatistics | None
+) -> RecordSiteCharges | None:
+    """Return `None` for an invalid report. A site changes only its own account, at true costs."""
+    if report is None or report.dataset not in machine.state.datasets:
+        return None
+    unit = machine.state.datasets[report.dataset].unit
+    try:
+        costs = tuple(get_definition_cost(definition, unit) for definition in report.definitions)
+    except InvalidRequest:
+        return None
+    return RecordSiteCharges(site, report.dataset, report.snapshot, report.definitions, costs)
 
 
 def _create_offer(
@@ -74,12 +92,19 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
 
 
 def _iterate_open_attempts(
-    machine: CoordinatorMachine, site: str, start: int, may_be_committed: Callable[[Request], bool]
+    machine: CoordinatorMachine,
+    site: str,
+    start: int,
+    may_be_committed: Callable[[Request, str], bool],
 ) -> _Entries:
     for request in sorted(machine.state.requests.values(), key=lambda request: request.attempt):
         network = machine.archive.get_network(request.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
-        if snapshot is not None and request.attempt >= max(start, 1) and may_be_committed(request):
+        if (
+            snapshot is not None
+            and request.attempt >= max(start, 1)
+            and may_be_committed(request, site)
+        ):
             entry = ChargedStatistics(
                 request.dataset, snapshot, request.definitions, request.attempt
             )

@@ -108,6 +108,23 @@ class Ledger:
             account.charged += cost
         return sum(costs.values())
 
+    def charge_site(self, dataset: str, statistic_id: bytes, network_id: bytes, cost: int) -> bool:
+        """Charge one draw outside any request; return whether it was uncharged.
+
+        `network_id` names a network snapshot of one site.
+        """
+        network = self._archive.get_network(network_id)
+        sites = self._get_uncharged_sites(dataset, statistic_id, network)
+        if not sites:
+            return False
+        self._archive.add_charged_network(dataset, statistic_id, network_id)
+        account = self._state.datasets[dataset].accounts[sites[0]]
+        account.charged += cost
+        holders = self._holders.get((dataset, statistic_id), {}).values()
+        if not _remove_shared(sites, network, map(self._archive.get_network, holders)):
+            account.reserved -= cost
+        return True
+
     def publish(self, request: Request) -> None:
         # Every holder reserved quota for a shared statistic, and the first to publish pays. If only
         # the first holder reserved, its refusal would leave the others to pay past their quotas.

@@ -12,6 +12,10 @@ LOWER_TERM_TIMEOUT_MS = 1500.0
 INITIAL_RESEND_TIMEOUT_MS = 100.0
 MIN_RESEND_TIMEOUT_MS = 10.0
 MAX_RESEND_TIMEOUT_MS = 1000.0
+# A token bucket for the log entries that a site causes by itself: events and reported charges.
+MAX_LOG_CREDIT_BYTES = 16.0 * 2**20
+LOG_CREDIT_BYTES_PER_MS = 64
+MIN_LOG_ENTRY_BYTES = 1024
 
 
 @dataclass(slots=True, eq=False)
@@ -22,10 +26,13 @@ class Link:
     heard_ms: float = 0.0
     is_serving: bool = False
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
+    charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     round_trip_ms: float = 0.0
     deviation_ms: float = 0.0
     resend_timeout_ms: float = INITIAL_RESEND_TIMEOUT_MS
-    outbox: list[AnyCall] = field(default_factory=list)
+    outbox: dict[int, AnyCall] = field(default_factory=dict)  # The latest call of each attempt.
+    log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
+    log_credit_ms: float = 0.0
 
     def is_up(self, now_ms: float) -> bool:
         return (
@@ -39,8 +46,22 @@ class Link:
         is_contested = self.peer not in (None, peer) and status.term < self.term
         if is_contested and now_ms - self.heard_ms < LOWER_TERM_TIMEOUT_MS:
             return False
-        self.peer, self.term = peer, status.term
+        self.peer, self.term, self.charged = peer, status.term, status.charged
         self.heard_ms, self.is_serving = now_ms, status.is_serving
+        return True
+
+    def record_position(self, position: Position) -> None:
+        if self.position is None or position.sequence > self.position.sequence:
+            self.position = position
+
+    def take_log_credit(self, size_bytes: int, now_ms: float) -> bool:
+        """Return whether the site may add `size_bytes` to the log now. If not, it resends."""
+        refill_bytes = (now_ms - self.log_credit_ms) * LOG_CREDIT_BYTES_PER_MS
+        self.log_credit_bytes = min(self.log_credit_bytes + refill_bytes, MAX_LOG_CREDIT_BYTES)
+        self.log_credit_ms = now_ms
+        if self.log_credit_bytes <= 0:
+            return False
+        self.log_credit_bytes -= max(size_bytes, MIN_LOG_ENTRY_BYTES)
         return True
 
     def record_round_trip(self, sample_ms: float) -> None:

@@ -45,8 +45,6 @@ class CoordinatorMachine:
                 for site, position in entry.positions.items():
                     self.registry.record_position(site, position)
                 self.admission.close(entry)
-            case commands.RecordSiteCharges():
-                self.admission.record_site_charges(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
                 self._refresh_datasets()
@@ -77,6 +75,9 @@ class CoordinatorMachine:
         try:
             if isinstance(command, commands.Admit):
                 return Outcome(self.admission.admit(command))
+            if isinstance(command, commands.RecordSiteCharges):
+                self.admission.record_site_charges(command)
+                return Outcome()
             self.registry.apply(command)
         except Refused as error:
             return Outcome(refusal=error.refusal)

@@ -43,9 +43,16 @@ class CoordinatorService:
         self._tasks: set[asyncio.Task[None]] = set()
         self._pool = WorkerPool(WORKER_MODULE)
         self._transport = Transport(config)
-        self._host = Host(config, self._transport, self._create_coordinator, overrides_quorum=lifecycle.overrides_quorum)
+        self._host = Host(
+            config,
+            self._transport,
+            self._create_coordinator,
+            overrides_quorum=lifecycle.overrides_quorum,
+        )
         self._health = CoordinatorHealth(self._host)
-        self._operations = OperationsServer(config, self._host, self._transport, self._health, lifecycle)
+        self._operations = OperationsServer(
+            config, self._host, self._transport, self._health, lifecycle
+        )
         self._backend = Backend(config.name, self._host)
         self._membership = MembershipServer(self._backend, self._transport)
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
@@ -136,5 +143,7 @@ class CoordinatorService:
             previous_attempt = state.last_attempt
 
 
-async def run_coordinator(config: NodeConfig, lifecycle: Lifecycle, extra_routes: Sequence[web.RouteDef] = ()) -> None:
+async def run_coordinator(
+    config: NodeConfig, lifecycle: Lifecycle, extra_routes: Sequence[web.RouteDef] = ()
+) -> None:
     await CoordinatorService(config, lifecycle).run(extra_routes)

@@ -96,9 +96,8 @@ class Call(Message, frozen=True):
 class Prepare(Call, frozen=True, tag=1):
     floor: Number  # Every attempt of this dataset with a lower number is closed.
     release_id: Digest
-    network_snapshot: (
-        bytes  # An encoded `NetworkSnapshot`: shared by many calls, so sites cache it.
-    )
+    # An encoded `NetworkSnapshot`: shared by many calls, so sites cache it.
+    network_snapshot: Annotated[bytes, msgspec.Meta(max_length=2**20)]
     definitions: tuple[bytes, ...]
     analyst: Name
     purpose: Text
@@ -201,7 +200,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     section: Section
     cursor: Number
     # The site's own charges that the coordinator lacks, and is to record.
-    missing: Annotated[tuple[ChargedStatistics, ...], msgspec.Meta(max_length=256)] = ()
+    missing: ChargedStatistics | None = None
 
 
 class HistoryPage(Message, frozen=True, tag=16):

@@ -128,6 +128,9 @@ class Host(Generic[A]):
             "pid": os.getpid(),
         }
 
+    def request_checkpoint(self) -> None:
+        self._deliver_input(self._replica.checkpoints.request_checkpoint)
+
     def wake(self) -> None:
         """Tick the clock and schedule one flush. Call this before calling into the application."""
         self._has_unflushed_input = True

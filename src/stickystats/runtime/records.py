@@ -25,6 +25,7 @@ from stickystats.consensus.messages import Checkpoint, Row
 from stickystats.runtime.log import set_aside_file
 from stickystats.store.manifest import sync_path
 
+DATABASE_NAME = "records.sqlite"
 DATABASE_VERSION = 2
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
 ROWS_PER_STATEMENT = 128
@@ -94,7 +95,7 @@ class RecordDatabase:
         self, directory: Path, damaged_directory: Path, on_damage: Callable[[DamagedState], None]
     ) -> None:
         """`on_damage` is called, on any thread, even if the caller swallows the exception."""
-        self._path = directory / "records.sqlite"
+        self._path = directory / DATABASE_NAME
         self._marker_path = directory / "records.damaged"
         self._damaged_directory = damaged_directory
         self._on_damage = on_damage

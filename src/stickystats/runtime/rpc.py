@@ -16,6 +16,7 @@ from stickystats.runtime.connection import (
     create_tls_context,
     dial_connection,
 )
+from stickystats.runtime.revocations import RevocationStore
 
 MAX_RUNNING_CALLS = 1024
 LEADER_RETRY_S = 0.05
@@ -241,6 +242,8 @@ class GroupClient(RpcClient):
             config.certificate_file, config.key_file, config.authority_file, is_server=False
         )
         super().__init__(config.group, config.peers, context)
+        serials = RevocationStore(config.authority_file.parent).get_serials(config.group)
+        self.is_revoked = lambda identity: identity.serial in serials
 
     async def __aenter__(self) -> Self:
         return self

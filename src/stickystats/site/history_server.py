@@ -5,7 +5,15 @@ import secrets
 
 import msgspec
 
-from stickystats.protocol.messages import DatasetView, HistoryPage, HistoryQuery, Position, Section
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.messages import (
+    ChargedStatistics,
+    DatasetView,
+    HistoryPage,
+    HistoryQuery,
+    Position,
+    Section,
+)
 from stickystats.runtime.rpc import NotLeader
 from stickystats.runtime.transport import Transport
 from stickystats.site.methods import Request, register_method
@@ -23,7 +31,7 @@ class LocalState(msgspec.Struct):
     missing_position: Position | None
     views: dict[str, DatasetView]
     schemas: dict[str, tuple[bytes, ...]]
-    budgets: dict[str, dict[str, str]]
+    units: dict[str, Unit]
     is_store_bound: dict[str, bool]  # By dataset: whether the current snapshot has a fingerprint.
 
 
@@ -34,6 +42,7 @@ class GetLocalState(Request[LocalState], frozen=True):
 class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
+    missing: ChargedStatistics | None = None
 
 
 class HistoryServer:
@@ -53,7 +62,7 @@ class HistoryServer:
             max(missing, key=lambda position: position.sequence, default=None),
             {name: dataset.get_view() for name, dataset in datasets.items()},
             {name: dataset.schemas for name, dataset in datasets.items()},
-            {name: dataset.get_budget() for name, dataset in datasets.items()},
+            {name: dataset.unit for name, dataset in datasets.items()},
             {
                 name: bool(dataset.snapshots[dataset.current_snapshot].fingerprint)
                 for name, dataset in datasets.items()
@@ -64,7 +73,7 @@ class HistoryServer:
     async def _read_history(self, request: ReadHistory) -> HistoryPage:
         if not self._replica.is_leader:
             raise NotLeader
-        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor)
+        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor, request.missing)
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
         try:

@@ -28,6 +28,11 @@ from stickystats.site.requests import RequestValidator
 from stickystats.site.state import Attempt, Dataset
 
 MAX_CALLS_IN_PROGRESS = 1024
+MAX_BYTES_IN_PROGRESS = 128 * 2**20
+SMALL_CALL_BYTES = 64 * 2**10  # Smaller calls are bounded by their count alone.
+# Past these, calls are dropped until the next flush, and the coordinator resends them.
+MAX_CALLS_PER_FLUSH = 8192
+MAX_SEALED_BYTES_PER_FLUSH = 32 * 2**20
 MAX_ATTEMPTS_PER_DATASET = 50_000
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
@@ -39,6 +44,10 @@ _CALL_TYPES: dict[type[commands.Entry], type[messages.Call]] = {
     commands.CommitAttempt: messages.Commit,
     commands.AbortAttempt: messages.Abort,
 }
+
+
+def _get_size_bytes(call: messages.Prepare) -> int:
+    return len(call.network_snapshot) + sum(len(item) + 64 for item in call.definitions)
 
 
 class LeadershipLost(Exception):
@@ -83,6 +92,7 @@ class Participant:
         self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
         self._history_queries: list[bytes] = []
         self._ticket_count = 0
+        self._received_call_count = self._sealed_bytes = 0  # Since the last flush.
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
         self.machine: SiteMachine
@@ -136,6 +146,7 @@ class Participant:
     def flush(self) -> list[tuple[Peer, bytes]]:
         output = [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()
+        self._received_call_count = self._sealed_bytes = 0
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
@@ -162,8 +173,10 @@ class Participant:
             if callback := self._history_callbacks.pop(message.query_id, None):
                 callback(message)
         elif is_current and self.machine.is_serving:
-            for call in message.calls:
-                self._receive_call(peer, call)
+            for call in message.calls[: MAX_CALLS_PER_FLUSH - self._received_call_count]:
+                self._received_call_count += 1
+                if self._sealed_bytes < MAX_SEALED_BYTES_PER_FLUSH:
+                    self._receive_call(peer, call)
 
     def submit(
         self, command: commands.StewardCommand, callback: Callable[[Exception | None], None]
@@ -236,7 +249,7 @@ class Participant:
                 # This site was dropped, so no call will ever end the attempts that it prepared.
                 for number, attempt in dataset.attempts.items():
                     if attempt.state == "prepared":
-                        self._propose(commands.AbortAttempt(self._get_time_ms(), name, number))
+                        self._start_call(None, messages.Abort(name, number))
 
     def _receive_call(self, sender: Peer, call: messages.AnyCall) -> None:
         peer: Peer | None = sender
@@ -247,9 +260,13 @@ class Participant:
             if fault != "lost reply":
                 return
             peer = None
+        self._start_call(peer, call)
+
+    def _start_call(self, peer: Peer | None, call: messages.AnyCall) -> None:
         key = (type(call), call.dataset, call.attempt)
         if key in self._calls:
-            self._calls[key] = (call, peer or self._calls[key][1])
+            first_call, first_peer = self._calls[key]
+            self._calls[key] = (first_call, peer or first_peer)
             return
         answer = self._get_answer(call)
         if answer is not None:
@@ -268,10 +285,22 @@ class Participant:
     def _is_overloaded(self, dataset: Dataset, call: messages.AnyCall) -> bool:
         if len(self._calls) >= MAX_CALLS_IN_PROGRESS:
             return True
-        if len(dataset.attempts) < MAX_ATTEMPTS_PER_DATASET or call.attempt in dataset.attempts:
-            return False
-        # A prepare whose floor frees an attempt is always accepted, so the limit cannot deadlock.
-        return not isinstance(call, messages.Prepare) or call.floor <= min(dataset.attempts)
+        attempt_count = len(dataset.attempts)
+        if not isinstance(call, messages.Prepare):
+            return (
+                attempt_count >= MAX_ATTEMPTS_PER_DATASET and call.attempt not in dataset.attempts
+            )
+        if call.supersedes or _get_size_bytes(call) > SMALL_CALL_BYTES:
+            calls = (call, *(other for other, _ in self._calls.values()))
+            prepares = [other for other in calls if isinstance(other, messages.Prepare)]
+            if sum(map(_get_size_bytes, prepares)) > MAX_BYTES_IN_PROGRESS:
+                return True
+            attempt_count += sum(len(other.supersedes) for other in prepares)  # Tombstones.
+        floor = min(call.floor, call.attempt)
+        if attempt_count >= MAX_ATTEMPTS_PER_DATASET and floor > dataset.floor:
+            # The attempts that this call closes do not count, or the limit would deadlock.
+            attempt_count -= sum(number < floor for number in dataset.attempts)
+        return attempt_count >= MAX_ATTEMPTS_PER_DATASET
 
     def _get_answer(self, call: messages.AnyCall) -> messages.AnyReply | None:
         """Return the answer that the applied state gives, or `None` if it takes a log entry."""
@@ -290,8 +319,8 @@ class Participant:
             state = "aborted" if attempt is None else attempt.state
             if state == "prepared":
                 return None
-            is_restored = dataset is not None and call.attempt in dataset.restored_attempts
-            return messages.Aborted(call.attempt, state == "committed" or is_restored)
+            is_charged = dataset is not None and dataset.is_attempt_charged(call.attempt)
+            return messages.Aborted(call.attempt, is_charged)
         if attempt is None:
             refusal = UNKNOWN_DATASET_REFUSAL if dataset is None else CLOSED_REFUSAL
             return messages.Vote(call.attempt, refusal)
@@ -323,6 +352,7 @@ class Participant:
 
     def _seal(self, dataset: Dataset, attempt: Attempt) -> bytes:
         values = b"".join(map(self.machine.ledger.get_charged_values, attempt.draw_ids))
+        self._sealed_bytes += len(values)
         as_of = dataset.snapshots[attempt.snapshot].as_of
         sealer = self._get_sealer(attempt.roster_id)
         return sealer.seal(attempt.release_id, attempt.snapshot, as_of, values)

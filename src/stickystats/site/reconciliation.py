@@ -3,13 +3,12 @@
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-
 from typing import Literal, NamedTuple
 
-from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.privacy.amounts import Unit, parse_amount
 from stickystats.protocol.messages import ChargedStatistics, HistoryPage, Section
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.query.statistic import decode_statistic
+from stickystats.query.pricing import get_definition_cost
 from stickystats.site.history_server import GetLocalState, LocalState, ReadHistory
 from stickystats.site.steward import StewardClient
 
@@ -77,9 +76,12 @@ class Comparison:
             totals[draw.dataset] = (draw_count + 1, cost + parse_amount(draw.cost))
         return totals
 
-    def get_unit(self, dataset: str) -> str:
-        budget = self.local.budgets.get(dataset)
-        return self.remote.offers[dataset].unit if budget is None else budget["unit"]
+    def get_unit(self, dataset: str) -> Unit:
+        return self.local.units.get(dataset) or self.remote.offers[dataset].unit
+
+    def is_site_only(self, draw_id: bytes) -> bool:
+        query = "SELECT 1 FROM draws WHERE draw_id = ? AND source = 'site'"
+        return self._database.execute(query, (draw_id,)).fetchone() is not None
 
     def _remove_draw(self, draw_id: bytes, cost: str, is_site_only: bool) -> bool:
         query = "DELETE FROM draws WHERE draw_id = ? AND cost = ? AND (source = 'site') = ?"
@@ -114,16 +116,11 @@ class Comparison:
         view = self.local.views.get(entry.dataset) or self.remote.views.get(entry.dataset)
         if view is None or entry.dataset not in self.local.views.keys() | self.remote.offers.keys():
             raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
-        is_rho = self.get_unit(entry.dataset) == "rho"
         for definition in entry.definitions:
-            cost = decode_statistic(definition).cost.convert("rho" if is_rho else "epsilon")
-            if cost is None:
-                raise ValueError(f"the coordinator's history of {entry.dataset!r} has a cost in rho")
+            cost = get_definition_cost(definition, self.get_unit(entry.dataset))
             statistic_id = get_statistic_id(definition)
             draw_id = get_draw_id(view.lineage, entry.snapshot, statistic_id)
-            yield Difference(
-                draw_id, source, entry.dataset, entry.snapshot, statistic_id, format_amount(cost)
-            )
+            yield Difference(draw_id, source, entry.dataset, entry.snapshot, statistic_id, cost)
 
 
 @contextmanager

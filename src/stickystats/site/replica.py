@@ -35,6 +35,13 @@ class SiteReplica:
         self._host.wake()
         self._host.group.transfer_leadership()
 
+    async def read_machine(self) -> SiteMachine:
+        """On the leader, return a state that includes every entry committed before this call."""
+        if not self.is_leader or not self.machine.state.key_check_value:
+            raise NotLeader
+        await self.wait_for_read_index()
+        return self.machine
+
     async def wait_for_read_index(self) -> None:
         """Return once every entry committed before this call is applied; else raise NotLeader."""
         self._host.wake()

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer, SiteEvent, Status
 from stickystats.site.machine import SiteMachine
 
@@ -43,7 +44,8 @@ class Reporter:
         self.deadline_ms = now_ms + (
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
         )
-        return Status(self._term, machine.is_serving, self._offer_version, event)
+        charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
+        return Status(self._term, machine.is_serving, self._offer_version, event, charged)
 
     def receive(self, machine: SiteMachine, acknowledgement: Acknowledgement) -> None:
         if self.acknowledgement is None:

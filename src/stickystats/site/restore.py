@@ -1,17 +1,41 @@
-"""Restores what a rollback of a whole site lost, from the coordinator's history."""
+"""Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
 from collections.abc import Iterator
 from itertools import groupby, islice
 
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import DatasetView, Policy
+from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy
 from stickystats.protocol.roster import get_roster_id
+from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site import commands
-from stickystats.site.history_server import GetLocalState
+from stickystats.site.audit import decode_audit_event
+from stickystats.site.audit_report import iterate_events
+from stickystats.site.audit_server import GetAuditHead
+from stickystats.site.history_server import GetLocalState, ReadHistory
 from stickystats.site.reconciliation import Comparison
 from stickystats.site.steward import StewardClient
 
 CHARGES_PER_COMMAND = 1000
+
+
+def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
+    """Report the charges that only the site has. Their definitions are in its audit trail."""
+    last_sequence = client.call_leader(GetAuditHead()).sequence
+    for _, _, encoded in iterate_events(client.call_leader, last_sequence):
+        event = decode_audit_event(encoded)
+        if event.kind != "prepare":
+            continue
+        lineage = comparison.local.views[event.dataset].lineage
+        definitions = tuple(
+            definition
+            for definition in event.definitions
+            if comparison.is_site_only(
+                get_draw_id(lineage, event.snapshot, get_statistic_id(definition))
+            )
+        )
+        if definitions:
+            missing = ChargedStatistics(event.dataset, event.snapshot, definitions)
+            client.call_leader(ReadHistory("view", 0, missing))
 
 
 class RestorePlan:

@@ -46,7 +46,11 @@ async def run_site(config: NodeConfig, lifecycle: Lifecycle) -> None:
 
 
 def _start_services(
-    config: NodeConfig, lifecycle: Lifecycle, transport: Transport, executor: Executor, task_group: asyncio.TaskGroup
+    config: NodeConfig,
+    lifecycle: Lifecycle,
+    transport: Transport,
+    executor: Executor,
+    task_group: asyncio.TaskGroup,
 ) -> Host[Participant]:
     keys = _load_keys(config)
     genesis = decode_genesis(config.genesis_file.read_bytes())

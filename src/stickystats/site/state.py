@@ -33,6 +33,8 @@ class Attempt(msgspec.Struct):
     snapshot: str = ""
     draw_ids: tuple[bytes, ...] = ()
     refusal: Refusal | None = None
+    # An attempt that this one supersedes has charged its draws, so an abort refunds nothing.
+    is_charge_inherited: bool = False
 
 
 class Dataset(msgspec.Struct):
@@ -55,6 +57,13 @@ class Dataset(msgspec.Struct):
     attempts: dict[int, Attempt] = {}
     # Attempts that were open at a restore. Their draws stay charged even if they abort.
     restored_attempts: list[int] = []
+
+    def is_attempt_charged(self, number: int) -> bool:
+        """Return whether the attempt's draws stay charged even if the coordinator refuses it."""
+        attempt = self.attempts.get(number)
+        return number in self.restored_attempts or (
+            attempt is not None and (attempt.state == "committed" or attempt.is_charge_inherited)
+        )
 
     def get_budget(self) -> dict[str, str]:
         return {

@@ -1,7 +1,6 @@
 """The API's listening socket: TLS, connection settings, and errors below the handlers."""
 
 import asyncio
-import ipaddress
 import logging
 import ssl
 from collections.abc import AsyncIterator
@@ -10,7 +9,7 @@ from contextlib import asynccontextmanager
 from aiohttp import web
 
 from stickystats.coordinator.api.responses import PROBLEM_CONTENT_TYPE, convert_error_response
-from stickystats.runtime.config import ConfigError, NodeConfig
+from stickystats.runtime.config import ConfigError, NodeConfig, is_loopback
 
 logger = logging.getLogger(__name__)
 
@@ -51,11 +50,7 @@ def create_api_tls_context(config: NodeConfig, host: str) -> ssl.SSLContext | No
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(config.api_certificate_file, config.api_key_file)
         return context
-    try:
-        is_loopback = ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        is_loopback = host == "localhost"
-    if not is_loopback:
+    if not is_loopback(host):
         raise ConfigError(
             f"the API would listen on {host}, which is not loopback, without TLS; "
             "set api_certificate_file and api_key_file"

@@ -1,0 +1,64 @@
+"""`stickystats backup`: an encrypted copy of a site or the coordinator."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cluster import backup
+
+app = typer.Typer(help="Back up and restore a site or the coordinator.", no_args_is_help=True)
+
+PassphraseFileOption = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE", help="Read the passphrase from this file instead of a prompt."),
+]
+
+RESTORE_RISKS = {
+    "site": """\
+Its ledger lacks every charge since then. The site stops as soon as the coordinator shows that, and
+`stickystats site restore` adds them. If the coordinator lost them too, nobody can: lower the budget
+by what was spent. The backup has no patient rows, so publish each current snapshot again.""",
+    "coordinator": """\
+It lacks every release, charge, quota use, roster and token change since then: tokens revoked since
+then work again. Sites still enforce their budgets; `stickystats cluster status` names those whose
+charges are missing, and `stickystats cluster reconcile --repair` at each of them adds them.""",
+}
+
+
+@app.command("create")
+def create_backup(
+    directory: Annotated[Path, typer.Argument(help="A site's or the coordinator's directory.")],
+    file: Annotated[Path, typer.Argument(help="The backup to write.")],
+    passphrase_file: PassphraseFileOption = None,
+) -> None:
+    """Write the keys, configuration and state of a running group to one encrypted file."""
+    passphrase = _read_passphrase(passphrase_file, is_new=True)
+    description = backup.create_backup(directory, file, passphrase)
+    print(f"Saved {description.group} as of {description.time} in {file}.")
+
+
+@app.command("restore")
+def restore_backup(
+    file: Annotated[Path, typer.Argument(help="The backup to read.")],
+    directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    passphrase_file: PassphraseFileOption = None,
+    is_confirmed: YesOption = False,
+) -> None:
+    """Create a group's directory from a backup. Use it only if every replica is lost."""
+
+    def confirm_restore(description: backup.Description) -> None:
+        print(f"This is {description.group} as of {description.time}.")
+        print(RESTORE_RISKS[description.role])
+        confirm_action("Is every old replica stopped for good? Restore?", is_confirmed)
+
+    passphrase = _read_passphrase(passphrase_file, is_new=False)
+    backup.restore_backup(file, directory, passphrase, confirm_restore)
+    print(f"Restored. Next: stickystats cluster up {directory}")
+
+
+def _read_passphrase(path: Path | None, is_new: bool) -> str:
+    if path is not None:
+        return path.read_text(encoding="utf-8").rstrip("\r\n")
+    return str(typer.prompt("Passphrase", hide_input=True, confirmation_prompt=is_new))

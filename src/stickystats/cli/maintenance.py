@@ -1,0 +1,135 @@
+"""`stickystats cluster`: the commands that repair and observe a running group."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.confirmation import YesOption, confirm_action
+
+app = typer.Typer()
+
+Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one group's.")]
+RequiredNodeOption = Annotated[str, typer.Option(metavar="NAME", help="The replica.")]
+
+OVERRIDE_RISK = """\
+This makes {name} vote as if its disk were complete. If it is not, entries that only the
+absent replicas hold are LOST: charges and steward actions at a site; saved releases, quota use and
+token revocations at the coordinator. If the absent replicas are in fact running, cut off from this
+machine, the group can split. Starting every replica, even with an empty disk, needs no override."""
+
+
+@app.command("restart")
+def restart_replicas(
+    directory: Directory,
+    node: Annotated[str | None, typer.Option(metavar="NAME", help="Only this replica.")] = None,
+    allow_downtime: Annotated[
+        bool,
+        typer.Option("--allow-downtime", help="Proceed even if a group briefly loses its quorum."),
+    ] = False,
+) -> None:
+    """Restart the replicas one at a time, to load new code, configuration or certificates."""
+    from stickystats.cluster import restart
+
+    restart.restart_replicas(directory, node, allow_downtime, lambda line: print(line, flush=True))
+
+
+@app.command("override-quorum")
+def override_quorum(
+    directory: Directory, node: RequiredNodeOption, is_confirmed: YesOption = False
+) -> None:
+    """Let a halted group resume, by trusting one recovering replica's disk. Can lose data."""
+    from stickystats.cluster import restart
+
+    for status in restart.check_quorum_override(directory, node):
+        last_index = status.details.get("last_index", "unknown")
+        print(f"{status.name}: {status.state}, last log index {last_index}")
+    print(OVERRIDE_RISK.format(name=node))
+    confirm_action(f"Trust the disk of {node}?", is_confirmed)
+    restart.override_quorum(directory, node)
+    print(f"{node} is trusted. Once the group leads, run `stickystats cluster reconcile`.")
+
+
+@app.command("replace")
+def replace_replica(
+    directory: Directory,
+    node: RequiredNodeOption,
+    address: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="Its new group port.")
+    ] = None,
+    site_address: Annotated[
+        str | None,
+        typer.Option(metavar="HOST:PORT", help="Coordinator: for sites. Default: the old port."),
+    ] = None,
+    api_address: Annotated[
+        str | None,
+        typer.Option(metavar="HOST:PORT", help="Coordinator: the API. Default: the old port."),
+    ] = None,
+) -> None:
+    """Move a stopped or lost replica to a new address, and revoke its old certificate."""
+    from stickystats.cluster import replacement
+
+    addresses = replacement.Addresses(address, site_address, api_address)
+    result = replacement.replace_replica(directory, node, addresses)
+    print_revocation_failures(result.revocation_failures)
+    print("Changed these files; copy them to the machines that use them:")
+    print(*(f"  {path}" for path in result.changed_files), sep="\n")
+    if result.node is not None:
+        print(f"Copy {result.node.config_path.parent} to its new machine, and start it there.")
+    print(f"Then: stickystats cluster restart {directory} --allow-downtime")
+
+
+@app.command("reset-token")
+def reset_token(
+    directory: Annotated[Path, typer.Argument(help="The coordinator's directory.")],
+    name: Annotated[str, typer.Option(help="The analyst or administrator.")] = "admin",
+    config: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Write the token to this client.toml, not to stdout."),
+    ] = None,
+) -> None:
+    """Replace a lost or leaked token, with the operator's certificate instead of a token."""
+    from stickystats.cluster.tokens import reset_token
+
+    token = reset_token(directory, name, config)
+    print(token if config is None else f"The new token of {name} is in {config}.")
+
+
+@app.command("metrics")
+def export_metrics(
+    directory: Directory,
+    listen: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="Serve scrapes until stopped.")
+    ] = None,
+    certificate: Annotated[Path | None, typer.Option(help="For TLS, beyond loopback.")] = None,
+    key: Annotated[Path | None, typer.Option(help="The key of --certificate.")] = None,
+    client_authority: Annotated[
+        Path | None, typer.Option(help="The issuer of the scraper's client certificate.")
+    ] = None,
+) -> None:
+    """Print every replica's metrics in the Prometheus format, or serve them."""
+    import signal
+
+    from stickystats.cluster import metrics
+
+    if listen is None:
+        print(metrics.format_metrics(directory), end="")
+        return
+    credentials = None
+    if certificate and key and client_authority:
+        credentials = metrics.ServerCredentials(certificate, key, client_authority)
+    elif certificate or key or client_authority:
+        raise ValueError("--certificate, --key and --client-authority are only valid together")
+    metrics.start_exporter(directory, listen, credentials)
+    print(f"Serving metrics on {listen}.", flush=True)
+    signal.pause()
+
+
+def print_revocation_failures(reasons: dict[str, str]) -> None:
+    for replica, reason in reasons.items():
+        print(
+            f"warning: {replica} did not confirm the revocation, and gets it from the first "
+            f"replica that it meets, if any has it: {reason}",
+            file=sys.stderr,
+        )

@@ -1,0 +1,126 @@
+"""Renews and revokes the certificates of one group, with the authority in its directory."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import uvloop
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from stickystats.cluster.groups import read_authority, write_credentials
+from stickystats.cluster.status import STATUS_TIMEOUT_S, list_nodes
+from stickystats.runtime.certificates import get_serial, is_issued_by, issue_certificate
+from stickystats.runtime.config import load_group_config, parse_address
+from stickystats.runtime.connection import ADMIN_NAME
+from stickystats.runtime.files import write_private_file
+from stickystats.runtime.revocations import (
+    REVOCATION_METHOD,
+    RevocationStore,
+    create_revocation_list,
+)
+from stickystats.runtime.rpc import GroupClient, RpcError
+
+SUPERSEDED_NAME = "superseded.json"
+SUPERSEDED_FORMAT = 1
+
+
+class Leaf(NamedTuple):
+    holder: str  # A replica's name, or "admin".
+    common_name: str
+    certificate_file: Path
+    key_file: Path
+    hosts: tuple[str, ...] = ()
+
+
+class _Superseded(msgspec.Struct):
+    """The serial numbers, in hex and by holder, of the certificates that were replaced."""
+
+    format: int = SUPERSEDED_FORMAT
+    serials: dict[str, list[str]] = {}
+
+
+def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
+    config = load_group_config(group_directory)
+    leaves = [Leaf(ADMIN_NAME, ADMIN_NAME, config.certificate_file, config.key_file)]
+    for _, node in list_nodes(group_directory):
+        leaves.append(Leaf(node.name, node.name, node.certificate_file, node.key_file))
+        if node.api_certificate_file and node.api_key_file and node.api_address:
+            hosts = (parse_address(node.api_address)[0],)
+            leaves.append(
+                Leaf(node.name, "api", node.api_certificate_file, node.api_key_file, hosts)
+            )
+    if holder is not None and all(leaf.holder != holder for leaf in leaves):
+        holders = ", ".join(dict.fromkeys(leaf.holder for leaf in leaves))
+        raise ValueError(f"{config.group} has no certificate of {holder!r}; holders: {holders}")
+    return [leaf for leaf in leaves if holder in (None, leaf.holder)]
+
+
+def renew_certificates(group_directory: Path, holder: str | None = None) -> list[Leaf]:
+    """Replace the keys and certificates of `holder`, or of all; return those that were replaced."""
+    group, authority = load_group_config(group_directory).group, read_authority(group_directory)
+    leaves = [
+        leaf
+        for leaf in list_leaves(group_directory, holder)
+        # An API certificate from a public authority is the operator's to renew.
+        if not leaf.hosts or _is_own_certificate(leaf.certificate_file, authority.certificate)
+    ]
+    superseded = _read_superseded(group_directory)
+    for leaf in leaves:
+        serial = get_serial(leaf.certificate_file.read_bytes())
+        superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
+    write_private_file(group_directory / SUPERSEDED_NAME, msgspec.json.encode(superseded))
+    for leaf in leaves:
+        credentials = issue_certificate(authority, group, leaf.common_name, leaf.hosts)
+        write_credentials(credentials, leaf.certificate_file, leaf.key_file)
+    return leaves
+
+
+def revoke_superseded(group_directory: Path, holder: str) -> dict[str, str]:
+    """Revoke every earlier certificate of `holder`; return why each replica did not confirm."""
+    serials = _read_superseded(group_directory).serials.get(holder, [])
+    return uvloop.run(_revoke_serials(group_directory, [int(serial, 16) for serial in serials]))
+
+
+async def _revoke_serials(group_directory: Path, serials: Iterable[int]) -> dict[str, str]:
+    config, authority = load_group_config(group_directory), read_authority(group_directory)
+    group, store = config.group, RevocationStore(group_directory)
+    failures: dict[str, str] = {}
+
+    async def exchange_list(replica: str) -> None:
+        try:
+            pem = await client.call(
+                replica, REVOCATION_METHOD, store.get_pem(group), STATUS_TIMEOUT_S
+            )
+            store.update_list(group, pem, authority.certificate)
+            failures.pop(replica, None)
+        except (RpcError, ValueError) as error:
+            failures[replica] = str(error)
+
+    async with GroupClient(config) as client:
+        # This directory may be an old copy, so the new list starts from the replicas' latest.
+        await asyncio.gather(*map(exchange_list, config.peers))
+        previous_number = store.lists[group].number if group in store.lists else 0
+        number = max(previous_number + 1, time.time_ns() // 1_000_000)
+        pem = create_revocation_list(*authority, number, {*store.get_serials(group), *serials})
+        store.update_list(group, pem, authority.certificate)
+        await asyncio.gather(*map(exchange_list, config.peers))
+    return failures
+
+
+def _read_superseded(group_directory: Path) -> _Superseded:
+    path = group_directory / SUPERSEDED_NAME
+    if not path.exists():
+        return _Superseded()
+    superseded = msgspec.json.decode(path.read_bytes(), type=_Superseded)
+    if superseded.format != SUPERSEDED_FORMAT:
+        raise ValueError(f"{path} has format {superseded.format}, not {SUPERSEDED_FORMAT}")
+    return superseded
+
+
+def _is_own_certificate(path: Path, authority: bytes) -> bool:
+    leaf = x509.load_pem_x509_certificate(path.read_bytes())
+    return is_issued_by(leaf.public_bytes(Encoding.DER), authority)

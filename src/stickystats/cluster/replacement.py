@@ -1,0 +1,117 @@
+"""Gives a replica a new address and identity, in every configuration file under a directory."""
+
+import tomllib
+from pathlib import Path
+from typing import NamedTuple
+
+import tomli_w
+from msgspec.structs import replace
+
+from stickystats.cluster.credentials import renew_certificates, revoke_superseded
+from stickystats.cluster.groups import create_witness_path
+from stickystats.cluster.network import CLIENT_CONFIG_NAME
+from stickystats.cluster.status import Node, get_cluster_status, list_nodes
+from stickystats.runtime.config import (
+    GROUP_CONFIG_NAME,
+    GroupConfig,
+    NodeConfig,
+    encode_config,
+    format_address,
+    load_group_config,
+    parse_address,
+)
+from stickystats.runtime.files import write_private_file
+
+
+class Addresses(NamedTuple):
+    """`None` keeps the port, on the host of `group`. `site` and `api` are a coordinator's."""
+
+    group: str | None
+    site: str | None = None
+    api: str | None = None
+
+
+class Replacement(NamedTuple):
+    node: Node | None  # `None` if the directory holds only sites that connect to the replica.
+    changed_files: list[Path]
+    revocation_failures: dict[str, str]
+
+
+def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replacement:
+    """The replica keeps its name, so the group's membership and quorum do not change."""
+    nodes = list_nodes(directory)
+    for address in filter(None, addresses):
+        parse_address(address)
+    node = next((node for node in nodes if node.name == name), None)
+    if node is None:
+        if addresses.site is None or all(name not in it.config.coordinators for it in nodes):
+            raise ValueError(
+                f"{directory} has no replica {name!r}; for a coordinator replica of another "
+                "organisation, pass its name and --site-address"
+            )
+        return Replacement(None, _update_sites(nodes, name, addresses.site), {})
+    group_directory = node.config_path.parents[1]
+    updated = _move_config(node.config, addresses)
+    for status in get_cluster_status(group_directory):
+        if status.name == name and (status.state != "down" or status.pid):
+            raise ValueError(f"{name} is still running at {status.address}; stop it first")
+    changed_files = [
+        _write_config(
+            path, updated if path == node.config_path else replace(it, peers=updated.peers)
+        )
+        for path, it in list_nodes(group_directory)
+    ]
+    group_config = replace(load_group_config(group_directory), peers=updated.peers)
+    changed_files.append(_write_config(group_directory / GROUP_CONFIG_NAME, group_config))
+    if updated.site_address is not None:
+        changed_files += _update_sites(nodes, name, updated.site_address)
+        changed_files += _update_client_config(Path(directory), node.config, updated)
+    # The old machine may come back, and two processes must never vote under one name.
+    renew_certificates(group_directory, name)
+    failures = revoke_superseded(group_directory, name)
+    failures.pop(name, None)
+    return Replacement(Node(node.config_path, updated), changed_files, failures)
+
+
+def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:
+    if addresses.group is None:
+        raise ValueError(f"pass --address, the new HOST:PORT of {config.name}")
+    if config.role == "site" and (addresses.site or addresses.api):
+        raise ValueError("--site-address and --api-address apply to a coordinator replica only")
+    if addresses.group in (it for name, it in config.peers.items() if name != config.name):
+        raise ValueError(f"another replica of {config.group} has the address {addresses.group}")
+    host = parse_address(addresses.group)[0]
+
+    def move_address(old: str | None, new: str | None) -> str | None:
+        return new or (old and format_address(host, parse_address(old)[1]))
+
+    return replace(
+        config,
+        peers=config.peers | {config.name: addresses.group},
+        site_address=move_address(config.site_address, addresses.site),
+        api_address=move_address(config.api_address, addresses.api),
+        witness_path=create_witness_path(config.name, config.witness_path.parent),
+    )
+
+
+def _update_sites(nodes: list[Node], name: str, address: str) -> list[Path]:
+    return [
+        _write_config(path, replace(config, coordinators=config.coordinators | {name: address}))
+        for path, config in nodes
+        if config.coordinators.get(name, address) != address
+    ]
+
+
+def _update_client_config(directory: Path, old: NodeConfig, new: NodeConfig) -> list[Path]:
+    path = directory / CLIENT_CONFIG_NAME
+    if not path.exists():
+        return []
+    fields = tomllib.loads(path.read_text(encoding="utf-8"))
+    scheme = "https" if old.api_certificate_file else "http"
+    old_url, new_url = f"{scheme}://{old.api_address}", f"{scheme}://{new.api_address}"
+    fields["urls"] = [new_url if url == old_url else url for url in fields["urls"]]
+    return [write_private_file(path, tomli_w.dumps(fields).encode())]
+
+
+def _write_config(path: Path, config: NodeConfig | GroupConfig) -> Path:
+    return write_private_file(path, encode_config(config, path.parent).encode())

@@ -1,0 +1,131 @@
+"""Restarts replicas in place, through their group port: on any machine, under any supervisor."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.ports import can_bind
+from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError, select_nodes, spawn_node
+from stickystats.cluster.status import Node, NodeStatus, StatusClient, list_nodes
+from stickystats.runtime.rpc import RpcUnavailable
+
+REJOIN_TIMEOUT_S = 120.0
+
+
+def restart_replicas(
+    directory: Path,
+    name: str | None = None,
+    allows_downtime: bool = False,
+    on_progress: Callable[[str], None] = lambda message: None,
+) -> None:
+    """Restart the running replicas one by one, each group's leader last.
+
+    Each must be trusted and caught up again before the next stops. With `allows_downtime` a group
+    may lose its quorum meanwhile, and a replica need only respond again.
+    """
+    all_nodes = list_nodes(directory)
+    selected = select_nodes(all_nodes, name, None)
+
+    async def restart_groups() -> None:
+        async with StatusClient() as client:
+            for group in dict.fromkeys(node.config.group for node in selected):
+                members = [node for node in all_nodes if node.config.group == group]
+                statuses = await client.get_statuses(members)
+                leaders = {status.name for status in statuses if status.state == "leader"}
+                for node in sorted(members, key=lambda node: node.name in leaders):
+                    if node in selected:
+                        on_progress(await _restart_member(client, node, members, allows_downtime))
+
+    uvloop.run(restart_groups())
+
+
+def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
+    """Return the state of the group of `name`; raise `ValueError` if it needs no override."""
+    nodes = list_nodes(directory)
+    (node,) = select_nodes(nodes, name, None)
+
+    async def get_group_statuses() -> list[NodeStatus]:
+        async with StatusClient() as client:
+            return await client.get_statuses([it for it in nodes if it.name in node.config.peers])
+
+    statuses = uvloop.run(get_group_statuses())
+    for status in statuses:
+        if status.state == "leader":
+            raise ValueError(f"{status.name} leads {status.group}, so no override is needed")
+        if status.name == name and status.state == "follower":
+            raise ValueError(f"{name} is trusted already; override a replica that is recovering")
+    return statuses
+
+
+def override_quorum(directory: Path, name: str) -> None:
+    """Boot replica `name` once with its disk declared trusted, and return when it responds."""
+    (node,) = select_nodes(list_nodes(directory), name, None)
+
+    async def boot_replica() -> None:
+        async with StatusClient() as client:
+            (status,) = await client.get_statuses([node])
+            if status.state != "down":
+                await _request_restart(client, node, overrides_quorum=True)
+            elif get_node_pid(node.config_path) is None and can_bind(node.host):
+                spawn_node(node, overrides_quorum=True)
+            else:
+                raise ClusterError(f"{name} does not respond; stop it and run this on its machine")
+            await _wait_for_boot(client, node, status, lambda it: it.state != "recovering")
+
+    uvloop.run(boot_replica())
+
+
+async def _restart_member(
+    client: StatusClient, node: Node, members: Sequence[Node], allows_downtime: bool
+) -> str:
+    statuses = {status.name: status for status in await client.get_statuses(members)}
+    previous = statuses.pop(node.name)
+    if previous.state == "down":
+        return f"{node.name}: skipped, it is down"
+    trusted_count = sum(status.state in ("leader", "follower") for status in statuses.values())
+    if not allows_downtime and trusted_count <= len(node.config.peers) // 2:
+        raise ClusterError(
+            f"without {node.name}, {node.config.group} would have {trusted_count} trusted replicas "
+            f"of {len(node.config.peers)} and no quorum; start the others, or pass --allow-downtime"
+        )
+    commit_index = max(it.details.get("commit_index", 0) for it in (previous, *statuses.values()))
+
+    def is_ready(status: NodeStatus) -> bool:
+        details = status.details
+        return allows_downtime or (
+            status.state != "recovering"
+            and details["leader"] is not None
+            and details["applied_index"] >= commit_index
+        )
+
+    await _request_restart(client, node, overrides_quorum=False)
+    await _wait_for_boot(client, node, previous, is_ready)
+    return f"{node.name}: restarted"
+
+
+async def _request_restart(client: StatusClient, node: Node, overrides_quorum: bool) -> None:
+    with suppress(RpcUnavailable):  # The connection may close first; the boot id decides.
+        await client.call(node, "restart", msgspec.msgpack.encode(overrides_quorum))
+
+
+async def _wait_for_boot(
+    client: StatusClient, node: Node, previous: NodeStatus, is_ready: Callable[[NodeStatus], bool]
+) -> None:
+    deadline_s = time.monotonic() + REJOIN_TIMEOUT_S
+    while True:
+        (status,) = await client.get_statuses([node])
+        is_new_boot = status.details.get("boot_id") not in (None, previous.details.get("boot_id"))
+        if is_new_boot and is_ready(status):
+            return
+        if time.monotonic() > deadline_s:
+            raise ClusterError(
+                f"{node.name} has not rejoined {REJOIN_TIMEOUT_S:g} s after its restart "
+                f"({status.details.get('error', status.state)}); no other replica was stopped"
+            )
+        await asyncio.sleep(POLL_INTERVAL_S)

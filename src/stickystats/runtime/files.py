@@ -1,0 +1,29 @@
+"""Files that only their owner can read."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+
+@contextmanager
+def open_private_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file with mode 0600 that is synced and atomically replaces `path` on success."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        os.unlink(temporary_path)
+        raise
+
+
+def write_private_file(path: Path, content: bytes) -> Path:
+    with open_private_file(path) as file:
+        file.write(content)
+    return path

@@ -1,0 +1,152 @@
+"""What an operator can ask of any replica: its problems, its metrics and a restart.
+
+Nothing here may depend on a site's records. That excludes values and row counts, and also the
+memory, disk and CPU use of a site's process, which grow with its row count.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Protocol
+
+import msgspec
+
+from stickystats.privacy.amounts import format_amount
+from stickystats.runtime.certificates import get_expiry
+from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.host import Host
+from stickystats.runtime.rpc import RpcError
+from stickystats.runtime.transport import Transport
+
+PROBLEM_CHECK_INTERVAL_S = 1.0
+EXPIRY_WARNING_DAYS = 30
+SECONDS_PER_DAY = 86_400
+
+logger = logging.getLogger(__name__)
+
+
+class Sample(NamedTuple):
+    """One value of a metric that `cluster.metrics` defines."""
+
+    name: str
+    value: float
+    labels: dict[str, str] = {}  # noqa: RUF012
+
+
+class Health(Protocol):
+    """The part of a replica's report that depends on its role."""
+
+    def list_problems(self) -> Iterable[str]: ...
+
+    def list_samples(self) -> Iterable[Sample]: ...
+
+
+@dataclass(frozen=True)
+class Lifecycle:
+    """How the process was started. `request_restart` takes the next boot's `overrides_quorum`."""
+
+    overrides_quorum: bool
+    request_restart: Callable[[bool], None]
+
+
+class OperationsServer:
+    def __init__(
+        self,
+        config: NodeConfig,
+        host: Host[Any],
+        transport: Transport,
+        health: Health,
+        lifecycle: Lifecycle,
+    ) -> None:
+        self._config = config
+        self._host = host
+        self._transport = transport
+        self._health = health
+        self._lifecycle = lifecycle
+        self._boot_id = secrets.token_hex(8)
+        self._start_time_s = time.time()
+        # Read now, because a renewal replaces the files while the old certificates are in use.
+        files = {
+            "replica": config.certificate_file,
+            "api": config.api_certificate_file,
+            "authority": config.authority_file,
+        }
+        self._expiry_times_s = {
+            name: get_expiry(path.read_bytes()).timestamp() for name, path in files.items() if path
+        }
+        transport.register_method("status", self._get_status)
+        transport.register_method("metrics", self._get_metrics)
+        transport.register_method("checkpoint", self._request_checkpoint)
+        transport.register_method("restart", self._restart)
+
+    async def log_problems(self) -> None:
+        """Log each problem when it appears and when it ends, until cancelled."""
+        previous: set[str] = set()
+        while True:
+            await asyncio.sleep(PROBLEM_CHECK_INTERVAL_S)
+            problems = set(self._list_problems())
+            for problem in problems - previous:
+                logger.error("problem detected", extra={"problem": problem})
+            for problem in previous - problems:
+                logger.info("problem ended", extra={"problem": problem})
+            previous = problems
+
+    def _list_problems(self) -> list[str]:
+        problems = list(self._health.list_problems())
+        for name, expiry_s in self._expiry_times_s.items():
+            if expiry_s - time.time() < EXPIRY_WARNING_DAYS * SECONDS_PER_DAY:
+                date = time.strftime("%Y-%m-%d", time.gmtime(expiry_s))
+                problems.append(
+                    f"the {name} certificate is valid until {date}; "
+                    "see `stickystats certificates renew`"
+                )
+        return problems
+
+    async def _get_status(self, _: bytes) -> bytes:
+        details = {
+            "boot_id": self._boot_id,
+            "certificate_expiry_s": min(self._expiry_times_s.values()),
+            "problems": self._list_problems(),
+        }
+        return msgspec.msgpack.encode(self._host.get_status() | details)
+
+    async def _get_metrics(self, _: bytes) -> bytes:
+        status = self._host.get_status()
+        samples = [
+            Sample("is_leader", status["state"] == "leader"),
+            Sample("is_recovering", status["state"] == "recovering"),
+            Sample("has_leader", status["leader"] is not None),
+            *(Sample(name, status[name]) for name in ("term", "commit_index", "applied_index")),
+            Sample("elections_total", status["election_count"]),
+            Sample("state_transfers_total", status["state_transfer_count"]),
+            Sample("start_time_seconds", self._start_time_s),
+            Sample("problems", len(self._list_problems())),
+            Sample("peer_connections", len(self._transport.get_connected_peers())),
+            *(
+                Sample("certificate_expiry_time_seconds", expiry_s, {"certificate": name})
+                for name, expiry_s in self._expiry_times_s.items()
+            ),
+            *self._health.list_samples(),
+        ]
+        return msgspec.msgpack.encode([(name, float(value), it) for name, value, it in samples])
+
+    async def _request_checkpoint(self, _: bytes) -> bytes:
+        self._host.request_checkpoint()
+        return await self._get_status(b"")
+
+    async def _restart(self, payload: bytes) -> bytes:
+        """`payload` is the MessagePack boolean `overrides_quorum`."""
+        try:
+            self._lifecycle.request_restart(msgspec.msgpack.decode(payload, type=bool))
+        except (ValueError, OSError) as error:
+            raise RpcError(f"{self._config.name} was not restarted: {error}") from error
+        return await self._get_status(b"")
+
+
+def list_budget_samples(amounts: dict[str, int], labels: dict[str, str]) -> Iterable[Sample]:
+    """`amounts` has the keys "total", "charged" and "reserved"."""
+    for name, amount in amounts.items():
+        yield Sample(f"budget_{name}", float(format_amount(amount)), labels)
