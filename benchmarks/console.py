@@ -29,24 +29,26 @@ RELEASES = {
         for age in range(50)
     ],
 }
-# Chromium reports every task that blocks the page for over 50 ms.
-OBSERVE_TASKS = """
-window.longestTaskMs = 0;
-new PerformanceObserver((list) => list.getEntries().forEach(
-  (entry) => (longestTaskMs = Math.max(longestTaskMs, entry.duration)),
-)).observe({type: "longtask"});
+# A stall is a gap between two runs of a timer. The Long Tasks API misses the parse of a response.
+OBSERVE_STALLS = """
+window.longestStallMs = 0;
+let previousMs = performance.now();
+setInterval(() => {
+  longestStallMs = Math.max(longestStallMs, performance.now() - previousMs);
+  previousMs = performance.now();
+}, 4);
 """
 # Runs ACTION in the page, and resolves after the first frame in which CONDITION holds.
 TIME_ACTION = """async () => {
   const find = (selector) => document.querySelector(selector);
   const waitForFrame = () => new Promise((done) => requestAnimationFrame(() => setTimeout(done)));
   const startMs = performance.now();
-  longestTaskMs = 0;
+  longestStallMs = 0;
   ACTION;
   do await waitForFrame(); while (!(CONDITION));
   const durationMs = performance.now() - startMs;
   await waitForFrame();
-  return [durationMs, longestTaskMs];
+  return [durationMs, longestStallMs];
 }"""
 CELL_ACTIONS = {
     "next page": "find('.pager button:last-child').click()",
@@ -60,21 +62,21 @@ def time_action(page, action, condition="true"):
 
 
 def time_release(browser, url, token, release_id):
-    """Return (duration, longest task) in ms, by action."""
+    """Return (duration, longest stall) in ms, by action."""
     with browser.new_context() as context:
         page = context.new_page()
-        page.add_init_script(OBSERVE_TASKS)
+        page.add_init_script(OBSERVE_STALLS)
         sign_in(page, url, token)
         page.locator(".cost").wait_for()
         action = f"location.hash = '#/releases/{release_id}'"
         timings = {"open": time_action(page, action, "find('.result table')")}
         if page.locator(".pager").count():
             timings |= {name: time_action(page, action) for name, action in CELL_ACTIONS.items()}
-        page.evaluate("longestTaskMs = 0")
+        page.evaluate("longestStallMs = 0")
         start_s = time.perf_counter()
         with page.expect_download():
             page.evaluate("setTimeout(() => document.querySelector('.result button').click())")
-        timings["CSV"] = [1000 * (time.perf_counter() - start_s), page.evaluate("longestTaskMs")]
+        timings["CSV"] = [1000 * (time.perf_counter() - start_s), page.evaluate("longestStallMs")]
         return timings
 
 
@@ -94,11 +96,11 @@ def print_timings(browser, network, name):
     assert response.status == 200, response.body
     url, release_id = next(iter(network.urls.values())), response.json()["id"]
     runs = [time_release(browser, url, network.token, release_id) for _ in range(REPEAT_COUNT)]
-    print(f"{name} ({len(response.body) / 1e6:.2f} MB): median (worst) ms, longest task ms")
+    print(f"{name} ({len(response.body) / 1e6:.2f} MB): median (worst) ms, longest stall ms")
     for action in runs[0]:
-        durations_ms, tasks_ms = zip(*(run[action] for run in runs), strict=True)
+        durations_ms, stalls_ms = zip(*(run[action] for run in runs), strict=True)
         median_ms = statistics.median(durations_ms)
-        print(f"  {action:10} {median_ms:6.0f} ({max(durations_ms):.0f}), {max(tasks_ms):.0f}")
+        print(f"  {action:10} {median_ms:6.0f} ({max(durations_ms):.0f}), {max(stalls_ms):.0f}")
 
 
 def main():

@@ -79,7 +79,7 @@ def wait_for_estimate(page):
 def submit_request(page, network):
     """Select Release, and return the document once the page shows it."""
     page.get_by_role("button", name="Release", exact=True).click()
-    expect(page.get_by_role("button", name="Download signed JSON")).to_be_visible()
+    expect(page.locator(".result table")).to_be_visible()
     return network.get_release(page.url.rpartition("/")[2]).json()
 
 
@@ -206,6 +206,15 @@ def test_large_release_is_paged_and_filtered(page, network):
     expected_count = document["statistics"][0]["pooled"][99 * 6]["estimate"]
     expect(page.locator(".cells td:nth-child(3)")).to_have_text([str(expected_count)])
     assert len(download_csv(page)) == 600
+
+
+def test_later_statistics_render_when_they_are_reached(page, network):
+    statistics = [build_count(age) for age in range(60, 80)]
+    document = network.request_release(statistics).json()
+    sign_in(page, f"{network.url}/#/releases/{document['id']}", network.token)
+    page.get_by_role("button", name="Download CSV").last.focus()
+    expected_count = document["statistics"][-1]["pooled"][0]["estimate"]
+    expect(page.locator(".result").last.locator(".cost")).to_have_text(f"{expected_count:,}")
 
 
 def test_catalogue_is_searched_and_paged(page, network):

@@ -16,7 +16,8 @@ from tests.support.api import (
     fetch_estimate,
     set_policy,
 )
-from tests.support.network import start_network, wait_until
+from tests.support.network import run_command, start_network, wait_until
+from tests.support.organisations import approve_all
 
 
 @pytest.fixture(scope="module")
@@ -191,3 +192,27 @@ def test_rotation_makes_a_statistic_cost_again_and_retirement_is_foreseen(networ
     assert fetch_estimate(network, [build_count(6)], old_snapshot)["refusals"] == []
     (refusal,) = fetch_estimate(network, [build_count(7)], old_snapshot)["refusals"]
     assert (refusal["code"], refusal["sites"]) == ("snapshot_retired", ["site-01"])
+
+
+def test_margin_follows_the_roster_but_a_retry_keeps_its_cost(create_network):
+    network = create_network(budget="epsilon=10", replica_count=1, coordinator_count=1)
+    network.publish_all()
+    (refusal,) = fetch_estimate(network, [build_count(1)])["refusals"]
+    assert "do not accept rho" in refusal["detail"]
+    statistics, headers = [{"kind": "count", "margin": 100}], {"Idempotency-Key": "first"}
+    first = network.request_release(statistics, headers=headers)
+    old_epsilon = Decimal(first.json()["statistics"][0]["definition"]["epsilon"])
+
+    options = ("--dataset", "patients", "--drop", "site-02")
+    run_command("network", "roster", network.directory / "coordinator", *options)
+
+    def is_roster_active():
+        approve_all(network.directory / "site-01")
+        return list(network.get_coordinator_budgets()) == ["site-01"]
+
+    wait_until(is_roster_active)
+    (statistic,) = fetch_estimate(network, statistics)["statistics"]
+    assert Decimal(statistic["epsilon"]) < old_epsilon and 75 < statistic["margin"] <= 100
+    assert network.request_release(statistics, headers=headers).body == first.body
+    assert network.request_release(statistics, snapshot=first.json()["snapshot"]).body == first.body
+    assert get_charged(network) == old_epsilon

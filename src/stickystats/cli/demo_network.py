@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 from stickystats.cli.output import print_release
@@ -131,3 +132,5 @@ def _print_instructions(directory: Path) -> None:
         f"{command} cluster status {shlex.quote(str(directory))}",
     ):
         print(f"   {line}")
+    url = tomllib.loads((directory / CLIENT_CONFIG_NAME).read_text())["urls"][0]
+    print(f"\n   Or open the console at {url} and sign in with the token in {CLIENT_CONFIG_NAME}.")

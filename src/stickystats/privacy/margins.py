@@ -6,6 +6,7 @@ The grid is frozen: another grid would turn a repeated request into a new, charg
 from bisect import bisect_left
 
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, format_cost
+from stickystats.privacy.noise import check_noise_scale
 from stickystats.privacy.tails import get_sum_margin
 
 # Ten preferred numbers per decade, in hundredths. Adjacent costs differ by at most 28%.
@@ -21,6 +22,14 @@ COST_GRID = tuple(
 )
 
 
+def _is_sufficient(cost: Cost, sensitivity: int, site_count: int, margin: int) -> bool:
+    try:
+        check_noise_scale(cost, sensitivity)
+    except ValueError:
+        return False
+    return get_sum_margin(cost, sensitivity, site_count) <= margin
+
+
 def resolve_margin(margin: int, unit: Unit, site_count: int, sensitivity: int = 1) -> Cost:
     """Return the cheapest cost on the grid whose pooled sums have a margin of at most `margin`.
 
@@ -31,7 +40,7 @@ def resolve_margin(margin: int, unit: Unit, site_count: int, sensitivity: int = 
     index = bisect_left(
         COST_GRID,
         True,
-        key=lambda amount: get_sum_margin(Cost(unit, amount), sensitivity, site_count) <= margin,
+        key=lambda amount: _is_sufficient(Cost(unit, amount), sensitivity, site_count, margin),
     )
     if index == len(COST_GRID):
         raise ValueError(

@@ -2,8 +2,19 @@
 
 import { fetchJson, setToken } from "./api.js";
 import {
-  createBadge, createButton, createCard, createElement, createError, createField, createForm,
-  createHeading, createInput, createPager, createSelect, createTable, setChildren,
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createError,
+  createField,
+  createForm,
+  createHeading,
+  createInput,
+  createPager,
+  createSelect,
+  createTable,
+  setChildren,
 } from "./dom.js";
 import { renderAccount } from "./network.js";
 
@@ -19,7 +30,9 @@ function createQuotaFields(datasets, quota = {}) {
   );
   const readQuota = () =>
     Object.fromEntries(
-      datasets.map(({ name }, index) => [name, inputs[index].value.trim()]).filter(([, amount]) => amount),
+      datasets
+        .map(({ name }, index) => [name, inputs[index].value.trim()])
+        .filter(([, amount]) => amount),
     );
   return { fields, readQuota };
 }
@@ -44,7 +57,11 @@ class AnalystsPage {
   async loadAnalysts() {
     const { analysts } = await fetchJson("/v1/analysts", { signal: this.context.signal });
     const columns = ["Name", "Role", "Spending", { title: "Actions", className: "number" }];
-    const renderPage = (page) => createTable(columns, page.map((analyst) => this.#renderRow(analyst)));
+    const renderPage = (page) =>
+      createTable(
+        columns,
+        page.map((analyst) => this.#renderRow(analyst)),
+      );
     setChildren(this.#list, createPager(analysts, renderPage));
   }
 
@@ -86,7 +103,14 @@ class AnalystsPage {
       }
     };
     const submit = createElement("button.primary", {}, "Create");
-    const form = createForm("form.row", createAnalyst, createField("Name", name), createField("Role", role), fields, submit);
+    const form = createForm(
+      "form.row",
+      createAnalyst,
+      createField("Name", name),
+      createField("Role", role),
+      fields,
+      submit,
+    );
     return form;
   }
 
@@ -97,30 +121,61 @@ class AnalystsPage {
       dialog.close();
       await this.#applyChange(getPath(name, "quota"), options, () => `Saved the quota of ${name}.`);
     };
-    const buttons = [createElement("button.primary", {}, "Save"), createButton("Cancel", () => dialog.close())];
+    const buttons = [
+      createElement("button.primary", {}, "Save"),
+      createButton("Cancel", () => dialog.close()),
+    ];
     const title = `Quota of ${name}`;
-    const form = createForm("form.stack", saveQuota, createElement("h2", {}, title), fields, createElement("div.row", {}, buttons));
-    const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
+    const form = createForm(
+      "form.stack",
+      saveQuota,
+      createElement("h2", {}, title),
+      fields,
+      createElement("div.row", {}, buttons),
+    );
+    const dialog = createElement(
+      "dialog",
+      { "aria-label": title, onclose: () => dialog.remove() },
+      form,
+    );
     this.#notice.after(dialog);
     dialog.showModal();
   }
 
   #renderRow(analyst) {
     const { name } = analyst;
-    const createAction = (text, onclick) => createButton(text, onclick, "quiet", { "aria-label": `${text}: ${name}` });
+    const createAction = (text, onclick) =>
+      createButton(text, onclick, "quiet", { "aria-label": `${text}: ${name}` });
     const changeToken = (method, describeResult) => () =>
       confirm(`The current token of ${name} will stop working.`) &&
       this.#applyChange(getPath(name, "token"), { method }, describeResult);
     const spending = Object.entries(analyst.quota).map(([dataset, account]) =>
-      createElement("div.row.quota", {}, createElement("span.hint", {}, dataset), renderAccount(account)),
+      createElement(
+        "div.row.quota",
+        {},
+        createElement("span.hint", {}, dataset),
+        renderAccount(account),
+      ),
     );
     const actions = [
       !analyst.is_administrator && createAction("Edit quota", () => this.#editQuota(analyst)),
-      createAction("New token", changeToken("POST", (response) => this.#describeToken(response))),
-      !analyst.is_revoked && createAction("Revoke", changeToken("DELETE", () => `Revoked the token of ${name}.`)),
+      createAction(
+        "New token",
+        changeToken("POST", (response) => this.#describeToken(response)),
+      ),
+      !analyst.is_revoked &&
+        createAction(
+          "Revoke",
+          changeToken("DELETE", () => `Revoked the token of ${name}.`),
+        ),
     ];
     const role = analyst.is_administrator ? "Administrator" : "Analyst";
-    return [name, [role, " ", analyst.is_revoked && createBadge("Revoked", "bad")], spending, actions];
+    return [
+      name,
+      [role, " ", analyst.is_revoked && createBadge("Revoked", "bad")],
+      spending,
+      actions,
+    ];
   }
 }
 

@@ -2,8 +2,17 @@
 
 import { callApi, fetchJson, retryCall, waitForDelay } from "./api.js";
 import {
-  createBadge, createButton, createCard, createElement, createError, createField, createHeading,
-  createHint, createInput, createSelect, setChildren,
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createError,
+  createField,
+  createHeading,
+  createHint,
+  createInput,
+  createSelect,
+  setChildren,
 } from "./dom.js";
 import { formatCount, formatMargin, formatRounded, getRemaining } from "./format.js";
 import { createStatisticForm } from "./statistic.js";
@@ -24,7 +33,8 @@ function describeColumn({ type, values, min, max, nullable }) {
 }
 
 function suggestCondition(name, column) {
-  const isPlain = /^[a-z_]\w*$/i.test(name) && !/^(and|or|not|in|is|null|between|date|true|false)$/i.test(name);
+  const isPlain =
+    /^[a-z_]\w*$/i.test(name) && !/^(and|or|not|in|is|null|between|date|true|false)$/i.test(name);
   const identifier = isPlain ? name : `"${name}"`;
   if (column.type === "codes") return `has_code(${identifier}, '*')`;
   if (column.type === "boolean") return identifier;
@@ -46,9 +56,10 @@ function createSchemaCard(columns, onSelect) {
 
 function renderForecast(statistic) {
   const unit = "rho" in statistic ? "rho" : "epsilon";
-  const margins = statistic.margin === null
-    ? "Enter the expected rows to see the margin"
-    : `${formatMargin(statistic.margin)} pooled, ${formatMargin(statistic.site_margin)} per site`;
+  const margins =
+    statistic.margin === null
+      ? "Enter the expected rows to see the margin"
+      : `${formatMargin(statistic.margin)} pooled, ${formatMargin(statistic.site_margin)} per site`;
   const cost = `${unit} ${statistic[unit]} · ${formatCount(statistic.cell_count, "cell")}`;
   return [
     createElement("strong", {}, margins),
@@ -58,7 +69,8 @@ function renderForecast(statistic) {
 
 function renderCost(estimate, dataset, caller) {
   const describeShare = (remaining, noun) =>
-    estimate.cost > 0 && remaining > 0 &&
+    estimate.cost > 0 &&
+    remaining > 0 &&
     createHint(`${formatRounded((100 * estimate.cost) / remaining)}% of ${noun}`);
   const quota = caller.quota[dataset.name];
   const remaining = Math.min(...dataset.sites.map((site) => getRemaining(site.budget)));
@@ -66,9 +78,12 @@ function renderCost(estimate, dataset, caller) {
     createElement("p.cost", {}, estimate.cost, " ", createElement("small", {}, estimate.unit)),
     describeShare(remaining, "the smallest remaining site budget"),
     quota.total !== null && describeShare(getRemaining(quota), "your remaining quota"),
-    estimate.saved && createElement("p.notice.good", {}, "This release is saved. Reading it is free."),
+    estimate.saved &&
+      createElement("p.notice.good", {}, "This release is saved. Reading it is free."),
     estimate.refusals.map(({ detail, sites }) =>
-      createError({ detail: `Would be refused${sites.length ? ` by ${sites.join(", ")}` : ""}: ${detail}` }),
+      createError({
+        detail: `Would be refused${sites.length ? ` by ${sites.join(", ")}` : ""}: ${detail}`,
+      }),
     ),
   ];
 }
@@ -89,7 +104,10 @@ class Builder {
     this.dataset = dataset;
     const oninput = () => this.#updateEstimate();
     const requestDetails = createElement(
-      "details", {}, createElement("summary", {}, "Request as JSON"), this.#requestText,
+      "details",
+      {},
+      createElement("summary", {}, "Request as JSON"),
+      this.#requestText,
     );
     const purposeField = createField("Purpose", this.#purpose);
     const sidebar = [
@@ -217,8 +235,12 @@ class Builder {
 
 export function showBuilder(container, context) {
   const { datasets } = context;
-  if (!datasets.length) return setChildren(container, createHint("The network has no dataset yet."));
-  const select = createSelect(datasets.map(({ name }) => name), { oninput: showDataset });
+  if (!datasets.length)
+    return setChildren(container, createHint("The network has no dataset yet."));
+  const select = createSelect(
+    datasets.map(({ name }) => name),
+    { oninput: showDataset },
+  );
   const content = createElement("div");
 
   function showDataset() {
@@ -231,6 +253,10 @@ export function showBuilder(container, context) {
 
   if (builder) select.value = builder.dataset.name;
   const subtitle = "Estimates are free. Nothing is charged until you select Release.";
-  setChildren(container, createHeading("New request", subtitle, createField("Dataset", select)), content);
+  setChildren(
+    container,
+    createHeading("New request", subtitle, createField("Dataset", select)),
+    content,
+  );
   showDataset();
 }

@@ -2,8 +2,16 @@
 
 import { fetchJson, waitForDelay } from "./api.js";
 import {
-  createBadge, createButton, createElement, createError, createField, createHeading, createHint,
-  createInput, createSelect, setChildren,
+  createBadge,
+  createButton,
+  createElement,
+  createError,
+  createField,
+  createHeading,
+  createHint,
+  createInput,
+  createSelect,
+  setChildren,
 } from "./dom.js";
 import { formatCount } from "./format.js";
 
@@ -21,7 +29,12 @@ function renderEntry(release, datasets) {
   const link = createElement(
     "a.entry",
     { href: `#/releases/${release.id}` },
-    createElement("span.descriptions", {}, descriptions, hiddenCount > 0 && createHint(`and ${hiddenCount} more`)),
+    createElement(
+      "span.descriptions",
+      {},
+      descriptions,
+      hiddenCount > 0 && createHint(`and ${hiddenCount} more`),
+    ),
     createElement("span.hint", {}, `${release.dataset} · ${release.id.slice(0, 12)}`),
     isCurrent ? createBadge("Current snapshot", "good") : createBadge("Older snapshot"),
   );
@@ -30,11 +43,18 @@ function renderEntry(release, datasets) {
 
 export function showCatalogue(container, { datasets, signal: pageSignal }) {
   const oninput = () => startSearch(SEARCH_DELAY_MS);
-  const search = createInput({ type: "search", maxlength: 200, placeholder: "Columns, codes or values", oninput });
+  const search = createInput({
+    type: "search",
+    maxlength: 200,
+    placeholder: "Columns, codes or values",
+    oninput,
+  });
   const dataset = createSelect([["", "All"], ...datasets.map(({ name }) => name)], { oninput });
   const list = createElement("ul.entries");
   const status = createElement("div.hint", { role: "status" });
-  const moreButton = createButton("Show older releases", () => loadPage(0), "secondary", { hidden: true });
+  const moreButton = createButton("Show older releases", () => loadPage(0), "secondary", {
+    hidden: true,
+  });
   let controller = new AbortController();
   let before = "";
 
@@ -46,15 +66,25 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
     try {
       await waitForDelay(delayMs, signal);
       // The server bounds the work of one call, so a rare term takes several to fill a page.
-      for (let limit = PAGE_SIZE, callCount = 0; limit && before !== null && callCount < MAX_CALLS_PER_PAGE; callCount++) {
-        const query = new URLSearchParams({ dataset: dataset.value, search: search.value, limit, before });
+      for (
+        let limit = PAGE_SIZE, callCount = 0;
+        limit && before !== null && callCount < MAX_CALLS_PER_PAGE;
+        callCount++
+      ) {
+        const query = new URLSearchParams({
+          dataset: dataset.value,
+          search: search.value,
+          limit,
+          before,
+        });
         const page = await fetchJson(`/v1/releases?${query}`, { signal });
         signal.throwIfAborted();
         list.append(...page.releases.map((release) => renderEntry(release, datasets)));
         limit -= page.releases.length;
         before = page.next;
       }
-      status.textContent = formatCount(list.children.length, "release") + (before === null ? "" : " so far");
+      status.textContent =
+        formatCount(list.children.length, "release") + (before === null ? "" : " so far");
     } catch (error) {
       if (signal.aborted) return;
       setChildren(status, createError(error));
@@ -75,7 +105,13 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
   setChildren(
     container,
     createHeading("Catalogue", "Saved releases, newest first. Reading one is free."),
-    createElement("section.card", {}, filters, list, createElement("div.heading", {}, status, moreButton)),
+    createElement(
+      "section.card",
+      {},
+      filters,
+      list,
+      createElement("div.heading", {}, status, moreButton),
+    ),
   );
   startSearch(0);
 }

@@ -5,12 +5,17 @@ import { createElement } from "./dom.js";
 import { getTicks } from "./format.js";
 
 const MAX_STEP_COUNT = 4;
-const largeFormat = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 3 });
+const largeFormat = new Intl.NumberFormat("en-US", {
+  notation: "compact",
+  maximumFractionDigits: 3,
+});
 const plainFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 18 });
 
 /** `points` are {estimate, low?, high?}. Returns the column, and a function that draws a point. */
 export function createChart(points, hasBars) {
-  const values = points.flatMap(({ estimate, low, high }) => [estimate, low, high]).filter(Number.isFinite);
+  const values = points
+    .flatMap(({ estimate, low, high }) => [estimate, low, high])
+    .filter(Number.isFinite);
   if (hasBars || !values.length) values.push(0);
   const ticks = getTicks(Math.min(...values), Math.max(...values), MAX_STEP_COUNT, hasBars ? 1 : 0);
   const span = ticks.at(-1) - ticks[0] || 1;

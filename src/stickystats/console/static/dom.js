@@ -34,7 +34,11 @@ export function createInput(attributes = {}, tag = "input") {
 /** `options` holds values, or [value, text] pairs. */
 export function createSelect(options, attributes = {}) {
   const pairs = options.map((option) => (Array.isArray(option) ? option : [option, option]));
-  return createElement("select", attributes, pairs.map(([value, text]) => new Option(text, value)));
+  return createElement(
+    "select",
+    attributes,
+    pairs.map(([value, text]) => new Option(text, value)),
+  );
 }
 
 let fieldCount = 0;
@@ -57,7 +61,8 @@ export function createForm(specifier, onSubmit, ...children) {
   return createElement(specifier, { onsubmit }, children);
 }
 
-export const createBadge = (text, tone = "neutral") => createElement(`span.badge.${tone}`, {}, text);
+export const createBadge = (text, tone = "neutral") =>
+  createElement(`span.badge.${tone}`, {}, text);
 
 export const createHint = (...text) => createElement("p.hint", {}, text);
 
@@ -79,10 +84,18 @@ export function createTable(columns, rows) {
   const createCell = (tag, index, content) =>
     createElement(tag, { class: columns[index].className, scope: tag === "th" && "col" }, content);
   const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((content, index) => createCell(tag, index, content)));
+    createElement(
+      "tr",
+      {},
+      cells.map((content, index) => createCell(tag, index, content)),
+    );
   const titles = columns.map((column) => column.title ?? column);
   const head = createElement("thead", {}, createRow("th", titles));
-  const body = createElement("tbody", {}, rows.map((cells) => createRow("td", cells)));
+  const body = createElement(
+    "tbody",
+    {},
+    rows.map((cells) => createRow("td", cells)),
+  );
   return createElement("div.scroll", {}, createElement("table", {}, head, body));
 }
 
@@ -109,6 +122,24 @@ export function createPager(items, renderPage) {
   showPage(0);
   const controls = createElement("div.row.pager", {}, range, previous, next);
   return createElement("div", {}, controls, content);
+}
+
+/** Resolves in a later task, so that the browser can paint and handle input in between. */
+export const yieldToBrowser = () => new Promise((resolve) => setTimeout(resolve));
+
+/** Returns a container that calls `render` for its content once it is near the viewport. */
+export function createDeferred(render) {
+  const container = createElement("div.stack.deferred");
+  const observer = new IntersectionObserver(
+    (entries) => {
+      if (!entries.some((entry) => entry.isIntersecting)) return;
+      observer.disconnect();
+      setChildren(container, render());
+    },
+    { rootMargin: "50%" },
+  );
+  observer.observe(container);
+  return container;
 }
 
 export function downloadFile(name, blob) {

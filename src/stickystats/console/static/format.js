@@ -18,9 +18,11 @@ export const formatRounded = (value) => roundedFormat.format(value);
 export const formatMargin = (margin) =>
   `±${Number.isInteger(margin) ? formatNumber(margin) : formatRounded(margin)}`;
 
-export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatCount = (count, noun) =>
+  `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-export const getRemaining = ({ total, charged, reserved }) => Math.max(0, total - charged - reserved);
+export const getRemaining = ({ total, charged, reserved }) =>
+  Math.max(0, total - charged - reserved);
 
 /** Returns round values that span [low, high] in at most `maxStepCount` + 1 steps. */
 export function getTicks(low, high, maxStepCount, minStep = 0) {

@@ -5,7 +5,13 @@ import { fetchJson, getToken, retryCall, setToken, signOut } from "./api.js";
 import { discardDraft, showBuilder } from "./builder.js";
 import { showCatalogue } from "./catalogue.js";
 import {
-  createButton, createElement, createError, createField, createForm, createHint, createInput,
+  createButton,
+  createElement,
+  createError,
+  createField,
+  createForm,
+  createHint,
+  createInput,
   setChildren,
 } from "./dom.js";
 import { showNetwork } from "./network.js";
@@ -36,7 +42,9 @@ function showSignIn(reason) {
     "form.card.sign-in",
     submitToken,
     createElement("h1", {}, "Sign in"),
-    createHint("Your token is in client.toml, or comes from an administrator. It stays in this tab."),
+    createHint(
+      "Your token is in client.toml, or comes from an administrator. It stays in this tab.",
+    ),
     createField("Token", input),
     reason && createError(reason),
     createElement("button.primary", {}, "Sign in"),
@@ -57,7 +65,11 @@ function renderHeader(caller, currentPage) {
   });
   setChildren(navigation, links);
   const name = createElement("span", {}, caller.name);
-  setChildren(account, name, createButton("Sign out", () => signOut(), "quiet"));
+  setChildren(
+    account,
+    name,
+    createButton("Sign out", () => signOut(), "quiet"),
+  );
 }
 
 async function showPage() {

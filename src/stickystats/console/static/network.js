@@ -2,7 +2,13 @@
 
 import { fetchJson, retryCall, waitForDelay } from "./api.js";
 import {
-  createBadge, createCard, createElement, createError, createHeading, createHint, createTable,
+  createBadge,
+  createCard,
+  createElement,
+  createError,
+  createHeading,
+  createHint,
+  createTable,
   setChildren,
 } from "./dom.js";
 import { formatCount, formatRounded } from "./format.js";
@@ -12,14 +18,21 @@ const PATHS = ["/v1/me", "/v1/datasets", "/v1/sites", "/v1/pending"];
 
 /** An account is {total, charged, reserved}; a null total is no limit. */
 export function renderAccount({ total, charged, reserved }) {
-  const text = `${charged} ${total === null ? "charged, no limit" : `of ${total}`}` +
+  const text =
+    `${charged} ${total === null ? "charged, no limit" : `of ${total}`}` +
     (reserved === "0" ? "" : `, ${reserved} reserved`);
   const createSegment = (className, amount) => {
     const width = `${Number(total) ? Math.min(100, (100 * amount) / total) : 0}%`;
     return createElement(`span.${className}`, { style: { width } });
   };
-  const meter = total !== null &&
-    createElement("span.meter", {}, createSegment("charged", charged), createSegment("reserved", reserved));
+  const meter =
+    total !== null &&
+    createElement(
+      "span.meter",
+      {},
+      createSegment("charged", charged),
+      createSegment("reserved", reserved),
+    );
   return createElement("span.account", {}, meter, text);
 }
 
@@ -34,7 +47,10 @@ function describePolicy(policy) {
 }
 
 function renderDataset(dataset, quota, upSites) {
-  const { budget: { unit }, approximate } = dataset.sites[0];
+  const {
+    budget: { unit },
+    approximate,
+  } = dataset.sites[0];
   const describeEpsilon = ({ charged_epsilon, total_epsilon }) =>
     `${formatRounded(charged_epsilon)} of ${formatRounded(total_epsilon)}`;
   const rows = dataset.sites.map((site) => [
@@ -45,13 +61,26 @@ function renderDataset(dataset, quota, upSites) {
     ...(approximate ? [describeEpsilon(site.approximate)] : []),
     describePolicy(site.policy),
   ]);
-  const epsilonTitles = approximate ? [`Epsilon at delta ${approximate.delta.toExponential()}`] : [];
+  const epsilonTitles = approximate
+    ? [`Epsilon at delta ${approximate.delta.toExponential()}`]
+    : [];
   const upCount = dataset.sites.filter(({ name }) => upSites.has(name)).length;
   return createCard(
     dataset.name,
-    createHint(`${upCount} of ${formatCount(rows.length, "site")} up. A new release needs all of them.`),
-    quota && createElement("p.row.quota", {}, createElement("strong", {}, `Your quota (${unit})`), renderAccount(quota)),
-    createTable(["Site", "Health", "Snapshot", `Budget (${unit})`, ...epsilonTitles, "Policy"], rows),
+    createHint(
+      `${upCount} of ${formatCount(rows.length, "site")} up. A new release needs all of them.`,
+    ),
+    quota &&
+      createElement(
+        "p.row.quota",
+        {},
+        createElement("strong", {}, `Your quota (${unit})`),
+        renderAccount(quota),
+      ),
+    createTable(
+      ["Site", "Health", "Snapshot", `Budget (${unit})`, ...epsilonTitles, "Policy"],
+      rows,
+    ),
   );
 }
 
@@ -70,20 +99,28 @@ function renderPending({ count, releases }) {
   ]);
   return createCard(
     "Pending releases",
-    count ? createTable(["Release", "Dataset", "Analyst", "Statistics", "Cost", "State"], rows) : createHint("None."),
+    count
+      ? createTable(["Release", "Dataset", "Analyst", "Statistics", "Cost", "State"], rows)
+      : createHint("None."),
     count > rows.length && createHint(`The oldest ${rows.length} of ${count}.`),
   );
 }
 
 export async function showNetwork(container, { signal }) {
   const [notice, content] = [createElement("div.optional"), createElement("div.stack")];
-  setChildren(container, createHeading("Network", "Budgets, quotas and site health."), notice, content);
+  setChildren(
+    container,
+    createHeading("Network", "Budgets, quotas and site health."),
+    notice,
+    content,
+  );
   for (let previousText = null; ; await waitForDelay(REFRESH_INTERVAL_MS, signal)) {
     if (document.hidden && previousText) continue;
     const responses = await retryCall(
       () => Promise.all(PATHS.map((path) => fetchJson(path, { signal }))),
       signal,
-      (error) => setChildren(notice, createError({ detail: `This page is out of date: ${error.message}` })),
+      (error) =>
+        setChildren(notice, createError({ detail: `This page is out of date: ${error.message}` })),
     );
     setChildren(notice);
     const text = JSON.stringify(responses);

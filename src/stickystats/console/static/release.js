@@ -4,15 +4,31 @@ import { callApi, fetchJson, retryCall } from "./api.js";
 import { createCsv, getAxisName, getCellLabels } from "./cells.js";
 import { createChart } from "./chart.js";
 import {
-  createButton, createElement, createError, createField, createHeading, createHint, createInput,
-  createPager, createTable, downloadFile, setChildren,
+  createButton,
+  createDeferred,
+  createElement,
+  createError,
+  createField,
+  createHeading,
+  createHint,
+  createInput,
+  createPager,
+  createTable,
+  downloadFile,
+  setChildren,
+  yieldToBrowser,
 } from "./dom.js";
 import { formatCount, formatNumber } from "./format.js";
 
 const DOCUMENT_FORMAT = 1;
 const POLL_WAIT_S = 2;
 const MIN_FILTERED_CELLS = 13;
-const VALUE_TITLES = { count: "Count", histogram: "Count", mean: "Mean", variance: "Standard deviation" };
+const VALUE_TITLES = {
+  count: "Count",
+  histogram: "Count",
+  mean: "Mean",
+  variance: "Standard deviation",
+};
 
 const createNumberColumn = (title) => ({ title, className: "number" });
 
@@ -42,10 +58,20 @@ class ResultView {
     }
     const cellView = createElement("div.cells");
     const showCells = (indexes) =>
-      setChildren(cellView, createPager(indexes, (page) => this.#renderCells(page)));
-    const filter = createInput({ type: "search", oninput: () => showCells(this.#findCells(filter.value)) });
+      setChildren(
+        cellView,
+        createPager(indexes, (page) => this.#renderCells(page)),
+      );
+    const filter = createInput({
+      type: "search",
+      oninput: () => showCells(this.#findCells(filter.value)),
+    });
     showCells([...pooled.keys()]);
-    return [pooled.length >= MIN_FILTERED_CELLS && createField("Filter cells", filter), cellView, this.#siteView];
+    return [
+      pooled.length >= MIN_FILTERED_CELLS && createField("Filter cells", filter),
+      cellView,
+      this.#siteView,
+    ];
   }
 
   #getPoint(cellIndex) {
@@ -74,7 +100,10 @@ class ResultView {
 
   #renderCells(indexes) {
     if (!indexes.length) return createHint("No cell matches.");
-    const chart = createChart(indexes.map((index) => this.#getPoint(index)), this.hasBars);
+    const chart = createChart(
+      indexes.map((index) => this.#getPoint(index)),
+      this.hasBars,
+    );
     const rows = indexes.map((cellIndex) => {
       const [labels, point] = [this.#getLabels(cellIndex), this.#getPoint(cellIndex)];
       const onclick = () => {
@@ -87,7 +116,9 @@ class ResultView {
         "aria-label": `Sites for ${labels.join(", ")}`,
         "aria-pressed": String(cellIndex === this.#selectedIndex),
       });
-      const mean = this.isVariance ? [this.formatValue(this.result.pooled[cellIndex].mean.estimate)] : [];
+      const mean = this.isVariance
+        ? [this.formatValue(this.result.pooled[cellIndex].mean.estimate)]
+        : [];
       const numbers = [...mean, this.formatValue(point.estimate), this.#formatInterval(point)];
       return [...labels, ...numbers, chart.drawPoint(point), button];
     });
@@ -113,10 +144,18 @@ class ResultView {
     const columns = ["Site", "Snapshot", "As of", this.valueColumn, chart.column];
     const renderRow = (index) => {
       const [{ name, snapshot, as_of }, point] = [this.sites[index], points[index]];
-      return [name, snapshot, as_of ?? "–", this.formatValue(point.estimate), chart.drawPoint(point)];
+      return [
+        name,
+        snapshot,
+        as_of ?? "–",
+        this.formatValue(point.estimate),
+        chart.drawPoint(point),
+      ];
     };
     const title = ["By site", this.#getLabels(cellIndex).join(", ")].filter(Boolean).join(": ");
-    const pager = createPager([...points.keys()], (page) => createTable(columns, page.map(renderRow)));
+    const pager = createPager([...points.keys()], (page) =>
+      createTable(columns, page.map(renderRow)),
+    );
     setChildren(this.#siteView, createElement("h3", {}, title), pager);
   }
 }
@@ -125,12 +164,33 @@ function renderResult(release, index, description) {
   const result = release.statistics[index];
   const fileName = `release-${release.id.slice(0, 12)}-${index + 1}.csv`;
   const siteNames = release.sites.map(({ name }) => name);
-  const download = createButton("Download CSV", () => downloadFile(fileName, createCsv(result, siteNames)));
-  const heading = createElement("div.heading", {}, createElement("h2.code", {}, description), download);
+  const download = createButton("Download CSV", async () =>
+    downloadFile(fileName, await createCsv(result, siteNames)),
+  );
+  const heading = createElement(
+    "div.heading",
+    {},
+    createElement("h2.code", {}, description),
+    download,
+  );
   const definitionText = createElement("pre");
   const ontoggle = () => (definitionText.textContent = JSON.stringify(result.definition, null, 1));
-  const definition = createElement("details", { ontoggle }, createElement("summary", {}, "Definition"), definitionText);
-  return createElement("section.card.result", {}, heading, new ResultView(result, release.sites).render(), definition);
+  const definition = createElement(
+    "details",
+    { ontoggle },
+    createElement("summary", {}, "Definition"),
+    definitionText,
+  );
+  const view = createDeferred(() => new ResultView(result, release.sites).render());
+  return createElement("section.card.result", {}, heading, view, definition);
+}
+
+/** Skips the sites' `sums`, which no page shows and which take most of the time to parse. */
+async function parseDocument(blob) {
+  // A quote inside a JSON string is escaped, so this pattern cannot match in a label.
+  const text = (await blob.text()).replace(/,"sums":\[[^}]*/g, "");
+  await yieldToBrowser();
+  return JSON.parse(text);
 }
 
 async function waitForDocument(container, releaseId, signal) {
@@ -153,21 +213,29 @@ async function waitForDocument(container, releaseId, signal) {
 }
 
 export async function showRelease(container, { parameter, signal }) {
-  if (!/^[0-9a-f]{64}$/i.test(parameter)) throw new Error("A release id has 64 hexadecimal digits.");
+  if (!/^[0-9a-f]{64}$/i.test(parameter))
+    throw new Error("A release id has 64 hexadecimal digits.");
   const blob = await waitForDocument(container, parameter, signal);
-  const release = JSON.parse(await blob.text());
+  const release = await parseDocument(blob);
   if (release.format !== DOCUMENT_FORMAT) {
-    throw new Error(`The document has format ${release.format}; this console reads format ${DOCUMENT_FORMAT}.`);
+    throw new Error(
+      `The document has format ${release.format}; this console reads format ${DOCUMENT_FORMAT}.`,
+    );
   }
-  const { releases: [entry] } = await retryCall(
+  const {
+    releases: [entry],
+  } = await retryCall(
     () => fetchJson(`/v1/releases?id=${release.id}`, { signal }),
     signal,
     (error) => setChildren(container, createError(error)),
   );
   const shortId = release.id.slice(0, 12);
-  const subtitle = `${release.dataset} · ${formatCount(release.sites.length, "site")} · snapshot ` +
+  const subtitle =
+    `${release.dataset} · ${formatCount(release.sites.length, "site")} · snapshot ` +
     `${release.snapshot.slice(0, 12)} · intervals cover the privacy noise, not sampling error`;
-  const download = createButton("Download signed JSON", () => downloadFile(`release-${shortId}.json`, blob));
+  const download = createButton("Download signed JSON", () =>
+    downloadFile(`release-${shortId}.json`, blob),
+  );
   setChildren(
     container,
     createHeading(`Release ${shortId}`, subtitle, download),

@@ -14,7 +14,11 @@ const KINDS = [
 const DEFAULT_AMOUNTS = { rho: "0.001", epsilon: "0.1" };
 const DEFAULT_COUNT_MARGIN = "100";
 
-const splitText = (text, separator) => text.split(separator).map((part) => part.trim()).filter(Boolean);
+const splitText = (text, separator) =>
+  text
+    .split(separator)
+    .map((part) => part.trim())
+    .filter(Boolean);
 const readText = (input) => input.value.trim() || undefined;
 
 function getColumnNames(columns, types) {
@@ -36,7 +40,9 @@ function createAxisForm(columns, usedNames, onRemove) {
     ...getColumnNames(columns, ["category", "boolean"]),
     ...getColumnNames(columns, ["integer", "decimal", "date"]),
   ];
-  const select = createSelect([...names, [CASES, "Cases (first match)"]], { oninput: updateFields });
+  const select = createSelect([...names, [CASES, "Cases (first match)"]], {
+    oninput: updateFields,
+  });
   select.value = names.find((name) => !usedNames.includes(name)) ?? CASES;
   const edges = createInput({ class: "code" });
   const cases = createInput({ class: "code", rows: 3 }, "textarea");
@@ -53,7 +59,10 @@ function createAxisForm(columns, usedNames, onRemove) {
 
   function readAxis() {
     if (select.value === CASES) return { cases: splitText(cases.value, "\n") };
-    return { column: select.value, edges: edgesField.hidden ? undefined : splitText(edges.value, ",") };
+    return {
+      column: select.value,
+      edges: edgesField.hidden ? undefined : splitText(edges.value, ","),
+    };
   }
 
   updateFields();
@@ -96,7 +105,9 @@ export function createStatisticForm(columns, unit, onChange, onRemove) {
   const [lower, upper] = [createInput({ size: 7 }), createInput({ size: 7 })];
   const where = createInput({ class: "code", rows: 1, placeholder: "All rows" }, "textarea");
   const units = unit === "rho" ? ["rho", "epsilon"] : ["epsilon"];
-  const accuracy = createSelect([["margin", "95% margin (±)"], ...units], { oninput: updateFields });
+  const accuracy = createSelect([["margin", "95% margin (±)"], ...units], {
+    oninput: updateFields,
+  });
   const amount = createInput({ size: 10 });
   const expectedCount = createInput({ size: 10, value: "10000", inputmode: "numeric" });
   const axesForm = createAxesForm(columns, onChange);

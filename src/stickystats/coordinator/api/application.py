@@ -66,7 +66,7 @@ def create_application(backend: Backend, transport: Transport, pool: WorkerPool)
         [
             *releases.get_routes(),
             *EstimateHandlers(backend, authenticator, releases, pool).get_routes(),
-            *CatalogueHandlers(backend, authenticator, pool).get_routes(),
+            *CatalogueHandlers(backend, authenticator, pool, releases.queues).get_routes(),
             *StatusHandlers(backend, authenticator).get_routes(),
             *DatasetHandlers(backend, authenticator).get_routes(),
             *AnalystHandlers(backend, authenticator).get_routes(),

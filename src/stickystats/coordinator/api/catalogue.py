@@ -1,11 +1,12 @@
 """`GET /v1/releases`: the saved releases, newest first, searched with bounded work per call."""
 
-import asyncio
+from functools import partial
 from typing import Any
 
 from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.requests import Authenticator, get_integer_parameter, parse_id
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.archive import CatalogueEntry, Saved
@@ -21,23 +22,26 @@ BATCH_SIZE = 128
 BATCH_SIZE_BYTES = 256 << 10
 MAX_SCANNED_ENTRIES = 2048
 MAX_SCANNED_BYTES = 2 << 20
-MAX_RUNNING_SCANS = 2
-MAX_QUEUED_SCANS = 64
 
 
 class CatalogueHandlers:
-    def __init__(self, backend: Backend, authenticator: Authenticator, pool: WorkerPool) -> None:
+    def __init__(
+        self,
+        backend: Backend,
+        authenticator: Authenticator,
+        pool: WorkerPool,
+        queues: AnalystQueues,
+    ) -> None:
         self._backend = backend
         self._authenticator = authenticator
         self._pool = pool
-        self._scan_semaphore = asyncio.Semaphore(MAX_RUNNING_SCANS)
-        self._scan_count = 0
+        self._queues = queues
 
     def get_routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/releases", self.list_releases)]
 
     async def list_releases(self, request: web.Request) -> web.Response:
-        await self._authenticator.authenticate_caller(request)
+        caller = await self._authenticator.authenticate_caller(request)
         limit = get_integer_parameter(request, "limit", DEFAULT_LIMIT, 1, MAX_LIMIT)
         before = get_integer_parameter(request, "before", MAX_NUMBER, 0, MAX_NUMBER)
         search = request.query.get("search", "")
@@ -47,14 +51,8 @@ class CatalogueHandlers:
         if dataset := request.query.get("dataset"):
             self._backend.machine.registry.get_dataset(dataset)
         numbers = self._select_numbers(request.query.get("id"), before)
-        if self._scan_count >= MAX_QUEUED_SCANS:
-            raise Problem("unavailable", f"{MAX_QUEUED_SCANS} catalogue searches are queued")
-        self._scan_count += 1
-        try:
-            async with self._scan_semaphore:
-                page = await self.scan_catalogue(dataset, search.casefold().split(), limit, numbers)
-        finally:
-            self._scan_count -= 1
+        terms = search.casefold().split()
+        page = await self.scan_catalogue(caller.name, dataset, terms, limit, numbers)
         return create_json_response(page)
 
     def _select_numbers(self, release_id: str | None, before: int) -> range:
@@ -65,7 +63,7 @@ class CatalogueHandlers:
         return range(release.number, release.number + 1) if isinstance(release, Saved) else range(0)
 
     async def scan_catalogue(
-        self, dataset: str | None, terms: list[str], limit: int, numbers: range
+        self, analyst: str, dataset: str | None, terms: list[str], limit: int, numbers: range
     ) -> dict[str, Any]:
         """Return a page. It is short, with a `next` number, if the scan reached its bound."""
         cursor = numbers.stop
@@ -83,7 +81,9 @@ class CatalogueHandlers:
                 if entry.release_id is not None and dataset in (None, "", entry.dataset)
             ]
             definitions = [entry.definitions for _, _, entry in candidates]
-            summaries = await run_summary(self._pool, definitions, terms)
+            summaries = await self._queues.run_job(
+                analyst, size_bytes, partial(run_summary, self._pool, definitions, terms)
+            )
             releases += [
                 {
                     "number": number,

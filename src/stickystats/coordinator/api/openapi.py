@@ -104,7 +104,7 @@ _OPERATIONS = (
     _Operation("POST /v1/estimates", "estimateRelease", "Get cost, margins and refusals for free",
                "Estimate", (404,), body="ReleaseRequest"),
     _Operation("GET /v1/pending", "listPendingReleases",
-               "List the caller's pending releases, or all for an administrator", "PendingReleases"),
+               "List own pending releases, or all for an administrator", "PendingReleases"),
     _Operation("GET /v1/datasets", "listDatasets", "List datasets",
                create_object(datasets=create_array(get_reference("Dataset"))), (), (_DELTA,)),
     _Operation("GET /v1/datasets/{name}", "getDataset", "Get a schema, snapshots and budgets",
