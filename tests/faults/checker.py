@@ -131,7 +131,7 @@ def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
 
 
 def check_drift_refuses_new_releases(history: History) -> Iterator[str]:
-    drifts = [x for (kind, _), items in history.actions.items() if kind == "drift" for x in items]
+    drifts = history.get_actions("drift")
     for release in history.releases.values():
         first_post_s = history.get_first_post_s(release.statistic_ids)
         for drift in drifts:
@@ -235,10 +235,12 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
 ]
 
 
-def check_record(record: Record, source_directory: Path | None) -> dict[str, list[str]]:
+def check_record(
+    record: Record, source_directory: Path | None, checks=CHECKS
+) -> dict[str, list[str]]:
     """Return the violations by promise and check. With no `source_directory`, skip the oracle."""
     history = History(record)
-    violations = {f"{promise} {check.__name__}": list(check(history)) for promise, check in CHECKS}
+    violations = {f"{promise} {check.__name__}": list(check(history)) for promise, check in checks}
     if source_directory is not None:
         violations["P8 check_values"] = list(check_values(history, source_directory))
     return {name: messages for name, messages in violations.items() if messages}

@@ -111,6 +111,24 @@ class History:
                 values.add(action.value)
         return values
 
+    def get_actions(self, kind: str) -> list[Action]:
+        return [action for action in self.record.select_events(Action) if action.kind == kind]
+
+    def get_interrupted_statistics(self) -> set[bytes]:
+        """Return the statistics of requests that can have been open during a site's rollback."""
+        statistic_ids = set()
+        for rollback in self.get_actions("rollback"):
+            for call in self.calls:
+                if call.method == "POST" and call.start_s < rollback.end_s:
+                    outcomes = [call, *self.calls_by_release.get(call.release_id, ())]
+                    if not any(
+                        x.status in (200, 409) and call.start_s <= x.start_s
+                        for x in outcomes
+                        if x.end_s < rollback.start_s
+                    ):
+                        statistic_ids.update(self.request_ids[call.request_number])
+        return statistic_ids
+
     def get_next_sample_index(self, site: str, time_s: float) -> int:
         """Return the index of the first sample that began after `time_s`, or of the last one."""
         samples = self.site_samples[site]

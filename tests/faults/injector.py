@@ -16,11 +16,14 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
-from tests.faults.record import Failure, Fault, RecordWriter
-from tests.support.network import Network, wait_until
+from tests.faults.record import Action, Failure, Fault, RecordWriter
+from tests.faults.stewards import AMPLE_BUDGET, Steward
+from tests.support.network import Network, run_command, wait_until
+from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
 
 RECOVERY_TIMEOUT_S = 120.0
 CONCURRENT_FAULT_COUNT = 2
@@ -29,7 +32,10 @@ SMALL_DISK_SIZE = "256m"
 
 
 class Injector:
-    def __init__(self, network: Network, writer: RecordWriter, seed: int):
+    def __init__(
+        self, network: Network, writer: RecordWriter, stewards: dict[str, Steward], seed: int
+    ):
+        self.stewards = stewards
         self.network = network
         self.writer = writer
         self.random = random.Random(seed)
@@ -186,6 +192,31 @@ def lose_only_other_copy(injector: Injector, group: str) -> Iterator[list[str]]:
 
 
 @contextmanager
+def roll_back_site(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Roll every disk back past a confirmed change; the site must stop until it is restored."""
+    network, writer, steward = injector.network, injector.writer, injector.stewards[group]
+    command = ("site", "restore", network.directory / group, "--yes")
+    with steward.action_lock:
+        start_s, disks = writer.get_time_s(), save_group(network, group)
+        injector.wait_randomly()
+        # A restore keeps the lower total, so this change leaves the same total either way.
+        steward.set_budget(Decimal(AMPLE_BUDGET + steward.budget_change_count))
+        with steward.sample_lock:
+            roll_back_group(network, disks)
+            wait_until_stopped(network, group)
+            injector.wait_randomly()
+            wait_until(
+                lambda: not run_command(*command, check=False).returncode,
+                RECOVERY_TIMEOUT_S,
+                f"{group} is restored",
+            )
+            writer.write_event(Action("rollback", group, "", start_s, writer.get_time_s()))
+    for directory in disks.values():
+        shutil.rmtree(directory)
+    yield list(disks)
+
+
+@contextmanager
 def damage_file(pattern: str, injector: Injector, group: str) -> Iterator[list[str]]:
     """Overwrite bytes of a stopped replica's file that matches `pattern`, or truncate it."""
     injector.network.kill_node(node := injector.select_node(group))
@@ -280,9 +311,10 @@ FAULTS: dict[str, Callable] = {
     "pause_group": pause_group,
     "reboot_group": reboot_group,
     "lose_copy": lose_only_other_copy,
+    "roll_back_site": roll_back_site,
     "damage_log": partial(damage_file, "log/*.log"),
     "damage_database": partial(damage_file, "records.sqlite*"),
     "damage_stores": damage_stores,
     "fill_disk": fill_disk,
 }
-SITE_FAULTS = {"damage_stores"}
+SITE_FAULTS = {"damage_stores", "roll_back_site"}

@@ -3,8 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import pairwise
+from itertools import pairwise, product
 
+from stickystats.query.identity import get_draw_id
 from tests.faults.history import History, is_rejected
 from tests.faults.record import Call, Json
 
@@ -40,13 +41,20 @@ def check_charges_precede_documents(history: History) -> Iterator[str]:
 
 
 def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
-    """A draw never vanishes, a charge is final, and no charged total decreases."""
+    """A charge is final, no charged total decreases, and only a rollback loses another draw."""
     for site, samples in history.site_samples.items():
         ledger: Ledger = {}
-        for sample in samples:
+        restored_indexes = {
+            history.get_next_sample_index(site, rollback.end_s)
+            for rollback in history.actions["rollback", site]
+        }
+        for index, sample in enumerate(samples):
             for draw, row in sample.changes.items():
                 old_row = ledger.get(draw)
-                if old_row is not None and (old_row[2] == "charged" or old_row[:2] != row[:2]):
+                if old_row is None or old_row[2] == "absent":
+                    continue
+                is_rolled_back = row[2] == "absent" and index in restored_indexes
+                if old_row[2] == "charged" or (old_row[:2] != row[:2] and not is_rolled_back):
                     yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
             ledger.update(sample.changes)
         series = {
@@ -62,7 +70,12 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
 
 
 def check_charges_match_documents(history: History) -> Iterator[str]:
-    """A site has charged each draw of a published release once, at its cost, and nothing else."""
+    """A site has charged each draw of a published release once, at its cost, and nothing else.
+
+    The exception is a request that a site's rollback interrupted: values may have left, so sites
+    keep its charge even if it is then refused.
+    """
+    interrupted_ids = history.get_interrupted_statistics()
     for site, samples in history.site_samples.items():
         expected = {
             draw: (release.snapshots[site], history.get_cost([statistic_id]))
@@ -76,6 +89,9 @@ def check_charges_match_documents(history: History) -> Iterator[str]:
             for draw, (snapshot, cost, state) in get_final_ledger(history, site).items()
             if state == "charged"
         }
+        for action, statistic_id in product(history.actions["publish", site], interrupted_ids):
+            if (draw := get_draw_id(history.lineage, action.value, statistic_id).hex()) in charges:
+                expected[draw] = (action.value, history.get_cost([statistic_id]))
         for draw in expected.keys() | charges.keys():
             if expected.get(draw) != charges.get(draw):
                 yield f"{site} charged {charges.get(draw)} for {draw}, not {expected.get(draw)}"
@@ -140,6 +156,9 @@ def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) ->
     start_s = min(post.start_s for post in posts)
     cost = history.get_cost(history.request_ids[posts[0].request_number])
     code, sites = call.fields["code"], call.fields.get("sites", [])
+    if code == "site_policy":
+        rollbacks = history.get_actions("rollback")
+        return any(x.start_s < call.end_s and start_s < x.end_s for x in rollbacks)
     if code == "quota_exceeded":
         accounts = [history.coordinator_samples[-1].quotas[post.analyst] for post in posts]
         return any(

@@ -97,13 +97,13 @@ class Recorder:
             except TimeoutError as error:
                 self.writer.write_event(Failure(f"action {name} at {steward.site}: {error}"))
             finally:
-                steward.lock.release()
+                steward.action_lock.release()
 
         source, names = random.Random(self._options.seed), []
         async with asyncio.TaskGroup() as tasks:
             while self._options.actions and not should_stop.is_set():
                 steward = source.choice(list(self.stewards.values()))
-                if steward.lock.acquire(blocking=False):
+                if steward.action_lock.acquire(blocking=False):
                     names = names or source.sample(
                         self._options.actions, len(self._options.actions)
                     )

@@ -39,7 +39,7 @@ def record_local_run(
     with start_network(directory, site_count, fault_rate=CALL_FAULT_RATE) as network:
         network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
         recorder = Recorder(network.directory, directory / RECORD_NAME, options)
-        injector = Injector(network, recorder.writer, options.seed)
+        injector = Injector(network, recorder.writer, recorder.stewards, options.seed)
 
         def inject_faults() -> None:
             injector.inject_faults(faults, options.duration_s, fault_interval_s)

@@ -33,7 +33,8 @@ class Steward:
         self.site = site_directory.name
         self.writer = writer
         self.random = random.Random(f"{seed} {self.site}")
-        self.lock = threading.Lock()
+        self.action_lock = threading.Lock()
+        self.sample_lock = threading.Lock()
         self.source_directory = source_directory
         self.live_sources: list[Source] = []
         self.publication_count = 0
@@ -64,6 +65,10 @@ class Steward:
         )
 
     def sample_ledger(self, is_final: bool = False) -> None:
+        with self.sample_lock:
+            self._sample_ledger(is_final)
+
+    def _sample_ledger(self, is_final: bool) -> None:
         start_s = self.writer.get_time_s()
         budget = site_commands.get_budget(self.site_directory, DATASET, SAMPLE_TIMEOUT_S)
         entries = list(site_commands.read_ledger(self.site_directory, SAMPLE_TIMEOUT_S))

@@ -6,8 +6,9 @@ import random
 import socket
 from pathlib import Path
 
-# Below Linux's ephemeral range, so that no outgoing connection takes a stopped replica's port.
 PORT_RANGE = range(10_000, 32_768)
+MIN_SPARE_PORT_COUNT = 4000
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
 def allocate_ports(count: int) -> list[int]:
@@ -16,6 +17,7 @@ def allocate_ports(count: int) -> list[int]:
     A cluster binds its ports only when it starts, so one user's allocations advance a shared
     cursor: concurrent callers get disjoint ports until the range wraps.
     """
+    excluded_ports = get_excluded_ports()
     cursor_path = Path(f"/dev/shm/stickystats-ports-{os.getuid()}")
     descriptor = os.open(cursor_path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     with open(descriptor, "r+b", buffering=0) as cursor_file:
@@ -27,11 +29,21 @@ def allocate_ports(count: int) -> list[int]:
                 os.pwrite(descriptor, (index % len(PORT_RANGE)).to_bytes(4, "little"), 0)
                 return ports
             port = PORT_RANGE[index % len(PORT_RANGE)]
-            if can_bind("", port):
+            if port not in excluded_ports and can_bind("", port):
                 ports.append(port)
     raise ValueError(
         f"fewer than {count} ports are free in {PORT_RANGE.start}..{PORT_RANGE.stop - 1}"
     )
+
+
+def get_excluded_ports() -> range:
+    """Return the ports that an outgoing connection could take while their replica is stopped.
+
+    The result is empty if they leave no room in PORT_RANGE.
+    """
+    low, high = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    has_room = max(low - PORT_RANGE.start, PORT_RANGE.stop - high) >= MIN_SPARE_PORT_COUNT
+    return range(low, high + 1) if has_room else range(0)
 
 
 def can_bind(host: str, port: int = 0) -> bool:

@@ -171,12 +171,13 @@ class Leader:
     def excuse_stall(self, stall_ms: float) -> None:
         self._quorum_deadline_ms += stall_ms
 
-    def choose_successor(self) -> None:
+    def choose_successor(self, required_name: str | None = None) -> None:
         raft = self._raft
         candidates = [
             (progress.trusted_match_index, progress.round_number, name)
             for name, progress in self.progress.items()
             if progress.is_trusted and name not in raft.disconnected_names
+            if required_name in (None, name)
         ]
         if candidates and self.successor is None:
             self.successor = max(candidates)[-1]

@@ -106,9 +106,9 @@ class Replica(Generic[A]):
     def request_read(self, callback: Callable[[], None]) -> None:
         self._reads.add(callback)
 
-    def transfer_leadership(self) -> None:
+    def transfer_leadership(self, successor: str | None = None) -> None:
         if self.raft.leader:
-            self.raft.leader.choose_successor()
+            self.raft.leader.choose_successor(successor)
 
     def get_state(self) -> State:
         if not self.raft.is_trusted:

@@ -187,7 +187,7 @@ class Connection(asyncio.Protocol):
             if not self._is_dialer:
                 self.channel = hello.channel
             self._authorize(self)
-        except (msgspec.DecodeError, UnicodeDecodeError, HandshakeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, HandshakeError) as error:
             if not self._is_dialer:
                 self._send_hello(str(error))
             self.close(str(error))

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from math import inf
 from random import SystemRandom
 from typing import Any, Generic, TypeVar
@@ -18,7 +19,10 @@ from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.reachability import ReachabilityMonitor
+from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.rpc import NotLeader, RpcError
+from stickystats.runtime.scrub import Scrubber
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.transport import Transport
 
@@ -82,6 +86,15 @@ class Host(Generic[A]):
         }
         for thread in self._threads.values():
             self._resources.callback(thread.close)
+        # A replica with no peer has nothing to repair from, and would stop for one unread record.
+        if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
+            self._resources.callback(Scrubber(self._disk.database, self._report_error).close)
+        self._reachability = ReachabilityMonitor(
+            transport,
+            self._replica.raft.peer_names,
+            lambda: self.get_state() == "leader",
+            partial(self._deliver_input, self._replica.transfer_leadership),
+        )
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.register_method("status", self._handle_status)
@@ -96,6 +109,7 @@ class Host(Generic[A]):
         try:
             await self._transport.start(self)
             self.wake()
+            self._resources.callback(asyncio.create_task(self._reachability.run()).cancel)
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error

@@ -12,7 +12,7 @@ each stored in two B-trees, and every read compares them.
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from itertools import chain
 from pathlib import Path
 from typing import NoReturn
@@ -179,12 +179,12 @@ class RecordDatabase:
             self._translate_error(error)
 
     def _read_range(
-        self, first_key: bytes, end_key: bytes, row_count: int
+        self, reader: sqlite3.Connection, first_key: bytes, end_key: bytes, row_count: int
     ) -> list[tuple[bytes, bytes]]:
         """Return at most `row_count` verified records with `first_key` <= key < `end_key`."""
         records, copied_keys = [], []
         try:
-            rows = self._reader.execute(_SELECT_RANGE, (first_key, end_key, row_count)).fetchall()
+            rows = reader.execute(_SELECT_RANGE, (first_key, end_key, row_count)).fetchall()
             for key, revision, checksum, value in rows:
                 if revision is None:
                     copied_keys.append(key)
@@ -202,14 +202,27 @@ class RecordDatabase:
             self._raise_damage(f"the record of revision {revision} fails its checksum")
 
     def get(self, key: bytes) -> bytes | None:
-        records = self._read_range(key, key + b"\0", 1)
+        records = self._read_range(self._reader, key, key + b"\0", 1)
         return records[0][1] if records else None
 
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
+        return self._scan_records(self._reader, prefix, start)
+
+    def verify_records(self) -> Iterator[None]:
+        """Verify every record, on a connection of its own, and yield after each."""
+        with self._detect_damage(), closing(sqlite3.connect(self._path)) as reader:
+            reader.execute("PRAGMA cell_size_check = ON")
+            reader.execute("PRAGMA cache_size = 64")
+            for _ in self._scan_records(reader, b"", b""):
+                yield
+
+    def _scan_records(
+        self, reader: sqlite3.Connection, prefix: bytes, start: bytes
+    ) -> Iterator[tuple[bytes, bytes]]:
         end_key = prefix + b"\xff" * (MAX_KEY_BYTES + 1)
         first_key, row_count = prefix + start, 1
         while True:
-            page = self._read_range(first_key, end_key, row_count)
+            page = self._read_range(reader, first_key, end_key, row_count)
             yield from page
             if len(page) < row_count:
                 return

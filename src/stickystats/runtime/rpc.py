@@ -8,6 +8,7 @@ from typing import Literal, Self
 
 import msgspec
 
+from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import GroupConfig
 from stickystats.runtime.connection import (
     Connection,
@@ -61,7 +62,7 @@ class RpcServer:
     def receive_request(self, connection: Connection, frame: bytes) -> None:
         try:
             request = msgspec.msgpack.decode(frame, type=Request)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             connection.close(f"invalid request: {error}")
             return
         if len(self._tasks) >= MAX_RUNNING_CALLS:
@@ -81,7 +82,7 @@ class RpcServer:
             if handler is None:
                 raise RpcError(f"unknown method {request.method!r}")
             response = Response(request.call_id, "ok", await handler(request.payload))
-        except NotLeader as error:
+        except (NotLeader, DamagedState) as error:  # A damaged replica restarts and recovers.
             response = Response(request.call_id, "not_leader", str(error).encode())
         except RpcError as error:
             response = Response(request.call_id, "error", str(error).encode())

@@ -155,6 +155,13 @@ class Transport:
         """Return the connected replicas of other groups."""
         return [peer for peer in self._links if peer.group != self._config.group]
 
+    def get_unreachable_names(self) -> set[str]:
+        """Return the coordinator replicas, or on a coordinator the sites, with no connection."""
+        peers = self.get_connected_peers()
+        if self._config.role == "site":
+            return self._config.coordinators.keys() - {peer.replica for peer in peers}
+        return self._site_authorities.keys() - {peer.group for peer in peers}
+
     def register_method(self, name: str, handler: Handler) -> None:
         self._rpc_server.handlers[name] = handler
 

@@ -42,9 +42,10 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except InvalidRequest as error:
         code = "too_large" if isinstance(error, TooLarge) else "invalid_request"
         return create_problem_response(Problem(code, str(error)))
-    except DamagedState:
-        # The replica restarts and recovers by itself, and another one can answer meanwhile.
-        return create_problem_response(Problem("unavailable", "this replica's database is damaged"))
+    except (DamagedState, OSError) as error:
+        # The database is damaged, unreadable or closed for a restart. Another replica can answer.
+        logger.warning("a call failed: %s", error)
+        return create_problem_response(Problem("unavailable", "this replica cannot read its state"))
     except WorkerError:
         logger.exception("a worker job failed")
         return create_problem_response(Problem("unavailable", "a worker process failed"))

@@ -1,0 +1,62 @@
+"""A TCP relay that can hold back what a server sends, to stop a protocol at an exact step."""
+
+import socket
+import socketserver
+import threading
+from contextlib import suppress
+
+from stickystats.runtime.config import format_address, parse_address
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    """Forwards to `target_address`. Its responses pass only while `is_open` is set."""
+
+    daemon_threads = True
+
+    def __init__(self, target_address: str, is_open: threading.Event):
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.address = format_address(*self.server_address)
+        self._target = parse_address(target_address)
+        self._is_open = is_open
+        self._streams = []
+        threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
+
+    def close_relay(self):
+        """Refuse new connections, and close the open ones."""
+        self.shutdown()
+        self.server_close()
+        _shut_down_streams(self._streams)
+
+    def finish_request(self, request, client_address):
+        with suppress(OSError), socket.create_connection(self._target) as target:
+            self._streams.append(target)
+            threading.Thread(target=_forward_bytes, args=(request, target), daemon=True).start()
+            _forward_bytes(target, request, self._is_open.wait)
+
+
+def route_through_relays(network, name, is_open, cleanup):
+    """Stop site replica `name` and configure it to dial relays; return them by coordinator."""
+    node, relays = network.nodes[name], {}
+    text = node.config_path.read_text()
+    for coordinator, address in node.config.coordinators.items():
+        relay = relays[coordinator] = Relay(address, is_open)
+        cleanup.callback(relay.close_relay)
+        text = text.replace(f'"{address}"', f'"{relay.address}"')
+    cleanup.callback(is_open.set)
+    network.stop_node(name)
+    node.config_path.write_text(text)
+    return relays
+
+
+def _forward_bytes(source, destination, wait_until_open=lambda: None):
+    with suppress(OSError):
+        while chunk := source.recv(1 << 16):
+            wait_until_open()
+            destination.sendall(chunk)
+    _shut_down_streams([source, destination])
+
+
+def _shut_down_streams(streams):
+    for stream in streams:
+        with suppress(OSError):
+            stream.shutdown(socket.SHUT_RDWR)

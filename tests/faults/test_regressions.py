@@ -1,0 +1,80 @@
+"""The smallest reproductions of what runs under load and on separate machines have found."""
+
+import threading
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from stickystats.cluster import ports
+from tests.faults.relay import route_through_relays
+from tests.support import ages
+from tests.support.network import wait_until
+from tests.support.recovery import start_ages_network
+
+
+def damage_saved_release(network, name):
+    """Publish a release, and corrupt its catalogue entry in the database of stopped `name`."""
+    statistic = ages.create_new_count()
+    response = network.request_release([statistic])
+    marker = f'"epsilon":"{statistic["epsilon"]}"'.encode()
+    paths = list(network.get_data_directory(name).glob("records.sqlite*"))
+    wait_until(lambda: any(marker in path.read_bytes() for path in paths))
+    network.stop_node(name)
+    for path in filter(lambda path: path.exists(), paths):
+        path.write_bytes(path.read_bytes().replace(marker, marker.upper()))
+    return response
+
+
+def has_logged_damage(network, name):
+    return any("is damaged" in line for line in network.read_log(name))
+
+
+@pytest.mark.parametrize("is_read", [True, False])
+def test_damaged_record_is_repaired_with_no_server_error(create_network, tmp_path, is_read):
+    network = start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
+    name = network.get_followers("coordinator")[0]
+    response = damage_saved_release(network, name)
+    network.start_node(name)
+    if not is_read:
+        wait_until(lambda: has_logged_damage(network, name))
+    statuses = set()
+
+    def is_catalogue_served():
+        with suppress(ConnectionError):
+            statuses.add(network.call_api("GET", "/v1/releases", node=name).status)
+        return 200 in statuses
+
+    wait_until(is_catalogue_served)
+    assert statuses <= {200, 503} and has_logged_damage(network, name)
+    assert network.get_release(response.json()["id"], node=name).body == response.body
+
+
+@pytest.mark.parametrize("isolated_group", ["site-01", "coordinator"])
+def test_leader_that_cannot_reach_the_other_group_hands_over(
+    create_network, tmp_path, isolated_group
+):
+    network = start_ages_network(create_network, tmp_path, site_count=1)
+    is_open = threading.Event()
+    is_open.set()
+    with ExitStack() as cleanup:
+        relays = {
+            (name, coordinator): relay
+            for name in network.get_names("site-01")
+            for coordinator, relay in route_through_relays(network, name, is_open, cleanup).items()
+        }
+        network.start_all()
+        leader = network.get_leader(isolated_group)
+        for ends, relay in relays.items():
+            if leader in ends:
+                relay.close_relay()
+        assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+        assert network.get_leader(isolated_group) != leader
+
+
+def test_ephemeral_ports_are_excluded_if_that_leaves_room(tmp_path, monkeypatch):
+    path = tmp_path / "ip_local_port_range"
+    monkeypatch.setattr(ports, "EPHEMERAL_RANGE_PATH", path)
+    path.write_text("16384\t32767\n")
+    assert ports.get_excluded_ports() == range(16384, 32768)
+    path.write_text("1024\t65535\n")
+    assert not ports.get_excluded_ports()

@@ -1,0 +1,268 @@
+"""Short runs under load, and proof that the checker rejects doctored copies of a real record."""
+
+import copy
+import json
+from decimal import Decimal
+
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.checker import CHECKS, check_record
+from tests.faults.injector import FAULTS
+from tests.faults.record import (
+    Action,
+    Call,
+    Catalogue,
+    CoordinatorSample,
+    Failure,
+    Fault,
+    SiteSample,
+    get_digest,
+    read_record,
+)
+from tests.faults.recorder import SOURCES_NAME, Options
+from tests.faults.run import record_local_run, summarize_record
+
+SITE = "site-01"
+LATER_S = 10_000.0
+
+
+@pytest.fixture(scope="module")
+def record_directory(tmp_path_factory):
+    options = Options(seed=1, duration_s=15, rate_per_s=10, action_interval_s=2)
+    return record_local_run(tmp_path_factory.mktemp("faults"), options, fault_interval_s=0.5)
+
+
+@pytest.fixture(scope="module")
+def original_record(record_directory):
+    return read_record(record_directory)
+
+
+def test_promises_hold_under_every_fault(record_directory, original_record):
+    assert check_record(original_record, record_directory / SOURCES_NAME) == {}
+    summary = summarize_record(original_record)
+    assert {fault.kind for fault in original_record.select_events(Fault)} == FAULTS.keys()
+    assert summary["actions"].keys() >= {"publish", "retire", "drift", "budget", "rollback"}
+    assert summary["calls"].keys() >= {"200", "202", "quota_exceeded"}
+
+
+def find_call(record, **fields):
+    calls = record.select_events(Call)
+    return next(x for x in calls if all(getattr(x, key) == value for key, value in fields.items()))
+
+
+def get_probe(record):
+    """Return the request made after the faults, which nobody else sent."""
+    return find_call(record, method="POST", status=200, is_final=True)
+
+
+def get_last_sample(record):
+    return [sample for sample in record.select_events(SiteSample) if sample.site == SITE][-1]
+
+
+def get_probe_draw(record):
+    """Return a draw that only the last sample shows as charged."""
+    changes = get_last_sample(record).changes
+    return next(draw for draw, row in changes.items() if row[2] == "charged")
+
+
+def add_later_call(record, call, **fields):
+    record.events.append(replace(call, start_s=LATER_S, end_s=LATER_S, is_final=False, **fields))
+
+
+def add_later_refusal(record, code):
+    fields = {"code": code, "sites": [SITE]}
+    add_later_call(
+        record, get_probe(record), status=409, release_id=None, document_digest=None, fields=fields
+    )
+
+
+def edit_document(record, edit):
+    """Change the document of the probe, and return a call that got the changed one."""
+    call = get_probe(record)
+    document = json.loads(record.documents[call.document_digest])
+    edit(document)
+    encoded = json.dumps(document, separators=(",", ":")).encode()
+    record.documents[get_digest(encoded)] = encoded
+    return replace(call, document_digest=get_digest(encoded))
+
+
+def replace_document(record, edit):
+    edited = edit_document(record, edit)
+    for call in record.select_events(Call):
+        if call.release_id == edited.release_id and call.status == 200:
+            call.document_digest = edited.document_digest
+
+
+def add_to_value(document, amount=1):
+    document["statistics"][-1]["sites"][SITE]["values"][0] += amount
+
+
+def drop_site(record):
+    def edit(document):
+        del document["sites"][0]
+        for statistic in document["statistics"]:
+            del statistic["sites"][SITE]
+
+    replace_document(record, edit)
+
+
+def publish_before_commit(record):
+    get_probe(record).end_s = 0.0
+
+
+def change_bytes(record):
+    add_later_call(record, edit_document(record, add_to_value))
+
+
+def lose_release(record):
+    add_later_call(record, get_probe(record), method="GET", status=202, document_digest=None)
+
+
+def refund_charge(record):
+    sample, draw = get_last_sample(record), get_probe_draw(record)
+    changes = {draw: (*sample.changes[draw][:2], "refunded")}
+    record.events.append(replace(sample, start_s=LATER_S, changes=changes))
+
+
+def redraw_noise(record):
+    add_later_call(record, edit_document(record, add_to_value), release_id="another")
+
+
+def rebind_key(record):
+    get_probe(record).idempotency_key = "key"
+    other = find_call(record, status=200)
+    add_later_call(
+        record,
+        get_probe(record),
+        release_id=other.release_id,
+        document_digest=other.document_digest,
+    )
+
+
+def charge_twice(record):
+    budget = get_last_sample(record).budget
+    budget["charged"] = str(Decimal(budget["charged"]) + Decimal("0.05"))
+
+
+def charge_refused_request(record):
+    get_last_sample(record).changes["00" * 32] = ("snapshot", "0", "charged")
+
+
+def overspend_budget(record):
+    get_last_sample(record).budget["total"] = "0.01"
+
+
+def overspend_quota(record):
+    record.select_events(CoordinatorSample)[-1].quotas["analyst-0"]["charged"] = "1000000"
+
+
+def omit_quota_charge(record):
+    record.select_events(CoordinatorSample)[-1].quotas["admin"]["charged"] = "0"
+
+
+def refuse_for_budget(record):
+    add_later_refusal(record, "budget_exceeded")
+
+
+def refuse_for_quota(record):
+    add_later_refusal(record, "quota_exceeded")
+
+
+def publish_refused_request(record):
+    number = get_probe(record).request_number
+    for call in record.select_events(Call):
+        if call.request_number == number:
+            call.status, call.release_id, call.fields = 409, None, {"code": "data_drift"}
+
+
+def ignore_drift(record):
+    record.events.append(Action("drift", SITE, "", 0.0, LATER_S))
+
+
+def leak_value(record):
+    find_call(record, status=202).fields["values"] = [1]
+
+
+def strand_request(record):
+    call = find_call(record, method="GET", is_final=True, status=200)
+    record.events.append(replace(call, status=202, end_s=LATER_S, document_digest=None))
+
+
+def leave_pending_release(record):
+    record.select_events(Catalogue)[0].pending_count = 1
+
+
+def leave_reservation(record):
+    get_last_sample(record).changes["00" * 32] = ("snapshot", "1", "reserved")
+
+
+def crash_node(record):
+    record.events.append(Failure("site-01-r1 exited without a fault"))
+
+
+def use_stale_snapshot(record):
+    start_s = get_probe(record).start_s
+    record.events.append(Action("publish", SITE, "newer", start_s - 0.002, start_s - 0.001))
+
+
+def ignore_pin(record):
+    get_probe(record).snapshot = "00" * 32
+
+
+def use_retired_snapshot(record):
+    document = json.loads(record.documents[get_probe(record).document_digest])
+    record.events.append(Action("retire", SITE, document["sites"][0]["snapshot"], 0.0, 0.0))
+
+
+def diverge_ledgers(record):
+    record.select_events(CoordinatorSample)[-1].sites[SITE]["budget"]["charged"] = "1000"
+
+
+EXPECTED_CHECKS = {
+    drop_site: "P1 check_documents_are_complete",
+    publish_before_commit: "P1 check_charges_precede_documents",
+    change_bytes: "P2 check_saved_releases_stay_identical",
+    lose_release: "P2 check_saved_releases_stay_identical",
+    refund_charge: "P2 check_ledgers_lose_nothing",
+    redraw_noise: "P3 check_draws_are_sticky",
+    rebind_key: "P3 check_idempotency_keys",
+    charge_twice: "P4 check_charges_match_documents",
+    charge_refused_request: "P4 check_charges_match_documents",
+    overspend_budget: "P4 check_nothing_is_overspent",
+    overspend_quota: "P4 check_nothing_is_overspent",
+    omit_quota_charge: "P4 check_quota_charges",
+    refuse_for_budget: "P4 check_refusals_have_a_cause",
+    refuse_for_quota: "P4 check_refusals_have_a_cause",
+    publish_refused_request: "P4 check_refused_requests_stay_unpublished",
+    ignore_drift: "P5 check_drift_refuses_new_releases",
+    leak_value: "P6 check_other_responses_have_no_values",
+    strand_request: "P7 check_accepted_requests_finish",
+    leave_pending_release: "P7 check_accepted_requests_finish",
+    leave_reservation: "P7 check_no_reservation_remains",
+    crash_node: "P7 check_no_failure_was_observed",
+    use_stale_snapshot: "P8 check_snapshot_order",
+    ignore_pin: "P8 check_snapshot_order",
+    use_retired_snapshot: "P8 check_snapshot_order",
+    diverge_ledgers: "P8 check_ledgers_agree",
+}
+
+
+def test_every_check_has_a_doctored_record():
+    names = {f"{promise} {check.__name__}" for promise, check in CHECKS}
+    assert set(EXPECTED_CHECKS.values()) == names
+
+
+@pytest.mark.parametrize("doctor_record", EXPECTED_CHECKS, ids=lambda function: function.__name__)
+def test_checker_rejects_a_doctored_record(original_record, doctor_record):
+    record = copy.deepcopy(original_record)
+    doctor_record(record)
+    name = EXPECTED_CHECKS[doctor_record]
+    checks = [entry for entry in CHECKS if name.endswith(entry[1].__name__)]
+    assert name in check_record(record, None, checks)
+
+
+def test_checker_rejects_a_value_beyond_the_noise_bound(record_directory, original_record):
+    record = copy.deepcopy(original_record)
+    replace_document(record, lambda document: add_to_value(document, 200))
+    assert "P8 check_values" in check_record(record, record_directory / SOURCES_NAME, [])
