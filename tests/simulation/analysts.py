@@ -150,7 +150,7 @@ class Analysts:
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 
     def _check_refusal(self, submission):
-        """A refusal needs a cause. With no overspending, exactly k of competing requests succeed."""
+        """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
         model, refusal, command = self._model, submission.refusal, submission.command
         self._world.counters[f"refusal: {refusal.code}"] += 1
         sites = [model.sites[name] for name in refusal.sites]
@@ -170,11 +170,17 @@ class Analysts:
                     setting.latest for site in sites for setting in site.is_retired.values()
                 )
             case "site_policy":
-                has_cause = model.conflicted_numbers or any(
-                    policy.period_cap or not is_allowed(policy, query, model.unit)
-                    for site in sites
-                    for policy in site.policy.get_possible_values(equals[0].started_ms)
-                    for query in submission.queries
+                # A site that forgot its no can vote yes, after the others have aborted.
+                has_rollback = any(site.is_rolled_back for site in model.sites.values())
+                has_cause = (
+                    has_rollback
+                    or model.conflicted_numbers
+                    or any(
+                        policy.period_cap or not is_allowed(policy, query, model.unit)
+                        for site in sites
+                        for policy in site.policy.get_possible_values(equals[0].started_ms)
+                        for query in submission.queries
+                    )
                 )
             case "idempotency_conflict":
                 has_cause = any(

@@ -70,7 +70,9 @@ WORKLOAD_QUERIES = [
 ]
 # Equal in cost and never part of the workload, so each is a new draw after the faults stop.
 PROBE_QUERIES = [create_query(age) for age in range(60, 68)]
-QUERIES = {query.definition: query for query in WORKLOAD_QUERIES + PROBE_QUERIES}
+# One count at nearly equal noise scales.
+SCALED_QUERIES = [create_query(70, f"0.00001{digit}") for digit in range(1, 10)]
+QUERIES = {query.definition: query for query in WORKLOAD_QUERIES + PROBE_QUERIES + SCALED_QUERIES}
 _QUERIES_BY_STATISTIC = {query.statistic: query for query in QUERIES.values()}
 
 get_site_keys = cache(create_site_keys)

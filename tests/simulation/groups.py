@@ -144,16 +144,3 @@ class CoordinatorGroup(Group):
             model.check_publish(entry.attempt, entry.document)
         elif isinstance(entry, commands.Refuse):
             model.check_refuse(entry.attempt, entry.charged_sites)
-
-    def read_state(self, function):
-        """Return `function(coordinator)`, which is not `None`, after a linearizable read."""
-        while True:
-            node = self.world.random.choice(self.nodes)
-            result = yield node.request(
-                lambda coordinator, resolve, node=node: node.replica.request_read(
-                    lambda: resolve(function(coordinator))
-                )
-            )
-            if result is not None:
-                return result
-            yield 50

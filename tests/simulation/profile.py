@@ -155,10 +155,19 @@ PRESETS = {
     "protocol": _PROTOCOL,
     "competition": _PROTOCOL
     | {"budget_count": 3, "forbids_smoker": True, "query_count": 8, "failure_rate": 0.15},
-    "quotas": _PROTOCOL | {"quota_count": 2, "forbids_smoker": True, "query_count": 8},
+    "quotas": _PROTOCOL
+    | {
+        "quota_count": 2,
+        "forbids_smoker": True,
+        "query_count": 5,
+        "request_count": 60,
+        "burst_size": 30,
+    },
     "budgets": _PROTOCOL | {"steward_action_names": ("change_budget",), "steward_interval_ms": 50},
     "drift": _PROTOCOL | {"steward_action_names": ("toggle_drift",), "steward_interval_ms": 200},
     "conflicts": _PROTOCOL | {"conflict_rate": 0.5},
+    "restores": {"rolls_back_site": True},
+    "membership": {"roster_changes": ("replace", "drop"), "rolls_back_site": True},
     "rollback": _PROTOCOL | {"rolls_back_site": True},
     "rosters": _PROTOCOL
     | {

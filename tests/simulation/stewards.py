@@ -6,28 +6,14 @@ from msgspec.structs import replace
 
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.roster import get_roster_id
-from stickystats.query.identity import get_statistic_id
 from stickystats.site import commands
 from stickystats.site.participant import LeadershipLost
-from tests.simulation.fixtures import DATASET, QUERIES, create_join_commands, create_publish_command
+from tests.simulation.fixtures import DATASET, create_join_commands, create_publish_command
 from tests.simulation.model import Change
+from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
 
 POLL_INTERVAL_MS = 50
-
-
-def get_recorded_charges(machine, site, unit):
-    """Return every charge of `site` in the coordinator's catalogue."""
-    charges = []
-    for number in range(machine.state.catalogue_size):
-        entry = machine.archive.get_catalogue_entry(number)
-        snapshot = machine.archive.get_network(entry.network_snapshot_id).snapshots_by_site.get(
-            site
-        )
-        for definition in entry.definitions if snapshot else ():
-            cost = f"{QUERIES[definition].get_cost(unit):f}"
-            charges.append(commands.RestoredCharge(snapshot, get_statistic_id(definition), cost))
-    return tuple(charges)
 
 
 class Steward:
@@ -36,6 +22,7 @@ class Steward:
         self._group = group
         self._model = world.model.sites[group.name]
         self._snapshot_count = 0
+        self._event_number = 0
         self._is_monitoring = False
 
     def run_workload(self):
@@ -46,13 +33,13 @@ class Steward:
                 return
             yield from getattr(self, self._random.choice(profile.steward_action_names))()
 
-    def _call_leader(self, function):
+    def call_leader(self, function):
         """Return the result of `function(participant, resolve)`, retrying on each new leader."""
         while not self._group.is_dropped:
             if (leader := self._group.get_leader()) is not None:
                 term, future = leader.replica.term, leader.request(function)
                 while not future.is_done and self._group.get_leader() is leader:
-                    if leader.replica.term != term:
+                    if leader.replica.term != term or self._group.is_dropped:
                         break
                     yield 10
                 if future.result is not None and not isinstance(future.result, LeadershipLost):
@@ -60,22 +47,33 @@ class Steward:
             yield POLL_INTERVAL_MS
         return LeadershipLost()
 
+    def apply_command(self, command):
+        """Return `True`, or the exception with which the site refused `command`."""
+
+        def submit(site, resolve):
+            def finish(error):
+                self._event_number = max(self._event_number, site.machine.state.event_number)
+                resolve(error or True)
+
+            site.submit(command, finish)
+
+        result = yield from self.call_leader(submit)
+        self._world.counters[f"steward: {type(command).__name__}"] += result is True
+        return result
+
     def submit_command(self, command, *settings):
         """Return whether the site accepted `command`, which makes the (setting, value) changes."""
         changes = [Change(value, self._scheduler.now_ms) for _, value in settings]
         for (setting, _), change in zip(settings, changes, strict=True):
             setting.changes.append(change)
-        result = yield from self._call_leader(
-            lambda site, resolve: site.submit(command, lambda error: resolve(error or True))
-        )
-        self._world.counters[f"steward: {type(command).__name__}"] += result is True
+        result = yield from self.apply_command(command)
         for (setting, _), change in zip(settings, changes, strict=True):
             if result is True:
                 change.applied_ms = self._scheduler.now_ms
             elif isinstance(result, ValueError) and not self._model.is_rolled_back:
                 setting.changes.remove(change)
         if result is True and changes:
-            result = yield from self._call_leader(self._wait_for_event)
+            result = yield from self.call_leader(self._wait_for_event)
             for change in changes:
                 change.acknowledged_ms = self._scheduler.now_ms if result is True else inf
         return result is True
@@ -83,7 +81,11 @@ class Steward:
     def _wait_for_event(self, site, resolve):
         if site.reporter is None:
             return resolve(None)
-        site.reporter.wait_for_event(site.machine.state.event_number, lambda: resolve(True))
+        # A rollback can lose the event, and its number is then never acknowledged.
+        number = (
+            site.machine.state.event_number if self._model.is_rolled_back else self._event_number
+        )
+        site.reporter.wait_for_event(number, lambda: resolve(True))
 
     def rotate_snapshot(self):
         model = self._model
@@ -177,14 +179,15 @@ class Steward:
         return []
 
     def maintain_site(self):
-        """Approve each offered roster, and restore the ledger whenever the site finds a rollback."""
+        """Approve each offered roster, and restore the ledger after each detected rollback."""
         while not self._group.is_dropped:
             yield 2 * POLL_INTERVAL_MS
-            pending_commands = self._get_pending_commands()
-            for command in pending_commands or ():
+            if self._get_missing_position():
+                require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
+                yield from Restore(self._world, self).run()
+                continue
+            for command in self._get_pending_commands() or ():
                 yield from self.submit_command(command)
-            if pending_commands == [] and (position := self._get_missing_position()):
-                yield from self._resume_site(position)
 
     def _get_missing_position(self):
         leader = self._group.get_leader()
@@ -197,37 +200,3 @@ class Steward:
         site = self._group.get_leader().application
         position = site.reporter.acknowledgement.position
         return position is None or not site.machine.audit.is_missing(position)
-
-    def _restore_charges(self):
-        """Copy the recorded charges. Return the site's record and the open attempts with them."""
-        name, unit = self._group.name, self._model.unit
-
-        def read_ledger(coordinator):
-            state = coordinator.machine.state
-            site = replace(state.sites[name])
-            attempts = {request.attempt for request in state.requests.values() if request.attempt}
-            return get_recorded_charges(coordinator.machine, name, unit), site, attempts
-
-        charges, site, attempts = yield from self._world.coordinator.read_state(read_ledger)
-        yield from self.submit_command(commands.RestoreCharges(DATASET, charges))
-        return site, attempts
-
-    def _resume_site(self, missing_position):
-        name = self._group.name
-        require(self._model.is_rolled_back, f"P7: {name} stopped serving without a rollback")
-        site, open_attempts = yield from self._restore_charges()
-        positions = [missing_position, site.position or missing_position]
-        position = max(positions, key=lambda position: position.sequence)
-        self._world.start_work(self._restore_late_charges(open_attempts))
-        yield from self.submit_command(commands.Resume(position, site.datasets))
-
-    def _restore_late_charges(self, attempts):
-        """An open attempt can still be published from a reply that preceded the rollback."""
-
-        def is_any_open(coordinator):
-            requests = coordinator.machine.state.requests.values()
-            return any(attempts & {request.attempt, *request.supersedes} for request in requests)
-
-        while (yield from self._world.coordinator.read_state(is_any_open)):
-            yield 4 * POLL_INTERVAL_MS
-        yield from self._restore_charges()

@@ -1,0 +1,101 @@
+"""Runs the steward's blocking `site restore` inside the simulator.
+
+The command is deterministic, so it is run again from its start after each remote call, with the
+recorded answers. That suspends it without a thread.
+"""
+
+from types import SimpleNamespace
+
+from stickystats.protocol.messages import HistoryQuery
+from stickystats.site.history_server import GetLocalState, HistoryServer, ReadHistory
+from stickystats.site.reconciliation import compare_ledgers
+from stickystats.site.restore import RestorePlan
+
+QUERY_TIMEOUT_MS = 500
+
+
+class UnansweredCall(BaseException):
+    """Carries the task that obtains the answer."""
+
+
+def get_local_state(participant, request):
+    async def read_machine():
+        return participant.machine
+
+    server = HistoryServer(SimpleNamespace(read_machine=read_machine))
+    try:
+        server._get_local_state(request).send(None)
+    except StopIteration as stop:
+        return stop.value
+    raise RuntimeError("the handler of GetLocalState waited for something other than the machine")
+
+
+def list_ledger_entries(participant):
+    return [
+        SimpleNamespace(
+            draw=draw_id.hex(),
+            state=draw.state,
+            cost=draw.cost,
+            dataset=draw.dataset,
+            snapshot=draw.snapshot,
+        )
+        for draw_id, draw in participant.machine.ledger.scan_draws()
+    ]
+
+
+class Restore:
+    """Stands in for the `StewardClient` of one run of the command."""
+
+    def __init__(self, world, steward):
+        self._world, self._steward = world, steward
+        self._answers = []
+        self._call_count = 0
+
+    def run(self):
+        while True:
+            self._call_count = 0
+            try:
+                with compare_ledgers(self) as comparison:
+                    plan = RestorePlan(comparison)
+                    return plan.changes and plan.apply(self)
+            except UnansweredCall as call:
+                task = call.args[0]
+            answer = yield from task
+            if isinstance(answer, Exception):
+                return None
+            self._answers.append(answer)
+
+    def _get_answer(self, task):
+        if self._call_count == len(self._answers):
+            raise UnansweredCall(task)
+        self._call_count += 1
+        return self._answers[self._call_count - 1]
+
+    def _read_site(self, function):
+        return self._steward.call_leader(
+            lambda site, resolve: site._group.request_read(lambda: resolve(function(site)))
+        )
+
+    def _query_history(self, request):
+        def send_query(site, resolve):
+            query_id = self._world.random.getrandbits(62)
+            query = HistoryQuery(query_id, request.section, request.cursor, request.missing)
+            site.query_history(query, resolve)
+            self._world.scheduler.schedule(QUERY_TIMEOUT_MS, resolve, None)
+
+        return self._steward.call_leader(send_query)
+
+    def call_leader(self, request):
+        if isinstance(request, ReadHistory):
+            return self._get_answer(self._query_history(request))
+        assert isinstance(request, GetLocalState)
+        return self._get_answer(self._read_site(lambda site: get_local_state(site, request)))
+
+    def read_ledger(self):
+        return self._get_answer(self._read_site(list_ledger_entries))
+
+    def submit_command(self, command):
+        return self._get_answer(self._steward.apply_command(command))
+
+    def wait_for_coordinator(self, event_number, subject):
+        pass

@@ -1,0 +1,94 @@
+"""A quick fixed set of seeds. `python -m tests.simulation --help` describes larger runs."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.profile import FAULT_NAMES, PRESETS
+from tests.simulation.runner import find_detection, run_seeds
+from tests.simulation.simulation import Simulation
+
+# The rarest planted bug shows in about one seed of seven, so a change of timing cannot hide it.
+MAX_SEARCHED_SEEDS = 150
+EXPECTED_COVERAGE = {
+    *(f"fault: {name}" for name in FAULT_NAMES),
+    *(f"reply: {name}" for name in ("Vote", "Committed", "Aborted", "NotPrepared", "Failure")),
+    *(f"refusal: {code}" for code in ("budget_exceeded", "quota_exceeded", "data_drift")),
+    *(f"refusal: {code}" for code in ("site_policy", "snapshot_retired", "idempotency_conflict")),
+    *(f"roster change: {change}" for change in ("add", "drop", "replace")),
+    *(f"steward: {name}" for name in ("RetireSnapshot", "RestoreCharges", "Resume")),
+    "assembly failed",
+    "attempt superseded",
+    "boot from checkpoint",
+    "boot interrupted",
+    "boot trusted",
+    "conflicting calls",
+    "crash at send",
+    "disk corrupted",
+    "draw shared",
+    "elected leader rolled back",
+    "files set aside",
+    "message duplicated",
+    "partial opening tried",
+    "process failure: OSError",
+    "process failure: SimulatedCrash",
+    "rebinding refused",
+    "release pinned",
+    "release read again",
+    "release redirected",
+    "request abandoned",
+    "request shared an attempt",
+    "request waiting",
+    "state transfer",
+    "total refused",
+}
+REPLAY_SCRIPT = """
+from tests.simulation.test_simulation import get_message_digests
+print(get_message_digests())
+"""
+
+
+def run_passing_seeds(seeds, preset="swarm"):
+    counters, failures = run_seeds(seeds, preset)
+    assert not failures, "\n".join(f"{failure}\n{failure.traceback}" for failure in failures)
+    return counters
+
+
+def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
+    assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
+
+
+@pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])
+def test_preset_passes_without_a_planted_bug(preset):
+    assert run_passing_seeds(range(6), preset)["release published"]
+
+
+@pytest.mark.parametrize("bug_name", PLANTED_BUGS)
+def test_planted_bug_is_detected(bug_name):
+    failure = find_detection(bug_name, range(MAX_SEARCHED_SEEDS))
+    assert failure is not None
+    run_passing_seeds([failure.seed], PLANTED_BUGS[bug_name].preset)
+
+
+def get_message_digests():
+    simulations = [
+        Simulation(seed, preset) for seed in range(3) for preset in ("swarm", "membership")
+    ]
+    for simulation in simulations:
+        simulation.run()
+    return [simulation.network.digest for simulation in simulations]
+
+
+@pytest.mark.parametrize("hash_seed", ["1", "2"])
+def test_seed_replays_every_message_in_another_process(hash_seed):
+    output = subprocess.check_output(
+        [sys.executable, "-c", REPLAY_SCRIPT],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        text=True,
+    )
+    assert output.strip() == str(get_message_digests())
