@@ -252,7 +252,7 @@ def test_slow_clients_delay_nobody(network):
 
 
 def test_one_analyst_cannot_occupy_every_worker(network):
-    """Hostile bodies are queued, some by clients that disconnect; another analyst passes them."""
+    """Another caller is answered while most of the costly bodies still wait."""
     source, token = random.Random(4), create_analyst(network)
     bodies = [encode_counts([build_nested_where(source, 50_000)] * 2 + ["?"]) for _ in range(16)]
     code_list = f"has_code(diagnoses, {', '.join(repr(f'A{index:07}') for index in range(2000))})"
