@@ -132,9 +132,8 @@ def test_guides_from_scratch(organisations):
         check_limits(organisations, client)
         check_schema_extension(organisations, client)
 
-        assert "The chain is intact on north-r1, north-r2, north-r3" in (
-            audit := run_steward("Audit", north, 0)
-        )
+        audit = run_steward("Audit", north, 0)
+        assert "The chain is intact on north-r1, north-r2, north-r3" in audit
         assert "feasibility" in audit and "feasibility" in (north / "releases.csv").read_text()
         run_steward("Audit", north, 1, HEAD=find_value(r"Head: (\S+)", audit))
 

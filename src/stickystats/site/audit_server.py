@@ -10,7 +10,7 @@ from stickystats.site.machine import SiteMachine
 from stickystats.site.methods import Offset, Request, register_method
 from stickystats.site.replica import SiteReplica
 
-# A page ends at whichever limit it reaches first, so it holds the event loop for about 1 ms.
+# A page ends at whichever limit it reaches first, which bounds its time on the event loop.
 PAGE_EVENT_COUNT = 256
 PAGE_SIZE_BYTES = 256 << 10
 

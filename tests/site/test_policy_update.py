@@ -1,0 +1,74 @@
+"""`site policy` on real processes."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support.ages import assert_refused, get_counts, get_settled_budgets
+from tests.support.network import run_command
+
+
+def run_policy(network, *options, check=True):
+    directory = network.directory / "site-01"
+    arguments = ("site", "policy", directory, "--dataset", "people", "--json", *options)
+    result = run_command(*arguments, check=check)
+    return json.loads(result.stdout) if check else result
+
+
+def request_count(network, epsilon, where="TRUE"):
+    return network.request_release([{"kind": "count", "where": where, "epsilon": epsilon}])
+
+
+def assert_policy_refuses(response, detail):
+    assert_refused(response, "site_policy", ["site-01"])
+    assert detail in response.json()["detail"]
+
+
+def test_concurrent_changes_all_apply_and_each_limit_is_enforced(network):
+    saved = request_count(network, "100")
+    changes = [
+        ("--statistic-cap", "epsilon=150.0"),
+        ("--period-cap", "epsilon=350"),
+        ("--period-days", "7"),
+        ("--forbid", "AGE"),
+        ("--pause",),
+    ]
+    with ThreadPoolExecutor(len(changes)) as executor:
+        list(executor.map(lambda options: run_policy(network, *options), changes))
+    network.kill_node(network.get_leader("site-01"))
+    assert run_policy(network) == {
+        "unit": "epsilon",
+        "is_paused": True,
+        "statistic_cap": "150",
+        "period_cap": "350",
+        "period_days": 7,
+        "forbidden_columns": ["age"],
+        "period_spending": "100",
+    }
+    assert_policy_refuses(request_count(network, "101"), "paused")
+    assert request_count(network, "100").body == saved.body
+
+    run_policy(network, "--resume")
+    assert_policy_refuses(request_count(network, "151"), "cap of 150 per statistic")
+    assert_policy_refuses(request_count(network, "101", "age < 5"), "forbids column age")
+    assert request_count(network, "150").status == 200
+    assert_policy_refuses(request_count(network, "101"), "per 7 days has 100 left")
+    assert {budget["charged"] for budget in get_settled_budgets(network).values()} == {"250"}
+
+    policy = run_policy(network, "--period-cap", "none", "--allow", "age")
+    assert (policy["statistic_cap"], policy["period_cap"]) == ("150", None)
+    assert get_counts(request_count(network, "101", "age < 5"))["site-01"] == ("s1", 5)
+
+
+def test_invalid_change_names_the_cause_and_applies_no_part(network):
+    policy = run_policy(network)
+    for options, message in [
+        (("--forbid", "agee"), "unknown column 'agee'"),
+        (("--forbid", "id"), "is the key"),
+        (("--forbid", "age", "--allow", "Age"), "both forbidden and allowed"),
+        (("--statistic-cap", "rho=1"), "must be epsilon=AMOUNT"),
+        (("--period-cap", "epsilon=-1"), "not a non-negative decimal"),
+        (("--period-days", "367"), "1 to 366 days, got 367"),
+    ]:
+        result = run_policy(network, "--pause", *options, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert run_policy(network) == policy
