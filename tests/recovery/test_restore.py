@@ -2,9 +2,12 @@ import pytest
 
 from stickystats.coordinator import history
 from stickystats.protocol.messages import Policy
+from stickystats.runtime.rpc import RpcError
 from stickystats.site import commands
+from stickystats.site.reconciliation import compare_ledgers
+from stickystats.site.restore import RestorePlan
 from stickystats.site.steward import StewardClient
-from tests.support import ages
+from tests.support import ages, organisations
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import (
     roll_back_group,
@@ -55,7 +58,7 @@ def test_rolled_back_site_stops_until_its_steward_restores_it(network):
     restore = run_command("site", "restore", site_directory, "--yes")
     assert "publish its current snapshot again" in restore.stdout
     assert ages.get_settled_budgets(network) == budgets
-    with pytest.raises(Exception, match="bound to other rows"):
+    with pytest.raises(RpcError, match="bound to other rows"):
         ages.publish_rows(network, "site-01", "s2", 16)
     ages.publish_rows(network, "site-01", "s2", 15)
     assert ages.request_new_counts(network) == {"site-01": ("s2", 15), "site-02": ("s1", 20)}
@@ -100,3 +103,68 @@ def test_open_attempt_keeps_its_restored_charge_when_it_is_refused(network):
     assert budgets["site-01"]["charged"] == str(charged + int(statistic["epsilon"]))
     assert budgets["site-02"]["charged"] == str(charged)
     run_command("cluster", "reconcile", network.directory)
+
+
+def test_site_that_joined_later_gets_its_dataset_and_roster_back(network):
+    organisations.add_site(network, "site-03")
+    organisations.get_operator(network).change_roster("people", ["site-03"])
+    network.sites.append("site-03")
+    for site in network.sites:
+        organisations.approve_all(network.directory / site, "epsilon=5000000")
+    ages.publish_rows(network, "site-03", "s1", 30)
+    wait_until(lambda: "site-03" in ages.request_new_counts(network))
+    budgets = ages.get_settled_budgets(network)
+    network.wipe_node("site-03-r1")
+    network.start_all()
+    restore = run_command("site", "restore", network.directory / "site-03", "--yes").stdout
+    assert "join the dataset, with a budget of epsilon 5000000" in restore
+    assert "of site-01, site-02, site-03" in restore
+    assert ages.get_settled_budgets(network) == budgets
+    ages.publish_rows(network, "site-03", "s1", 30)
+    assert ages.request_new_counts(network)["site-03"] == ("s1", 30)
+    run_command("cluster", "reconcile", network.directory)
+
+
+def test_second_rollback_during_a_restore_leaves_the_site_stopped(network):
+    older_disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    newer_disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    budgets = ages.get_settled_budgets(network)
+    roll_back_group(network, newer_disks)
+    with StewardClient(network.directory / "site-01") as client, compare_ledgers(client) as result:
+        plan = RestorePlan(result)
+        roll_back_group(network, older_disks)
+        with pytest.raises(RpcError, match="rolled back again"):
+            plan.apply(client)
+    wait_until_stopped(network, "site-01")
+    run_command("site", "restore", network.directory / "site-01", "--yes")
+    assert ages.get_settled_budgets(network) == budgets
+
+
+def test_repaired_coordinator_notices_a_later_rollback_of_the_site(network):
+    coordinator_disks = save_group(network, "coordinator")
+    site_disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    budgets = ages.get_settled_budgets(network)
+    roll_back_group(network, coordinator_disks)
+    run_command("cluster", "reconcile", network.directory, "--repair")
+    roll_back_group(network, site_disks)
+    wait_until_stopped(network, "site-01")
+    run_command("site", "restore", network.directory / "site-01", "--yes")
+    assert ages.get_settled_budgets(network) == budgets
+
+
+def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
+    disks = save_group(network, "coordinator")
+    statistic = ages.create_new_count()
+    document = network.request_release([statistic]).body
+    budgets = ages.get_settled_budgets(network)
+    network.kill_node(*network.get_names("site-02"))
+    roll_back_group(network, disks)
+    release_id = wait_until(lambda: network.request_release([statistic], 0).json().get("id"))
+    run_command("cluster", "reconcile", network.directory / "site-01", "--repair")
+    assert network.get_coordinator_budgets()["site-01"] == budgets["site-01"]
+    network.start_all()
+    assert network.get_release(release_id).body == document
+    assert ages.get_settled_budgets(network) == budgets

@@ -160,7 +160,7 @@ class Network:
         """Kill the node and empty its data directory. It stays down."""
         self.kill_node(name)
         shutil.rmtree(self.get_data_directory(name))
-        self.get_data_directory(name).mkdir()
+        self.get_data_directory(name).mkdir(mode=0o700)
 
     def save_disk(self, name):
         """Copy the data directory of a stopped or paused node, for `restore_disk`."""

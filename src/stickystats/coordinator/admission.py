@@ -148,6 +148,7 @@ class Admission:
         costs = dict(zip(entry.definitions, map(parse_amount, entry.costs), strict=True))
         if site not in dataset.accounts:
             raise ValueError(f"{site} has no budget of {entry.dataset!r}")
+        self._registry.record_position(site, entry.position)
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)

@@ -115,6 +115,7 @@ class RecordSiteCharges(Message, frozen=True, tag=16):
     snapshot: str
     definitions: tuple[bytes, ...]
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+    position: Position
 
 
 Command = (

@@ -255,7 +255,7 @@ class Coordinator:
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1
-            if command := create_charge_command(self.machine, link.name, query.missing):
+            if command := create_charge_command(self.machine, link.name, query):
                 self.submit(command, lambda _: answer_query())
             else:
                 self._group.request_read(answer_query)

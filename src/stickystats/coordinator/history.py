@@ -55,17 +55,20 @@ def read_history(
 
 
 def create_charge_command(
-    machine: CoordinatorMachine, site: str, report: ChargedStatistics | None
+    machine: CoordinatorMachine, site: str, query: HistoryQuery
 ) -> RecordSiteCharges | None:
     """Return `None` for an invalid report. A site changes only its own account, at true costs."""
-    if report is None or report.dataset not in machine.state.datasets:
+    report, position = query.missing, query.position
+    if report is None or position is None or report.dataset not in machine.state.datasets:
         return None
     unit = machine.state.datasets[report.dataset].unit
     try:
         costs = tuple(get_definition_cost(definition, unit) for definition in report.definitions)
     except InvalidRequest:
         return None
-    return RecordSiteCharges(site, report.dataset, report.snapshot, report.definitions, costs)
+    return RecordSiteCharges(
+        site, report.dataset, report.snapshot, report.definitions, costs, position
+    )
 
 
 def _create_offer(

@@ -201,6 +201,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     cursor: Number
     # The site's own charges that the coordinator lacks, and is to record.
     missing: ChargedStatistics | None = None
+    position: Position | None = None  # With `missing`: a later rollback must not lose it unnoticed.
 
 
 class HistoryPage(Message, frozen=True, tag=16):

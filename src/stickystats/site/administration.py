@@ -233,6 +233,12 @@ class Administration:
         for name, view in command.datasets.items():
             if self.get_dataset(name).lineage != view.lineage:
                 raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
+        for name, amount in command.expected_charged.items():
+            if (charged := self.get_dataset(name).charged) < parse_amount(amount):
+                raise ValueError(
+                    f"{name!r} has charged {format_amount(charged)}, expected {amount}; "
+                    "the ledger was rolled back again, so repeat the restore"
+                )
         for name, view in command.datasets.items():
             self._restore_view(state.datasets[name], view)
             state.datasets[name].restored_attempts = list(command.open_attempts.get(name, ()))

@@ -75,6 +75,8 @@ class Resume(Message, frozen=True, tag=9):
     datasets: dict[str, DatasetView]
     # By dataset: the open attempts whose draws were restored as charged.
     open_attempts: dict[str, list[int]] = msgspec.field(default_factory=dict)
+    # By dataset. A second rollback, during the restore, must not resume with fewer charges.
+    expected_charged: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):

@@ -5,7 +5,7 @@ import secrets
 
 import msgspec
 
-from stickystats.privacy.amounts import Unit
+from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.messages import (
     ChargedStatistics,
     DatasetView,
@@ -32,6 +32,7 @@ class LocalState(msgspec.Struct):
     views: dict[str, DatasetView]
     schemas: dict[str, tuple[bytes, ...]]
     units: dict[str, Unit]
+    charged: dict[str, str]
     is_store_bound: dict[str, bool]  # By dataset: whether the current snapshot has a fingerprint.
 
 
@@ -63,6 +64,7 @@ class HistoryServer:
             {name: dataset.get_view() for name, dataset in datasets.items()},
             {name: dataset.schemas for name, dataset in datasets.items()},
             {name: dataset.unit for name, dataset in datasets.items()},
+            {name: format_amount(dataset.charged) for name, dataset in datasets.items()},
             {
                 name: bool(dataset.snapshots[dataset.current_snapshot].fingerprint)
                 for name, dataset in datasets.items()
@@ -70,10 +72,23 @@ class HistoryServer:
             },
         )
 
+    def _get_checked_position(self) -> Position:
+        """After a rollback, a new position could replace the coordinator's evidence of it."""
+        machine, reporter = self._replica.machine, self._replica.wake_participant().reporter
+        if reporter is None or reporter.acknowledgement is None:
+            raise NotLeader("the coordinator has not acknowledged this leader")
+        known = reporter.acknowledgement.position
+        if not machine.is_serving or (known is not None and machine.audit.is_missing(known)):
+            raise ValueError(ROLLBACK_MESSAGE)
+        return machine.audit.get_position()
+
     async def _read_history(self, request: ReadHistory) -> HistoryPage:
         if not self._replica.is_leader:
             raise NotLeader
-        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor, request.missing)
+        position = None if request.missing is None else self._get_checked_position()
+        query = HistoryQuery(
+            secrets.randbits(62), request.section, request.cursor, request.missing, position
+        )
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
         try:

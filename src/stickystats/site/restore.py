@@ -65,11 +65,20 @@ class RestorePlan:
             event_number = client.submit_command(command)
         if self._position is not None:
             attempts = self._comparison.open_attempts
-            resume = commands.Resume(self._position, self._views, attempts)
+            resume = commands.Resume(self._position, self._views, attempts, self._sum_charges())
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
         is_store_bound = client.call_leader(GetLocalState()).is_store_bound
         return [name for name, is_bound in is_store_bound.items() if not is_bound]
+
+    def _sum_charges(self) -> dict[str, str]:
+        """Return what each dataset has charged once the restore is complete."""
+        charged = self._comparison.local.charged
+        missing = self._comparison.sum_differences("coordinator", "open")
+        return {
+            name: format_amount(parse_amount(charged.get(name, "0")) + missing.get(name, (0, 0))[1])
+            for name in self._views
+        }
 
     def _create_charge_commands(self) -> Iterator[commands.RestoreCharges]:
         # While the site serves, an open attempt that it has not charged is merely in flight.

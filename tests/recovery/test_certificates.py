@@ -1,0 +1,95 @@
+import shutil
+from datetime import timedelta
+
+import pytest
+
+from stickystats.cluster.groups import read_authority, write_credentials
+from stickystats.runtime.certificates import create_authority, issue_certificate
+from stickystats.runtime.revocations import RevocationStore, create_revocation_list
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.recovery import start_ages_network
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    return start_ages_network(create_network, tmp_path, site_count=1)
+
+
+def has_logged(network, name, text):
+    return any(text in line for line in network.read_log(name))
+
+
+@pytest.mark.parametrize(
+    ("holder", "observers"),
+    [
+        ("site-01-r1", ["site-01-r2", "site-01-r3", "coordinator-r1", "coordinator-r3"]),
+        ("coordinator-r1", ["coordinator-r2", "site-01-r1", "site-01-r3"]),
+    ],
+)
+def test_revoked_certificate_is_refused_by_both_groups(network, holder, observers):
+    config = network.nodes[holder].config
+    group_directory = network.directory / config.group
+    old_files = {path: path.read_bytes() for path in (config.certificate_file, config.key_file)}
+    network.stop_node(holder, observers[-1])
+    run_command("certificates", "renew", group_directory)
+    result = run_command("certificates", "revoke", group_directory, holder)
+    assert f"{holder} did not confirm" in result.stderr
+    new_files = {path: path.read_bytes() for path in old_files}
+    network.start_node(observers[-1])
+    wait_until(lambda: has_logged(network, observers[-1], "updated a revocation list"))
+
+    for path, content in old_files.items():
+        path.write_bytes(content)
+    # No command reaches a replica with a revoked certificate, so `up` times out.
+    arguments = ("cluster", "up", network.directory, "--node", holder, "--timeout", "0.1")
+    assert run_command(*arguments, check=False).returncode == 1
+    wait_until(lambda: all(has_logged(network, name, "is revoked") for name in observers))
+    assert ages.request_new_counts(network, node="coordinator-r2") == {"site-01": ("s1", 10)}
+
+    network.stop_node(holder)
+    for path, content in new_files.items():
+        path.write_bytes(content)
+    network.start_all()
+
+
+def test_revoked_admin_certificate_stays_refused_after_a_restart(network, tmp_path):
+    site_directory, copy = network.directory / "site-01", tmp_path / "copy"
+    shutil.copytree(site_directory, copy, ignore=shutil.ignore_patterns("data"))
+    arguments = ("--dataset", "people", "--timeout", "1")
+    run_command("site", "budget", copy, *arguments)
+    run_command("certificates", "revoke", site_directory, "admin")
+    (site_directory / "site-01.crl").unlink()  # As on a machine that only runs a replica.
+    run_command("cluster", "restart", site_directory)
+    assert run_command("site", "budget", copy, *arguments, check=False).returncode == 1
+    run_command("site", "budget", site_directory, *arguments)
+
+
+def test_restart_refuses_a_broken_key_and_status_shows_a_near_expiry(network):
+    site_directory, config = network.directory / "site-01", network.nodes["site-01-r1"].config
+    arguments = ("cluster", "restart", site_directory, "--node", "site-01-r1")
+    config.key_file.write_text("not a key")
+    assert "was not restarted" in run_command(*arguments, check=False).stderr
+    authority, lifetime = read_authority(site_directory), timedelta(days=5)
+    credentials = issue_certificate(authority, "site-01", "site-01-r1", lifetime=lifetime)
+    write_credentials(credentials, config.certificate_file, config.key_file)
+    run_command(*arguments)
+    status = run_command("cluster", "status", site_directory).stdout
+    assert "site-01-r1: the replica certificate is valid until" in status
+    assert "site-01-r2: the" not in status
+
+
+def test_store_accepts_only_a_newer_list_from_the_group_authority(tmp_path):
+    authority, store = create_authority("site-01"), RevocationStore(tmp_path)
+
+    def update_list(signer, number, serials):
+        pem = create_revocation_list(*signer, number, serials)
+        return store.update_list("site-01", pem, authority.certificate)
+
+    assert update_list(authority, 2, [7, 8])
+    assert not update_list(authority, 1, [7])
+    with pytest.raises(ValueError, match="not signed"):
+        update_list(create_authority("site-01"), 3, [])
+    with pytest.raises(ValueError):
+        store.update_list("site-01", b"not a list", authority.certificate)
+    assert RevocationStore(tmp_path).get_serials("site-01") == {7, 8}
