@@ -18,6 +18,7 @@ from stickystats.site.audit_report import merge_events
 from stickystats.site.audit_server import PAGE_EVENT_COUNT, AuditHead, ReadAudit
 from tests.support import ages
 from tests.support.network import run_command, wait_until
+from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
 
 HOSTILE_PURPOSE = '=HYPERLINK("x")\x1b[2J\x9b\u202e\r\n@cell'
 EVENTS = [
@@ -158,3 +159,16 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
     network.start_all()
     result = run_audit(network, "--verify", check=False)
     assert result.returncode == 1 and f"{name}: event 3 was altered" in result.stderr
+
+
+def test_rollback_fails_verification_until_the_ledger_is_restored(network):
+    disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    charged = ages.get_settled_budgets(network)["site-01"]["charged"]
+    roll_back_group(network, disks)
+    wait_until_stopped(network, "site-01")
+    result = run_audit(network, "--verify", check=False)
+    assert result.returncode == 1 and "the position that the coordinator holds" in result.stderr
+    run_command("site", "restore", network.directory / "site-01", "--yes")
+    assert f"equal the ledger's: {charged}." in run_audit(network, "--verify").stdout
+    assert [record["cost"] for record in read_audit(network) if record["cost"] != "0"] == [charged]
