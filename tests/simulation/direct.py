@@ -1,4 +1,4 @@
-"""Production applications on an in-memory log that commits at once, for tests that send messages."""
+"""Production applications on an in-memory log that commits at once, driven by test messages."""
 
 from decimal import Decimal
 

@@ -1,4 +1,4 @@
-"""Hypothesis strategies for wire messages, derived from their types so that new ones are covered."""
+"""Hypothesis strategies for wire messages, derived from their types to cover new ones too."""
 
 from hypothesis import strategies as st
 from msgspec import inspect

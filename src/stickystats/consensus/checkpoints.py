@@ -65,7 +65,10 @@ class Checkpoints:
         if message.term != self._raft.term:
             return
         if isinstance(message, ChunkRequest):
-            self._requests[sender] = message
+            # Only the boot that leads this term answers. A later boot may have an older disk, and
+            # would end the transfer with a checkpoint that predates the rows already sent.
+            if self._raft.leader:
+                self._requests[sender] = message
         elif self._download and self._download.request_id == message.request_id:
             self._download.chunk = message
 

@@ -1,0 +1,63 @@
+"""Bugs that the simulator found, as scenarios that do not depend on a seed's timing."""
+
+from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
+from stickystats.coordinator.state import Request
+from stickystats.protocol import messages
+from stickystats.site.commands import SetBudget, SetPolicy
+from tests.simulation.direct import HonestCoordinator
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from tests.support.raft_cluster import start_group
+
+FIRST, SECOND = PROBE_QUERIES[:2]
+
+
+def test_restarted_leader_does_not_continue_a_state_transfer_of_its_term():
+    cluster, senders = start_group(), []
+    cluster.commit(b"x")
+    cluster.run_for(4000)
+    request = encode_message(ChunkRequest(cluster.nodes["a"].raft.term, b"id", 0))
+
+    def record_chunk(sender, recipient, message):
+        if isinstance(message, Chunk):
+            senders.append(sender)
+        return False
+
+    cluster.filter_message = record_chunk
+    cluster.deliver("b", "a", request)
+    cluster.run_for(20)
+    assert senders == ["a"]
+    cluster.restart("a")
+    cluster.deliver("b", "a", request)
+    cluster.run_for(20)
+    assert senders == ["a"]
+
+
+def test_request_that_shares_a_draw_waits_while_more_is_reserved_than_remains():
+    coordinator = HonestCoordinator()
+    coordinator.admit_request(FIRST)
+    coordinator.admit_request(SECOND)
+    coordinator.sites["site-a"].submit(SetBudget(DATASET, "epsilon", "0.1"))
+    coordinator.sites["site-a"].application.reporter.request_status()
+    coordinator.exchange_messages()
+    release_id = coordinator.admit_request(SECOND, SECOND).release_id
+    request = coordinator.application.machine.get_release(release_id)
+    assert isinstance(request, Request) and request.attempt == 0
+
+
+def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
+    coordinator = HonestCoordinator()
+    coordinator.sites["site-b"].submit(SetPolicy(DATASET, messages.Policy(is_paused=True)))
+    release_id = coordinator.admit_request(FIRST).release_id
+    coordinator.restart()  # A new leader cannot know whether its predecessor sent a commit.
+    coordinator.exchange_messages(1000, "site-c")
+    coordinator.receive("site-c", messages.Status(1, True, 0, None))
+    coordinator.exchange_messages(0, "site-c")
+    request = coordinator.application.machine.get_release(release_id)
+    position = messages.Position(0, bytes(32), bytes(32))
+    coordinator.receive(
+        "site-c", messages.Replies(position, [messages.Vote(request.attempt, None)])
+    )
+    coordinator.exchange_messages(0, "site-c")
+    driver = coordinator.application.driver
+    assert not driver.may_be_committed(request, "site-a")
+    assert driver.may_be_committed(request, "site-c")
