@@ -6,6 +6,8 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import DatasetView, Position, Refusal
 from stickystats.protocol.roster import Member
 
+MAX_DETAIL_LENGTH = 4000
+
 
 class Outcome(msgspec.Struct, frozen=True):
     """The result of a command. An admitted or already saved release has a `release_id`."""
@@ -110,4 +112,5 @@ class Refused(Exception):
 
     def __init__(self, code: str, detail: str, sites: tuple[str, ...] = ()) -> None:
         super().__init__(detail)
-        self.refusal = Refusal(code, detail, sites)
+        # A refusal is replicated, and a longer detail would make its checkpoint undecodable.
+        self.refusal = Refusal(code, detail[:MAX_DETAIL_LENGTH], sites)

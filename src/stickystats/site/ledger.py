@@ -128,6 +128,7 @@ class Ledger:
             entry.snapshot,
             tuple(draw.draw_id for draw in entry.draws),
             refusal,
+            any(map(dataset.is_attempt_charged, entry.supersedes)),
         )
         self._audit.append(
             AuditEvent(

@@ -15,7 +15,7 @@ from stickystats.query.identity import (
     get_release_id,
     get_statistic_id,
 )
-from stickystats.query.request import MAX_CELLS, MAX_STATISTICS
+from stickystats.query.limits import MAX_CELLS, MAX_REQUEST_DEFINITION_BYTES, MAX_STATISTICS
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic, check_statistic, decode_statistic, get_columns
 from stickystats.site.commands import PrepareAttempt, RequestedDraw
@@ -91,6 +91,8 @@ def _decode_statistics(
         raise InvalidRequest(f"the steward has not approved schema version {schema_version}")
     if not 1 <= len(definitions) <= MAX_STATISTICS:
         raise InvalidRequest(f"a release has 1 to {MAX_STATISTICS} statistics")
+    if sum(map(len, definitions)) > MAX_REQUEST_DEFINITION_BYTES:
+        raise InvalidRequest(f"definitions exceed {MAX_REQUEST_DEFINITION_BYTES} bytes in all")
     statistics = [decode_statistic(definition) for definition in definitions]
     if sum(statistic.cell_count for statistic in statistics) > MAX_CELLS:
         raise InvalidRequest(f"a release has at most {MAX_CELLS} cells")
