@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -83,9 +84,13 @@ async def serve_application(
             auto_decompress=False,
         )
 
-    server = await loop.create_server(
-        create_handler, host, port, ssl=tls_context, backlog=LISTEN_BACKLOG
-    )
+    try:
+        server = await loop.create_server(
+            create_handler, host, port, ssl=tls_context, backlog=LISTEN_BACKLOG
+        )
+    except OSError as error:
+        reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+        raise ConfigError(f"cannot listen on {config.api_address}: {reason}") from error
     try:
         yield
     finally:
