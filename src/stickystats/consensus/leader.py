@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
+from stickystats.consensus.fanout import Fanout
 from stickystats.consensus.messages import (
     Acknowledgement,
     Append,
@@ -44,6 +45,7 @@ class Leader:
     def __init__(self, raft: "Raft") -> None:
         self._raft = raft
         self.progress = {name: Progress(raft.log.last_index) for name in raft.peer_names}
+        self._fanout = Fanout(raft, self.progress)
         # Entries of earlier terms commit only under an entry of this term.
         raft.log.append(Entry(raft.term, raft.boot))
         self.first_index = raft.log.last_index
@@ -58,7 +60,7 @@ class Leader:
         self._is_successor_notified = False
 
     def get_deadline_ms(self) -> float:
-        return self._heartbeat_deadline_ms
+        return min(self._heartbeat_deadline_ms, self._fanout.deadline_ms)
 
     def request_round(self) -> None:
         self._is_round_due = True
@@ -140,11 +142,16 @@ class Leader:
         raft = self._raft
         if not self._reads or raft.commit_index < self.first_index:
             return []
-        return [
+        replies = [
             (requester, ReadReply(raft.term, self._reads.pop(requester)[0], raft.commit_index))
             for requester, read in list(self._reads.items())
             if self._is_round_confirmed(read.round_number, requester)
         ]
+        for requester, _ in replies:
+            progress = self.progress.get(requester)
+            if progress and progress.sent_index < raft.commit_index:
+                progress.awaited_index = max(progress.awaited_index, raft.commit_index)
+        return replies
 
     def _is_round_confirmed(self, round_number: int, requester: str | None = None) -> bool:
         voters = {self._raft.name: self._raft.is_trusted}
@@ -195,8 +202,12 @@ class Leader:
             self._is_round_due = False
             self._round_number += 1
             self._heartbeat_deadline_ms = raft.now_ms + raft.settings.heartbeat_interval_ms
+        deferred_names = (
+            () if raft.settings.broadcasts_commit else self._fanout.select_deferred_names()
+        )
         for name, progress in self.progress.items():
-            self._replicate(name, progress)
+            if name not in deferred_names or self._is_update_due(progress):
+                self._replicate(name, progress)
         if (
             self.successor is not None
             and not self._is_successor_notified
@@ -204,6 +215,24 @@ class Leader:
         ):
             self._is_successor_notified = True
             raft.outbox.append((self.successor, TimeoutNow(raft.term)))
+
+    def _is_update_due(self, progress: Progress) -> bool:
+        """Return whether a follower that a commit does not need gets its entries anyway."""
+        log, settings = self._raft.log, self._raft.settings
+        return (
+            self._is_commit_due(progress)
+            or self.successor is not None
+            or progress.sent_index < log.base_index
+            or log.get_size_bytes(progress.sent_index, log.last_index) >= settings.max_append_bytes
+        )
+
+    def _is_commit_due(self, progress: Progress) -> bool:
+        """A follower that serves no client applies entries in batches, off the commit path."""
+        return (
+            progress.sent_round_number < self._round_number
+            or progress.sent_commit_index < progress.awaited_index
+            or self._raft.settings.broadcasts_commit
+        )
 
     def _replicate(self, name: str, progress: Progress) -> None:
         raft = self._raft
@@ -218,12 +247,11 @@ class Leader:
         ):
             entries = log.get_entries(progress.sent_index, settings.max_append_bytes)
             self._send_append(name, progress, entries)
-        is_commit_due = (
+        if progress.sent_round_number < self._round_number or (
             progress.sent_commit_index < raft.commit_index
             and not progress.is_probing
-            and (settings.broadcasts_commit or progress.sent_commit_index < progress.awaited_index)
-        )
-        if is_commit_due or progress.sent_round_number < self._round_number:
+            and self._is_commit_due(progress)
+        ):
             self._send_append(name, progress, [])
 
     def _get_in_flight_bytes(self, progress: Progress) -> int:
@@ -234,16 +262,17 @@ class Leader:
     def _send_append(self, name: str, progress: Progress, entries: list[Entry]) -> None:
         raft = self._raft
         index = progress.sent_index
+        if self._is_commit_due(progress):
+            progress.sent_commit_index = raft.commit_index
         message = Append(
             raft.term,
             index,
             raft.log.get_term(index),
             entries,
-            raft.commit_index,
+            progress.sent_commit_index,
             self._round_number,
             index == raft.log.base_index,
         )
         raft.outbox.append((name, message))
         progress.sent_index += len(entries)
-        progress.sent_commit_index = raft.commit_index
         progress.sent_round_number = self._round_number

@@ -15,8 +15,11 @@ class Settings:
     # A timer that fires this late shows that the local process was stalled.
     stall_threshold_ms: float = 30
     # True: followers learn each commit index at once, for one more message per follower and batch.
-    # False: they learn it with the next append, unless they wait on a read or on a proposal.
+    # False: they learn it with the next heartbeat, unless they wait on a read or on a proposal,
+    # and so do the entries themselves for the followers that a quorum does not need.
     broadcasts_commit: bool = True
+    # Entries that are still uncommitted after this long go to every follower.
+    fanout_timeout_ms: float = 10
     max_append_bytes: int = MIB
     max_in_flight_bytes: int = 8 * MIB
     max_pending_proposal_bytes: int = 64 * MIB

@@ -32,6 +32,7 @@ A = TypeVar("A", bound=Application)
 
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
+TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
 
 
@@ -206,11 +207,14 @@ class Host(Generic[A]):
         self._set_timer(self._replica.get_deadline_ms())
 
     def _set_timer(self, deadline_ms: float) -> None:
-        """A timer that is early is left to fire, which is cheaper than moving it every batch."""
-        delay_ms = deadline_ms - get_monotonic_ms()
+        """Move an early timer only if it is about to fire: a wake-up costs more than a move."""
+        now_ms = get_monotonic_ms()
+        delay_ms = deadline_ms - now_ms
         if delay_ms <= 0 or self._has_unflushed_input:
             self._loop.call_soon(self.wake)
-        elif deadline_ms < self._timer_deadline_ms:
+        elif deadline_ms < self._timer_deadline_ms or (
+            self._timer_deadline_ms < min(deadline_ms, now_ms + TIMER_HORIZON_MS)
+        ):
             if self._timer:
                 self._timer.cancel()
             self._timer_deadline_ms = deadline_ms
