@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from math import inf
-from random import SystemRandom
+from random import Random
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -32,6 +32,10 @@ A = TypeVar("A", bound=Application)
 
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
+# A site replica syncs its log on the loop, which saves two thread switches per batch. After a sync
+# that took longer than this, it uses the log thread, so that a slow disk delays no heartbeat.
+MAX_INLINE_SYNC_MS = 50
+THREADED_SYNC_DURATION_MS = 5000
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
 
@@ -65,6 +69,8 @@ class Host(Generic[A]):
         self._has_unflushed_input = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_ms = inf
+        # A coordinator's loop also serves clients, so it never blocks.
+        self._inline_sync_start_ms = 0 if config.role == "site" else inf
         try:
             self._disk = open_disk(config, self._resources, self._report_error)
             self._replica = Replica(
@@ -74,7 +80,7 @@ class Host(Generic[A]):
                 create_application,
                 # Only a coordinator's followers answer clients from their own applied state.
                 settings=settings or Settings(broadcasts_commit=config.role == "coordinator"),
-                random=SystemRandom(),
+                random=Random(os.urandom(32)),
                 now_ms=get_monotonic_ms(),
                 overrides_quorum=overrides_quorum,
             )
@@ -198,13 +204,31 @@ class Host(Generic[A]):
         output = self._replica.flush()
         self._is_flush_scheduled = False
         for job in output.jobs:
-            self._threads[job.queue].submit_job(job)
+            if job.queue == "database":
+                self._threads[job.queue].submit_job(job)
+            elif self._replica.raft.now_ms < self._inline_sync_start_ms:
+                self._threads[job.queue].submit_job(job._replace(run=partial(self._time_sync, job)))
+            else:
+                # In the next iteration, because uvloop writes to sockets at the end of this one.
+                self._loop.call_soon(self._call_replica, self._sync_inline, job)
         for name, payload in output.replica_messages:
             self._transport.send_to_replica(name, payload)
         for peer, payload in output.peer_messages:
             self._transport.send_to_peer(peer, payload)
         self._transport.flush()
         self._set_timer(self._replica.get_deadline_ms())
+
+    def _time_sync(self, job: DiskJob) -> None:
+        start_ms = get_monotonic_ms()
+        job.run()
+        end_ms = get_monotonic_ms()
+        if end_ms - start_ms > MAX_INLINE_SYNC_MS:
+            start_ms = end_ms + THREADED_SYNC_DURATION_MS
+            self._inline_sync_start_ms = max(self._inline_sync_start_ms, start_ms)
+
+    def _sync_inline(self, job: DiskJob) -> None:
+        self._time_sync(job)
+        self._deliver_input(job.complete, None)
 
     def _set_timer(self, deadline_ms: float) -> None:
         """Move an early timer only if it is about to fire: a wake-up costs more than a move."""
