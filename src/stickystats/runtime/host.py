@@ -100,7 +100,7 @@ class Host(Generic[A]):
             transport,
             self._replica.raft.peer_names,
             lambda: self.get_state() == "leader",
-            partial(self._deliver_input, self._replica.transfer_leadership),
+            partial(self.deliver_input, self._replica.transfer_leadership),
         )
         self.application = self._replica.application
         self.group: Group = self._replica
@@ -150,7 +150,7 @@ class Host(Generic[A]):
         }
 
     def request_checkpoint(self) -> None:
-        self._deliver_input(self._replica.checkpoints.request_checkpoint)
+        self.deliver_input(self._replica.checkpoints.request_checkpoint)
 
     def wake(self) -> None:
         """Tick the clock and schedule one flush. Call this before calling into the application."""
@@ -161,18 +161,19 @@ class Host(Generic[A]):
             self._call_replica(self._replica.tick, get_monotonic_ms())
 
     def on_replica_message(self, name: str, payload: bytes) -> None:
-        self._deliver_input(self._replica.receive, name, payload)
+        self.deliver_input(self._replica.receive, name, payload)
 
     def on_replica_connection(self, name: str, is_connected: bool) -> None:
-        self._deliver_input(self._replica.set_connected, name, is_connected)
+        self.deliver_input(self._replica.set_connected, name, is_connected)
 
     def on_peer_message(self, peer: Peer, payload: bytes) -> None:
-        self._deliver_input(self.application.receive, peer, payload)
+        self.deliver_input(self.application.receive, peer, payload)
 
     def on_peer_connection(self, peer: Peer, is_connected: bool) -> None:
-        self._deliver_input(self.application.set_connected, peer, is_connected)
+        self.deliver_input(self.application.set_connected, peer, is_connected)
 
-    def _deliver_input(self, handle: Callable[..., None], *arguments: object) -> None:
+    def deliver_input(self, handle: Callable[..., None], *arguments: object) -> None:
+        """Call `handle` as an input of the replica: a flush follows, and an exception is fatal."""
         self.wake()
         self._call_replica(handle, *arguments)
 
@@ -196,7 +197,7 @@ class Host(Generic[A]):
         self._loop.call_soon_threadsafe(self._stop_with_error, error)
 
     def _report_result(self, job: DiskJob, result: object) -> None:
-        self._loop.call_soon_threadsafe(self._deliver_input, job.complete, result)
+        self._loop.call_soon_threadsafe(self.deliver_input, job.complete, result)
 
     def _flush(self) -> None:
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.
@@ -228,7 +229,7 @@ class Host(Generic[A]):
 
     def _sync_inline(self, job: DiskJob) -> None:
         self._time_sync(job)
-        self._deliver_input(job.complete, None)
+        self.deliver_input(job.complete, None)
 
     def _set_timer(self, deadline_ms: float) -> None:
         """Move an early timer only if it is about to fire: a wake-up costs more than a move."""
@@ -255,7 +256,7 @@ class Host(Generic[A]):
         raft = self._replica.raft
         if raft.leader is None:
             return True
-        self._deliver_input(self._replica.transfer_leadership)
+        self.deliver_input(self._replica.transfer_leadership)
         if raft.leader.successor is None:
             return False
         deadline_s = self._loop.time() + HANDOVER_TIMEOUT_S

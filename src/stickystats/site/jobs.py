@@ -7,6 +7,10 @@ from stickystats.query.statistic import Statistic
 from stickystats.site.commands import PrepareAttempt
 from stickystats.store.sources import SourceFile
 
+# Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
+# not scan; "store_lost" if no replica has one.
+DrawValues = list[bytes] | Literal["retry", "store_lost"]
+
 
 @dataclass(slots=True, eq=False)
 class DrawJob:
@@ -27,6 +31,4 @@ class DrawJob:
 class DrawResult:
     # As `SourceMonitor.check`: `None` if this replica cannot tell. If `True`, skip the scan.
     is_drifted: bool | None
-    # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or
-    # did not scan; "store_lost" if no replica has one.
-    values: list[bytes] | Literal["retry", "store_lost"]
+    values: DrawValues

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from stickystats.runtime.host import Host
 from stickystats.runtime.rpc import NotLeader
+from stickystats.site.jobs import DrawJob, DrawResult
 from stickystats.site.machine import SiteMachine
 from stickystats.site.participant import Participant
 
@@ -30,6 +31,13 @@ class SiteReplica:
         """Return the participant for calls that propose or send, with a flush scheduled."""
         self._host.wake()
         return self._host.application
+
+    def is_job_needed(self, job: DrawJob) -> bool:
+        """Valid on any thread."""
+        return self._host.application.is_job_needed(job)
+
+    def finish_job(self, job: DrawJob, result: DrawResult) -> None:
+        self._host.deliver_input(self._host.application.finish_job, job, result)
 
     def transfer_leadership(self) -> None:
         self._host.wake()

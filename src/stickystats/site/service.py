@@ -3,7 +3,6 @@
 import asyncio
 import os
 import time
-from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import partial
 
 from stickystats.consensus.interface import Group
@@ -21,35 +20,36 @@ from stickystats.site.jobs import DrawJob
 from stickystats.site.participant import Participant
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica
+from stickystats.site.scheduler import Scheduler
 from stickystats.site.steward_server import StewardServer
 from stickystats.site.stores import StoreDirectory
 from stickystats.site.uploads import UploadReceiver
 from stickystats.site.workers import DrawWorkers
 
-# At least two, so that one heavy scan does not delay every light one. Threads start on demand.
-DRAW_THREAD_COUNT = max(2, min(8, os.cpu_count() or 1))
+LIGHT_SLOT_COUNT = max(2, min(8, os.cpu_count() or 1))
+HEAVY_SLOT_COUNT = max(1, LIGHT_SLOT_COUNT // 4)
 
 
 async def run_site(config: NodeConfig, lifecycle: Lifecycle) -> None:
     """Run one site replica until cancelled. An exception in any of its tasks ends it."""
     transport = Transport(config)
-    executor = ThreadPoolExecutor(DRAW_THREAD_COUNT, "draw")
+    scheduler = Scheduler(LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT)
     try:
         async with asyncio.TaskGroup() as task_group:
             # A cancellation reaches the host first, so jobs run while it hands over leadership.
-            await _start_services(config, lifecycle, transport, executor, task_group).run()
+            await _start_services(config, lifecycle, transport, scheduler, task_group).run()
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from errors.exceptions[0].__cause__
     finally:
         transport.close()
-        executor.shutdown(wait=False, cancel_futures=True)
+        scheduler.close()
 
 
 def _start_services(
     config: NodeConfig,
     lifecycle: Lifecycle,
     transport: Transport,
-    executor: Executor,
+    scheduler: Scheduler,
     task_group: asyncio.TaskGroup,
 ) -> Host[Participant]:
     keys = _load_keys(config)
@@ -57,7 +57,7 @@ def _start_services(
     host_name, _ = parse_address(config.peers[config.name])
 
     def start_job(job: DrawJob) -> None:
-        task_group.create_task(workers.run_job(job, host.application.is_job_needed))
+        workers.start_job(job)
 
     def create_participant(group: Group) -> Participant:
         return Participant(
@@ -81,7 +81,9 @@ def _start_services(
     uploads = UploadReceiver(replica, stores, config.data_directory)
     reconciler = StoreReconciler(replica, stores, uploads, peers, task_group)
     drift_monitor = DriftMonitor(replica)
-    workers = DrawWorkers(replica, stores, reconciler, drift_monitor, executor, keys.noise_key)
+    workers = DrawWorkers(
+        replica, stores, reconciler, drift_monitor, scheduler, task_group, keys.noise_key
+    )
     reconciler.register_methods(transport)
     AuditServer(replica).register_methods(transport)
     StewardServer(replica, reconciler, drift_monitor).register_methods(transport)

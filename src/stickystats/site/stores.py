@@ -217,7 +217,9 @@ class StoreDirectory:
                 sync_path(self._stores_directory)
 
     def _get_entry(self, directory_name: str) -> _Entry:
-        return self._entries.setdefault(directory_name, _Entry())
+        return self._entries.get(directory_name) or self._entries.setdefault(
+            directory_name, _Entry()
+        )
 
     def _get_path(self, key: StoreKey) -> Path:
         return self._stores_directory / key.directory_name

@@ -3,16 +3,21 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
-from concurrent.futures import Executor
+from functools import partial
 
 from stickystats.privacy.noise import sample_noise
+from stickystats.query.statistic import CasesAxis
 from stickystats.site.drift import DriftMonitor, SourceCheck
-from stickystats.site.jobs import DrawJob, DrawResult
+from stickystats.site.jobs import DrawJob, DrawResult, DrawValues
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica
+from stickystats.site.scheduler import Scheduler, Task
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
 from stickystats.store.snapshot import Store
+
+MAX_LIGHT_STATISTIC_COUNT = 8
+MAX_LIGHT_DEFINITION_BYTES = 8 * 2**10
+MAX_LIGHT_VALUE_COUNT = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +34,18 @@ def compute_noisy_values(store: Store, job: DrawJob, noise_key: bytes) -> list[b
     return noisy_values
 
 
+def is_heavy(job: DrawJob) -> bool:
+    """Estimate from the request alone, so that scheduling reveals nothing about the records."""
+    return (
+        len(job.statistics) > MAX_LIGHT_STATISTIC_COUNT
+        or sum([len(draw.definition) for draw in job.entry.draws]) > MAX_LIGHT_DEFINITION_BYTES
+        or sum([statistic.value_count for statistic in job.statistics]) > MAX_LIGHT_VALUE_COUNT
+        or any(isinstance(axis, CasesAxis) for item in job.statistics for axis in item.axes)
+    )
+
+
 class DrawWorkers:
-    """The participant bounds the number of jobs, and so the executor's queue."""
+    """The participant bounds the number of jobs, and so the scheduler's queues."""
 
     def __init__(
         self,
@@ -38,51 +53,53 @@ class DrawWorkers:
         stores: StoreDirectory,
         reconciler: StoreReconciler,
         drift_monitor: DriftMonitor,
-        executor: Executor,
+        scheduler: Scheduler,
+        task_group: asyncio.TaskGroup,
         noise_key: bytes,
     ) -> None:
         self._replica = replica
         self._stores = stores
         self._reconciler = reconciler
         self._drift_monitor = drift_monitor
-        self._executor = executor
+        self._scheduler = scheduler
+        self._task_group = task_group
         self._noise_key = noise_key
 
-    async def run_job(self, job: DrawJob, is_job_needed: Callable[[DrawJob], bool]) -> None:
+    def start_job(self, job: DrawJob, is_after_repair: bool = False) -> None:
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)
         check = self._drift_monitor.get_check(key.dataset, job.sources)
-        arguments = (job, key, check, time.monotonic_ns(), is_job_needed)
-        loop = asyncio.get_running_loop()
-        result = DrawResult(None, "retry")
-        try:
-            try:
-                result = await loop.run_in_executor(self._executor, self._draw, *arguments)
-            except StoreUnavailable:
-                outcome = await self._reconciler.recover_store(key)
-                if outcome == "repaired":
-                    result = await loop.run_in_executor(self._executor, self._draw, *arguments)
-                elif outcome == "lost":
-                    result.values = "store_lost"
-        except Exception:
-            # A refusal could depend on the records, so the coordinator is left to resend.
-            logger.exception("a draw job failed", extra={"attempt": job.entry.attempt})
-        result.is_drifted = check.is_drifted
-        self._replica.wake_participant().finish_job(job, result)
+
+        def complete_job(result: DrawValues | Exception) -> None:
+            if isinstance(result, StoreUnavailable) and not is_after_repair:
+                self._task_group.create_task(self._recover_store(job, key, check))
+                return
+            if isinstance(result, Exception):
+                # A refusal could depend on the records, so the coordinator is left to resend.
+                details = {"attempt": job.entry.attempt}
+                logger.error("a draw job failed", exc_info=result, extra=details)
+                result = "retry"
+            self._replica.finish_job(job, DrawResult(check.is_drifted, result))
+
+        task = Task(partial(self._draw, job, key, check, time.monotonic_ns()), complete_job)
+        self._scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
+
+    async def _recover_store(self, job: DrawJob, key: StoreKey, check: SourceCheck) -> None:
+        outcome = await self._reconciler.recover_store(key)
+        if outcome == "repaired":
+            self.start_job(job, is_after_repair=True)
+        else:
+            values: DrawValues = "store_lost" if outcome == "lost" else "retry"
+            self._replica.finish_job(job, DrawResult(check.is_drifted, values))
 
     def _draw(
-        self,
-        job: DrawJob,
-        key: StoreKey,
-        check: SourceCheck,
-        requested_at_ns: int,
-        is_job_needed: Callable[[DrawJob], bool],
-    ) -> DrawResult:
-        if not is_job_needed(job):
-            return DrawResult(None, "retry")
+        self, job: DrawJob, key: StoreKey, check: SourceCheck, requested_at_ns: int
+    ) -> DrawValues:
+        if not self._replica.is_job_needed(job):
+            return "retry"
         check.refresh(requested_at_ns)
         if check.is_drifted:
-            return DrawResult(True, "retry")
+            return "retry"
         if not job.statistics:
-            return DrawResult(check.is_drifted, [])
+            return []
         with self._stores.acquire(key) as store:
-            return DrawResult(check.is_drifted, compute_noisy_values(store, job, self._noise_key))
+            return compute_noisy_values(store, job, self._noise_key)
