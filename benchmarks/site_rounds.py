@@ -54,10 +54,11 @@ class RoundDriver:
     """The transport's listener. Each site's leader is the sender of its latest status."""
 
     def __init__(self, session: Session, nodes: list[Node]) -> None:
-        site_configs = {node.config.group: node.config for node in nodes}
-        self.transport = Transport(site_configs.pop("coordinator"))
+        configs = [node.config for node in nodes]
+        # The first carries the calls. The others only keep the sites from dialing again and again.
+        self.transports = [Transport(item) for item in configs if item.role == "coordinator"]
         self._authorities = {
-            name: config.authority_file.read_bytes() for name, config in site_configs.items()
+            item.group: item.authority_file.read_bytes() for item in configs if item.role == "site"
         }
         roster = decode_genesis(nodes[-1].config.genesis_file.read_bytes())[0].roster
         sites = session.deployment.get_sites()
@@ -71,8 +72,9 @@ class RoundDriver:
         self.open_releases: dict[int, Release] = {}
 
     async def connect_sites(self) -> None:
-        self.transport.set_site_authorities(self._authorities)
-        await self.transport.start(self)
+        for transport in self.transports:
+            transport.set_site_authorities(self._authorities)
+            await transport.start(self)
         while len(self.leaders) < self.site_count:
             await asyncio.sleep(0.1)
 
@@ -97,14 +99,14 @@ class RoundDriver:
     def _broadcast_call(self, call: messages.AnyCall) -> None:
         payload = messages.encode(messages.Calls(None, [call]))
         for peer in self.leaders.values():
-            self.transport.send_to_peer(peer, payload)
+            self.transports[0].send_to_peer(peer, payload)
 
     def on_peer_message(self, peer, payload: bytes) -> None:
         message = messages.decode_site_message(payload)
         if isinstance(message, messages.Status):
             self.leaders[peer.group] = peer
             acknowledgement = messages.Acknowledgement(None, 2**62, {}, 0, None)
-            return self.transport.send_to_peer(peer, messages.encode(acknowledgement))
+            return self.transports[0].send_to_peer(peer, messages.encode(acknowledgement))
         for reply in message.replies:
             release = self.open_releases[reply.attempt]
             if isinstance(reply, messages.Vote):
@@ -183,7 +185,8 @@ async def run_rates(session: Session, rates_per_s: list[float], duration_s: floa
         memory_mb = max(map(read_anonymous_mb, pids))
         print(format_line("after_load", {"cpu_percent": cpu_ms / 10, "max_memory_mb": memory_mb}))
     finally:
-        driver.transport.close()
+        for transport in driver.transports:
+            transport.close()
 
 
 def main() -> None:
