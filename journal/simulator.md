@@ -1,0 +1,102 @@
+# The simulator
+
+## Problem
+
+The site and coordinator state machines were written from reasoning alone, and a test on real
+processes reaches a few interleavings a minute. The promises need evidence under combinations of
+faults that nobody lists by hand, and a failure must be repeatable.
+
+```
+python -m tests.simulation --count 100000 --processes 16
+python -m tests.simulation --first 41208 --count 1      # replay, with the profile and a traceback
+python -m tests.simulation --plant all --count 64       # detection rate of each planted bug
+```
+
+A seed replays exactly only on the commit that ran it: any change of message timing gives it another
+history. The seeds below name runs of the code before each fix.
+
+## Design
+
+One thread runs the production `Replica`, `Participant` and `Coordinator`, with the real seal, noise,
+document assembly and `site restore` logic. A 32-row table replaces the store. Each seed draws its
+group sizes (1, 3 or 5), limits, workload and a subset of 17 faults. It then runs four phases: a
+workload under faults, recovery within 30 s, a probe in which exactly k of k + 2 requests must
+succeed, and an audit of both ledgers.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The model reads messages between groups, and what stewards and analysts were told | Shadow each log entry | A shadow repeats the product's logic, and its mistakes. The cost: while a steward's change is in progress, the model must accept both the old and the new value. |
+| Every budget or quota refusal needs a cause in the true charges | Count successes in a quiet phase only | With "never overspent", it gives "exactly k" under faults too. It detects both admission bugs in the table below. |
+| An entry must be in a majority of witnesses when it is first applied | Wait for a crash to lose it | Early acknowledgements show in 50 to 64 of 64 seeds, with no lucky crash. |
+| Two composite faults: a deposed leader that meets an emptied follower, and a winner that restarts from an old disk and gets duplicates | Independent random faults only | The nonce and match-index rules need four or five steps in order. Their bugs now show in 59 to 64 of 64 seeds. The rate without them was not measured. |
+| Tests search up to 150 seeds of a preset for each planted bug | Record one seed | A recorded seed stops detecting after any change of timing. |
+| The blocking restore command is run again from its start after each remote call, with recorded answers | A restore written for the simulator (the first version) | The first version tested itself: it looped on a site that had lost its join, and could not have found bug 3. |
+
+Not simulated: TLS, the HTTP API, stores, a second dataset, schema changes, a quorum override, a
+rollback of the whole coordinator, and the return of a dropped site. `Replica.receive` is fuzzed with
+malformed messages, messages from outside the group and messages of earlier terms. A member that
+lies in the current term is outside the trust model.
+
+## Runs
+
+Seeds 0 to 99,999 took 563 s in 16 processes on a shared 32-core machine. They made 578,123 releases,
+792,813 elections, 60,984 state transfers, 16,653 superseded attempts and 14,087 site rollbacks. Two
+failed, both from bug 4 below. After its fix, both pass, and so do seeds 100,000 to 109,999 and 2,000
+seeds each of the presets `membership` and `restores`. Lost unsynced writes are thinly covered (620 in
+the large run), because a power cut must follow an interrupted write.
+
+## Bugs found by the simulator
+
+| | Seeds | Cause | Fix |
+|---|---|---|---|
+| 1 | 855, 4602, 7812, 10091 | A site committed an attempt, the attempt was superseded, and its successor was refused. The site kept the charge but answered "not charged", so the ledgers disagreed for good. | An attempt inherits the charge of those that it supersedes, and the abort reports it. |
+| 2 | 2573 | A lowered total left more reserved than remained. A request that only shared a reserved draw cost "nothing more", was admitted, and was refused by the site although it fitted. | It waits while the account is over-reserved. |
+| 3 | 1522 (`restores`) | A site acknowledged an abort and was rolled back. The restore charged that attempt, which was still open, and the refusal was then logged without the charge. | The history omits an attempt whose abort the site has acknowledged as uncharged. |
+| 4 | 41208, 63796 | A leader restarted from an old disk in the middle of a state transfer. It was still in its term, so it sent the last chunk, and the follower installed checkpoint 13 over rows of checkpoint 20. Two seeds in 100,000 reached it. | Only the boot that leads the term serves chunks. |
+
+## Bugs found by reading, while writing the hostile tests
+
+| Cause | Fix |
+|---|---|
+| A refusal's detail is replicated state with a limit of 8,192 characters, checked only when it is decoded. A long name, or a list of a few hundred sites, made the checkpoint undecodable. | Truncate it when it is raised. |
+| One prepare adds up to 4,096 tombstones through `supersedes`, and was accepted at the limit if its floor freed one. | Count pending tombstones, and what the floor really frees. |
+| A site answered every duplicate commit in a batch, held 1,024 prepares of any size, and had no limit on the total size of definitions. | Bounds on calls and sealed bytes per flush, on bytes in progress, and on definitions. |
+| Each repeated drop notice proposed one abort per prepared attempt. | They share the table of calls in progress. |
+| A site could make the coordinator hold 16 MiB per open attempt, and resend every open call once per status. | A size limit on sealed replies, and one call per attempt in the outbox. |
+| A site could write events and reported charges to the coordinator's log at line rate. | A token bucket per site: 16 MiB, then 64 KB/s. An event has at most 4 MiB. |
+| A rollback between the proposal and the application of an event could hide behind a later position. Never reproduced. | The link records the event's position at once. |
+
+Still open: a hostile coordinator grows a site's audit trail with each refused prepare, and a hostile
+site grows the coordinator's archive at the token bucket's rate. When a roster change adds and drops
+sites at once, a superseded request also pays for the added site's draws, which can exceed its
+analyst's quota. Site budgets hold.
+
+## Mistakes in the checks
+
+- The steward waited for the event number of whichever replica led. A deposed leader confirmed an
+  older number, and two seeds reported a stale snapshot (14544, 15209).
+- The steward of a dropped site waited for an acknowledgement for ever.
+- After a rollback, a site can forget its no, and another site's "aborted" is then the only refusal.
+  The check blamed that other site.
+
+## Planted bugs
+
+Seeds that detect each, of the first 64 of its preset.
+
+| Bug | Seeds | Bug | Seeds |
+|---|---|---|---|
+| `budget_freed_before_abort` | 30 | `append_counted_before_witness` | 64 |
+| `blocked_request_refused` | 63 | `own_append_counted_before_witness` | 50 |
+| `abort_after_commit` | 64 | `witness_not_updated` | 64 |
+| `attempt_not_superseded` | 37 | `old_disk_trusted` | 57 |
+| `vote_not_inherited` | 9 | `trusted_before_nonce` | 56 |
+| `total_below_reservations` | 24 | `seal_key_without_shares` | 64 |
+| `quota_reserved_once` | 9 of 100 | `shares_reused_across_releases` | 64 |
+| `recovering_replica_counted` | 58 | `noise_keyed_by_attempt` | 64 |
+| `match_indexes_merged` | 59 | `refund_skipped` | 47 |
+| `vote_nonce_not_stored` | 64 | `admission_applied_twice` | 22 |
+| `vote_nonce_not_echoed` | 64 | `drift_ignored` | 39 |
+| `vote_counted_before_witness` | 57 | `rollback_ignored` | 19 |
+
+`quota_reserved_once` showed in 1 of 64 seeds until its preset sent bursts of up to 30 requests. The
+commit-and-abort rule is barely reachable with an honest coordinator, so one fault sends both calls.
