@@ -3,6 +3,7 @@
 import os
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,10 +20,18 @@ def _read_process_tree(pid: int) -> Iterator[list[str]]:
 
 
 def read_cpu_seconds(nodes: list[dict[str, Any]]) -> Counter[str]:
-    """Return the CPU time of the `nodes` of `cluster status`, for "coordinator" and "site"."""
+    """Return the CPU time of the `nodes` of `cluster status`, for "coordinator" and "site".
+
+    "leader_loop" is the part of "coordinator" that its leader's event loop thread used.
+    """
     seconds: Counter[str] = Counter()
     for node in nodes:
         role = "coordinator" if node["group"] == "coordinator" else "site"
         for fields in _read_process_tree(node["pid"]) if node["pid"] else ():
             seconds[role] += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+        if role == "coordinator" and node["state"] == "leader":
+            with suppress(FileNotFoundError, ProcessLookupError):
+                text = Path(f"/proc/{node['pid']}/task/{node['pid']}/stat").read_text()
+                fields = text.rpartition(")")[2].split()
+                seconds["leader_loop"] += sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
     return seconds

@@ -1,0 +1,18 @@
+"""First-time releases at fixed rates: latency, and CPU time by role."""
+
+from argparse import ArgumentParser
+
+from benchmarks.session import Session
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("--steady-rates", type=float, nargs="+", default=[10, 100], help="a second")
+    parser.add_argument("--steady-seconds", type=float, default=10, help="duration of each rate")
+
+
+def run_scenario(session: Session) -> None:
+    for rate_per_s in session.options.steady_rates:
+        name = f"steady.{rate_per_s:g}"
+        load = session.run_poisson_load(name, rate_per_s, session.options.steady_seconds)
+        session.report_shapes(name, load)
+        session.report.add_line(name, **load.summarize(), **load.get_cpu_fields())
