@@ -114,7 +114,11 @@ class HonestSite(DirectGroup):
     def take_replies(self):
         output = [messages.decode_site_message(payload) for _, payload in self.flush()]
         return [
-            reply for item in output if isinstance(item, messages.Replies) for reply in item.replies
+            reply
+            for item in output
+            if isinstance(item, messages.Replies)
+            for reply in item.replies
+            if not isinstance(reply, messages.InProgress)  # A receipt is not an answer.
         ]
 
     def submit(self, command):

@@ -132,7 +132,7 @@ class Model:
         if isinstance(call, messages.Commit):
             is_unanimous = attempt.votes[True] == attempt.snapshots.keys()
             require(is_unanimous, f"P6: commit of attempt {call.attempt} without every yes")
-        else:
+        elif not isinstance(call, messages.Probe):
             require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
 
     def _record_prepare(self, call):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from stickystats.coordinator import driver, outbox, scheduler
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
@@ -60,6 +61,16 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
+
+
+def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch):
+    monkeypatch.setattr(outbox, "MAX_UNBATCHED_CALLS_PER_S", 0)
+    monkeypatch.setattr(outbox, "CALLS_PER_S_PER_INTERVAL_MS", 3)
+    monkeypatch.setattr(driver, "MAX_RESENT_DEFINITION_BYTES", -1)
+    monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
+    monkeypatch.setattr(scheduler, "MAX_LIGHT_STATISTICS", 1)
+    monkeypatch.setattr(scheduler, "MAX_OVERTAKING_ATTEMPTS", 4)
+    assert run_passing_seeds(range(60))["reply: NotInProgress"]
 
 
 @pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])

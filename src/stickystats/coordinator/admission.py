@@ -57,6 +57,7 @@ class Admission:
         self._waiting_count = 0
         self._open_bytes = 0
         self._open_counts: Counter[str] = Counter()
+        self.open_network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         for request in state.requests.values():
             self._index_request(request)
 
@@ -101,6 +102,7 @@ class Admission:
             command.definitions,
             costs,
             [Requester(command.analyst, command.purpose)],
+            value_count=command.value_count,
         )
 
     def admit(self, command: Admit) -> bytes:
@@ -303,6 +305,8 @@ class Admission:
         # entries. Sites treat every number below their floor as closed.
         state = self._state
         state.last_attempt = request.attempt = max(state.last_attempt + 1, state.time_ms * 1000)
+        dataset = state.datasets[request.dataset]
+        dataset.attempt_count = request.attempt_index = dataset.attempt_count + 1
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
 
@@ -316,6 +320,7 @@ class Admission:
         request = Request(
             release_id, old.dataset, network_snapshot_id, old.definitions, old.costs, old.requesters
         )
+        request.value_count = old.value_count
         predecessors = [old]
         # Two requests that differed only in the dropped site's snapshot become one.
         if (twin := self._state.requests.get(release_id)) is not None:
@@ -369,10 +374,14 @@ class Admission:
 
     def _index_request(self, request: Request) -> None:
         self._open_bytes += request.size_bytes
-        self._open_counts[request.requesters[0].analyst] += 1
+        self._open_counts[request.analyst] += 1
+        self.open_network_counts[request.network_snapshot_id] += 1
         self._waiting_count += not request.attempt
 
     def _unindex_request(self, request: Request) -> None:
         self._open_bytes -= request.size_bytes
-        self._open_counts[request.requesters[0].analyst] -= 1
+        self._open_counts[request.analyst] -= 1
+        self.open_network_counts[request.network_snapshot_id] -= 1
+        if not self.open_network_counts[request.network_snapshot_id]:
+            del self.open_network_counts[request.network_snapshot_id]
         self._waiting_count -= not request.attempt

@@ -22,6 +22,7 @@ class Admit(Message, frozen=True, tag=1):
     purpose: str = ""
     idempotency_key: str | None = None
     site_count: int = 0  # For which margins were resolved to costs; 0 fits any roster.
+    value_count: int = 0  # Per site, over all definitions. Used for scheduling only.
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):

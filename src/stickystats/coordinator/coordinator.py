@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator import commands
@@ -16,6 +15,7 @@ from stickystats.coordinator.history import (
 )
 from stickystats.coordinator.links import Link
 from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.outbox import Outbox
 from stickystats.coordinator.state import Outcome, Request
 from stickystats.protocol import messages
 from stickystats.protocol.document import AssemblyJob
@@ -135,7 +135,7 @@ class Coordinator:
 
     def on_closed(self, request: Request) -> None:
         self._closed_ids.append(request.release_id)
-        if self.driver is not None:
+        if self.driver is not None and request.attempt:
             self.driver.remove(request)
 
     def restore(self, state: bytes | None) -> None:
@@ -163,17 +163,19 @@ class Coordinator:
         self.driver = None
         self._unacknowledged.clear()
         self._proposed_events.clear()
-        for link in self._links.values():
-            link.outbox.clear()
         if not is_leader:
             return
         machine = self.machine
         if not machine.state.is_initialized:
             self._propose(commands.Genesis(self._genesis))
         self.driver = Driver(
-            machine.state, machine.archive, self.get_link, self._propose, self._start_assembly
+            machine,
+            Outbox(self._get_position),
+            self.get_link,
+            self._propose,
+            self._start_assembly,
+            self._now_ms,
         )
-        self.driver.now_ms = self._now_ms
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         link = self._links.get(peer.group)
@@ -205,26 +207,17 @@ class Coordinator:
             return
         link.record_position(message.position)
         if self.driver is not None:
-            for reply in message.replies:
-                self.driver.receive(link, reply)
+            self.driver.receive(link, message.replies)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         if self._now_ms >= self._submission_check_ms:
             self._resend_submissions()
         if self.driver is None:
             return []
-        self.driver.advance()
         output, self._history_pages = self._history_pages, []
         if self._unacknowledged:
             output += self._flush_acknowledgements()
-        for link in self.driver.pending_links:
-            if link.peer is not None:
-                create_calls = partial(messages.Calls, self._get_position(link))
-                for payload in messages.encode_batches(create_calls, list(link.outbox.values())):
-                    output.append((link.peer, payload))
-            link.outbox.clear()
-        self.driver.pending_links.clear()
-        return output
+        return output + self.driver.flush()
 
     def _receive_status(
         self, peer: Peer, link: Link, status: messages.Status, size_bytes: int

@@ -9,26 +9,35 @@ attempt again from the prepare round, and gets the same write-once votes.
     assembling -> committing                            a reply did not open or verify
 """
 
-import heapq
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Literal
 
+from stickystats.consensus.interface import Peer
 from stickystats.coordinator.admission import describe_sites
-from stickystats.coordinator.archive import Archive, Network
+from stickystats.coordinator.archive import Network
+from stickystats.coordinator.backlog import Backlog
 from stickystats.coordinator.commands import AnyEntry, Publish, Refuse
 from stickystats.coordinator.links import MAX_RESEND_TIMEOUT_MS, Link
-from stickystats.coordinator.state import CoordinatorState, Request
+from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.outbox import Outbox
+from stickystats.coordinator.rounds import Round
+from stickystats.coordinator.scheduler import Scheduler
+from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.seal import get_reply_size
 from stickystats.query.limits import MAX_CELLS
 
-MAX_ACTIVE_ATTEMPTS = 128
 MAX_VALUES_PER_RELEASE = 3 * MAX_CELLS  # A variance has three values per cell.
-RESEND_BACKOFF = 1.5
+MAX_IMMEDIATE_RESENDS = 8
+STRAGGLER_DELAY_MS = 1.0
+# Past these, a timeout sends a probe: a spurious resend would repeat a large call or reply.
+MAX_RESENT_DEFINITION_BYTES = 4096
+MAX_RESENT_VALUES = 1024
 # If sites refuse for several causes, the answer carries the first of these codes.
 SITE_REFUSAL_CODES = ("data_drift", "snapshot_retired", "budget_exceeded", "site_policy")
 
@@ -39,14 +48,12 @@ Phase = Literal["preparing", "committing", "assembling", "aborting", "closing"]
 class Attempt:
     request: Request
     network: Network
+    links: tuple[Link, ...]  # In roster order.
+    max_sealed_bytes: int
+    round: Round = field(init=False)
     phase: Phase = "preparing"
-    call: messages.AnyCall | None = None
-    started_ms: float = 0.0
-    deadline_ms: float = math.inf
-    due_ms: dict[str, float] = field(default_factory=dict)  # Resend time, per unanswered site.
-    resend_counts: dict[str, int] = field(default_factory=dict)
     refusals: dict[str, Refusal] = field(default_factory=dict)
-    sealed: dict[str, bytes] = field(default_factory=dict)
+    sealed: dict[Link, bytes] = field(default_factory=dict)
     charged_sites: list[str] = field(default_factory=list)
     has_sent_commit: bool = False
 
@@ -71,48 +78,54 @@ class Driver:
 
     def __init__(
         self,
-        state: CoordinatorState,
-        archive: Archive,
+        machine: CoordinatorMachine,
+        outbox: Outbox,
         get_link: Callable[[str], Link],
         propose: Callable[[AnyEntry], None],
         start_assembly: Callable[[int, AssemblyJob], None],
+        now_ms: float,
     ) -> None:
-        self._state = state
-        self._archive = archive
+        self._state = machine.state
+        self._archive = machine.archive
+        self._backlog = Backlog()
         self._get_link = get_link
+        self._get_links = lru_cache(maxsize=64)(self._create_links)
         self._propose = propose
         self._start_assembly = start_assembly
-        self._queued: dict[str, dict[int, Request]] = {}  # By dataset, in attempt order.
+        self._schedulers: dict[str, Scheduler] = {}  # By dataset.
         self._active: dict[int, Attempt] = {}
-        self._active_counts: dict[str, int] = {}  # By dataset.
-        self._timers: list[tuple[float, int]] = []
-        self._last_inherited_attempt = state.last_attempt
+        self._last_inherited_attempt = machine.state.last_attempt
         self._may_start = False
-        self.now_ms = 0.0
-        self.pending_links: dict[Link, None] = {}  # Those with calls in their outbox.
-        for request in sorted(state.requests.values(), key=lambda request: request.attempt):
+        self.outbox = outbox
+        self.now_ms = now_ms
+        for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add(request)
 
     def add(self, request: Request) -> None:
-        self._queued.setdefault(request.dataset, {})[request.attempt] = request
+        self._backlog.add(request)
+        if request.dataset not in self._schedulers:
+            self._schedulers[request.dataset] = Scheduler()
+        self._schedulers[request.dataset].add(request, self.now_ms)
         self._may_start = True
 
     def remove(self, request: Request) -> None:
-        self._queued.get(request.dataset, {}).pop(request.attempt, None)
-        if self._active.pop(request.attempt, None) is not None:
-            self._active_counts[request.dataset] -= 1
-        self._may_start = True
+        self._backlog.remove(request)
+        scheduler = self._schedulers[request.dataset]
+        scheduler.remove(request)
+        if (attempt := self._active.pop(request.attempt, None)) is not None:
+            attempt.round.unanswered.clear()
+        self._may_start |= scheduler.has_queued()
 
     def get_unanswered_sites(self, request: Request) -> list[str] | None:
         attempt = self._active.get(request.attempt)
-        return None if attempt is None else sorted(attempt.due_ms)
+        return None if attempt is None else sorted(link.name for link in attempt.round.unanswered)
 
     def may_be_committed(self, request: Request, site: str) -> bool:
         """Return whether this leader or an earlier one may have received the site's values."""
         attempt = self._active.get(request.attempt)
         is_aborted = attempt and attempt.refusals and attempt.phase in ("aborting", "closing")
-        if attempt is not None and is_aborted and site not in attempt.due_ms:
+        if attempt and is_aborted and self._get_link(site) not in attempt.round.unanswered:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
         is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)
@@ -120,59 +133,51 @@ class Driver:
 
     def get_round_age_ms(self, request: Request) -> float:
         attempt = self._active.get(request.attempt)
-        return 0.0 if attempt is None else self.now_ms - attempt.started_ms
+        return 0.0 if attempt is None else max(self.now_ms - attempt.round.sent_ms, 0.0)
 
     def get_deadline_ms(self) -> float:
-        return self._timers[0][0] if self._timers else math.inf
+        outbox = self.outbox
+        deadline_ms = outbox.next_batch_ms if self._may_start else outbox.get_deadline_ms()
+        return max(deadline_ms, self.now_ms)
 
-    def advance(self) -> None:
-        """Start what can start, and resend what is overdue."""
+    def flush(self) -> list[tuple[Peer, bytes]]:
+        """Start what can start, and return the calls that are due."""
+        if self.now_ms < self.outbox.next_batch_ms:
+            return []
         if self._may_start:
             self._may_start = False
-            for dataset, queue in self._queued.items():
-                self._start_queued(dataset, queue)
-        while self._timers and self._timers[0][0] <= self.now_ms:
-            deadline_ms, number = heapq.heappop(self._timers)
-            attempt = self._active.get(number)
-            if attempt is not None and attempt.deadline_ms == deadline_ms:
-                self._resend_overdue(attempt)
+            for dataset, scheduler in self._schedulers.items():
+                self._start_queued(dataset, scheduler)
+        return self.outbox.take_batch(self.now_ms)
 
     def on_link_up(self, link: Link) -> None:
         """The site has a new leader or is back: whatever was sent to it may be lost."""
         self._may_start = True
         for attempt in self._active.values():
-            if link.name in attempt.due_ms:
-                attempt.resend_counts[link.name] = 0
-                self._set_deadline(attempt, self._resend(attempt, link))
+            if link in attempt.round.unanswered and attempt.round.sent_ms < math.inf:
+                attempt.round.resends.pop(link, None)
+                self.outbox.add_resend(attempt.round, link)
 
-    def receive(self, link: Link, reply: messages.AnyReply) -> None:
-        attempt, site = self._active.get(reply.attempt), link.name
-        if attempt is None or site not in attempt.due_ms:
-            return
-        phase = attempt.phase
-        if isinstance(reply, messages.Vote) and phase == "preparing":
-            if reply.refusal is not None:
-                attempt.refusals[site] = Refusal(reply.refusal.code, reply.refusal.detail[:1000])
-        elif isinstance(reply, messages.Committed) and phase == "committing":
-            site_count = len(attempt.network.record.sites)
-            if len(reply.sealed) > get_reply_size(site_count, MAX_VALUES_PER_RELEASE):
-                return
-            attempt.sealed[site] = reply.sealed
-            # Only commits are timed: a prepare also waits for a scan of unknown length.
-            link.record_round_trip(self._get_round_trip_ms(attempt, link))
-        elif isinstance(reply, messages.Aborted) and phase == "aborting":
-            if reply.is_charged:
-                attempt.charged_sites.append(site)
-        else:
-            return self._handle_failure(attempt, link, reply)
-        del attempt.due_ms[site]
-        if not attempt.due_ms:
-            self._finish_round(attempt)
+    def receive(self, link: Link, replies: list[messages.AnyReply]) -> None:
+        for reply in replies:
+            attempt = self._active.get(reply.attempt)
+            if attempt is None or link not in attempt.round.unanswered:
+                continue
+            if not self._record_answer(attempt, link, reply):
+                self._handle_non_answer(attempt, link, reply)
+                continue
+            call_round = attempt.round
+            call_round.record_response(link, self.now_ms)
+            del call_round.unanswered[link]
+            if not call_round.unanswered:
+                self._finish_round(attempt)
+            elif len(call_round.unanswered) == call_round.straggler_count:
+                self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
 
     def finish_assembly(self, number: int, document: bytes) -> None:
         attempt = self._active.get(number)
         if attempt is not None and attempt.phase == "assembling":
-            attempt.phase, attempt.sealed = "closing", {}
+            attempt.phase = "closing"
             positions = self._get_new_positions(attempt)
             self._propose(Publish(attempt.request.release_id, number, positions, document))
 
@@ -180,77 +185,66 @@ class Driver:
         """Ask every site for its reply again, after a pause."""
         attempt = self._active.get(number)
         if attempt is not None and attempt.phase == "assembling":
-            attempt.phase, attempt.sealed = "committing", {}
-            due_ms = self.now_ms + MAX_RESEND_TIMEOUT_MS
-            attempt.started_ms = due_ms
-            attempt.due_ms = dict.fromkeys(attempt.network.record.sites, due_ms)
-            self._set_deadline(attempt, due_ms)
+            attempt.phase = "committing"
+            attempt.round = Round(attempt.round.call, attempt.links, attempt.round.is_large)
+            attempt.round.set_max_backoff(self.now_ms)
+            self.outbox.set_timer(attempt.round, self.now_ms + MAX_RESEND_TIMEOUT_MS)
 
-    def _start_queued(self, dataset: str, queue: dict[int, Request]) -> None:
-        is_up: dict[bytes, bool] = {}
-        while queue and self._active_counts.get(dataset, 0) < MAX_ACTIVE_ATTEMPTS:
-            request = next(iter(queue.values()))
+    def _create_links(self, roster_id: bytes) -> tuple[Link, ...]:
+        return tuple(map(self._get_link, self._archive.get_roster(roster_id).site_names))
+
+    def _start_queued(self, dataset: str, scheduler: Scheduler) -> None:
+        if not scheduler.has_queued():
+            return
+        oldest, now_ms = self._backlog.get_oldest_request(dataset), self.now_ms
+        checked_links = None
+        while (request := scheduler.find_next(oldest, now_ms)) is not None:
             network = self._archive.get_network(request.network_snapshot_id)
-            record = network.record
-            if record.roster_id not in is_up:
-                is_up[record.roster_id] = all(
-                    self._get_link(site).is_up(self.now_ms) for site in record.sites
-                )
+            links = self._get_links(network.record.roster_id)
             # While a site is known to be down, a request reserves nothing at the others.
-            if not is_up[record.roster_id]:
+            if links is not checked_links and not all(link.is_up(now_ms) for link in links):
                 return
-            del queue[request.attempt]
-            attempt = self._active[request.attempt] = Attempt(request, network)
-            self._active_counts[dataset] = self._active_counts.get(dataset, 0) + 1
+            checked_links = links
+            scheduler.start(request, len(links))
+            max_sealed_bytes = get_reply_size(len(links), MAX_VALUES_PER_RELEASE)
+            attempt = Attempt(request, network, links, max_sealed_bytes)
+            self._active[request.attempt] = attempt
             self._start_prepare(attempt)
-
-    def _get_floor(self, dataset: str) -> int:
-        """Return the lowest number that sites must remember, superseded attempts included."""
-        return min(
-            min(request.supersedes, default=request.attempt)
-            for request in self._state.requests.values()
-            if request.attempt and request.dataset == dataset
-        )
 
     def _start_prepare(self, attempt: Attempt) -> None:
         request = attempt.request
         call = messages.Prepare(
             request.dataset,
             request.attempt,
-            self._get_floor(request.dataset),
+            self._backlog.get_floor(request.dataset),
             request.release_id,
             attempt.network.encoded,
             request.definitions,
-            request.requesters[0].analyst,
+            request.analyst,
             request.requesters[0].purpose,
             tuple(request.supersedes),
         )
-        self._start_round(attempt, "preparing", call)
+        is_large = request.size_bytes > MAX_RESENT_DEFINITION_BYTES
+        self._start_round(attempt, "preparing", call, is_large)
 
-    def _start_round(self, attempt: Attempt, phase: Phase, call: messages.AnyCall) -> None:
-        attempt.phase, attempt.call, attempt.started_ms = phase, call, self.now_ms
-        attempt.resend_counts, attempt.deadline_ms = {}, math.inf
+    def _start_round(
+        self, attempt: Attempt, phase: Phase, call: messages.AnyCall, is_large: bool = False
+    ) -> None:
+        attempt.phase, attempt.round = phase, Round(call, attempt.links, is_large)
         attempt.has_sent_commit |= phase == "committing"
-        attempt.due_ms = due_ms = {}
-        for site in attempt.network.record.sites:
-            link = self._get_link(site)
-            link.outbox[call.attempt] = call
-            self.pending_links[link] = None
-            due_ms[site] = self.now_ms + link.resend_timeout_ms
-        self._set_deadline(attempt, min(due_ms.values()))
+        self.outbox.add_round(attempt.round)
 
     def _finish_round(self, attempt: Attempt) -> None:
         request = attempt.request
-        attempt.deadline_ms = math.inf
         if attempt.phase == "preparing" and attempt.refusals:
             self._start_abort(attempt)
         elif attempt.phase == "preparing":
-            self._start_round(
-                attempt, "committing", messages.Commit(request.dataset, request.attempt)
-            )
+            call = messages.Commit(request.dataset, request.attempt)
+            self._start_round(attempt, "committing", call, request.value_count > MAX_RESENT_VALUES)
         elif attempt.phase == "committing":
-            attempt.phase = "assembling"
-            self._start_assembly(request.attempt, self._create_assembly_job(attempt))
+            job = self._create_assembly_job(attempt)
+            attempt.phase, attempt.sealed = "assembling", {}
+            self._start_assembly(request.attempt, job)
         else:
             self._log_refusal(attempt)
 
@@ -273,50 +267,46 @@ class Driver:
             )
         )
 
-    def _handle_failure(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> None:
-        if isinstance(reply, messages.NotPrepared) and attempt.phase == "committing":
+    def _record_answer(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> bool:
+        """Return whether `reply` answers the attempt's current call."""
+        phase = attempt.phase
+        if type(reply) is messages.Vote and phase == "preparing":
+            if (refusal := reply.refusal) is not None:
+                attempt.refusals[link.name] = Refusal(refusal.code, refusal.detail[:1000])
+        elif type(reply) is messages.Committed and phase == "committing":
+            if len(reply.sealed) > attempt.max_sealed_bytes:
+                return False
+            attempt.sealed[link] = reply.sealed
+        elif type(reply) is messages.Aborted and phase == "aborting":
+            if reply.is_charged:
+                attempt.charged_sites.append(link.name)
+        else:
+            return False
+        return True
+
+    def _handle_non_answer(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> None:
+        call_round = attempt.round
+        if isinstance(reply, messages.InProgress):
+            if call_round.sent_ms <= self.now_ms:
+                call_round.record_receipt(link, self.now_ms)
+                if len(call_round.unanswered) <= call_round.straggler_count:
+                    self.outbox.set_timer(call_round, self.outbox.get_due_ms(call_round, link))
+        elif isinstance(reply, messages.NotInProgress):
+            if link in call_round.resends and call_round.resends[link].is_probe:
+                self.outbox.add_resend(call_round, link)
+        elif isinstance(reply, messages.Failure):
+            if call_round.get_resend_count(link) < MAX_IMMEDIATE_RESENDS:
+                self.outbox.add_resend(call_round, link)
+        elif isinstance(reply, messages.NotPrepared) and attempt.phase == "committing":
+            call_round.unanswered.clear()
             self._start_prepare(attempt)
-        elif isinstance(reply, messages.Failure) and attempt.resend_counts.get(link.name, 0) < 8:
-            self._set_deadline(attempt, self._resend(attempt, link))
-
-    def _get_round_trip_ms(self, attempt: Attempt, link: Link) -> float:
-        # After a resend the reply may answer either call, so it may only raise the estimate a step.
-        elapsed_ms = max(self.now_ms - attempt.started_ms, 0.001)
-        if link.name in attempt.resend_counts:
-            return min(elapsed_ms, 2 * link.resend_timeout_ms)
-        return elapsed_ms
-
-    def _resend_overdue(self, attempt: Attempt) -> None:
-        attempt.deadline_ms = math.inf
-        for site, due_ms in attempt.due_ms.items():
-            if due_ms <= self.now_ms:
-                self._resend(attempt, self._get_link(site))
-        if attempt.due_ms:
-            self._set_deadline(attempt, min(attempt.due_ms.values()))
-
-    def _resend(self, attempt: Attempt, link: Link) -> float:
-        """Send the current call again, and return when the next resend is due."""
-        assert attempt.call is not None
-        count = attempt.resend_counts[link.name] = attempt.resend_counts.get(link.name, 0) + 1
-        timeout_ms = MAX_RESEND_TIMEOUT_MS
-        if link.peer is not None:
-            link.outbox[attempt.call.attempt] = attempt.call
-            self.pending_links[link] = None
-            timeout_ms = min(link.resend_timeout_ms * RESEND_BACKOFF ** min(count, 20), timeout_ms)
-        due_ms = attempt.due_ms[link.name] = self.now_ms + timeout_ms
-        return due_ms
-
-    def _set_deadline(self, attempt: Attempt, deadline_ms: float) -> None:
-        if deadline_ms < attempt.deadline_ms:
-            attempt.deadline_ms = deadline_ms
-            heapq.heappush(self._timers, (deadline_ms, attempt.request.attempt))
 
     def _get_new_positions(self, attempt: Attempt) -> dict[str, Position]:
-        positions = {}
-        for site in attempt.network.record.sites:
-            position, logged = self._get_link(site).position, self._state.sites[site].position
+        positions, sites = {}, self._state.sites
+        for link in attempt.links:
+            position, logged = link.position, sites[link.name].position
             if position is not None and (logged is None or position.sequence > logged.sequence):
-                positions[site] = position
+                positions[link.name] = position
         return positions
 
     def _create_assembly_job(self, attempt: Attempt) -> AssemblyJob:
@@ -328,5 +318,5 @@ class Driver:
             snapshots=list(record.snapshots),
             as_of=list(record.as_of),
             definitions=list(request.definitions),
-            replies=[attempt.sealed[site] for site in record.sites],
+            replies=[attempt.sealed[link] for link in attempt.links],
         )

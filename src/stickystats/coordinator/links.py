@@ -3,19 +3,37 @@
 from dataclasses import dataclass, field
 
 from stickystats.consensus.interface import Peer
-from stickystats.protocol.messages import AnyCall, Position, Status
+from stickystats.protocol.messages import Position, Status
 
 # A leader sends a status every second.
 SILENCE_TIMEOUT_MS = 3500.0
 # A claim from a lower term wins after this much silence: terms go back when a site is restored.
 LOWER_TERM_TIMEOUT_MS = 1500.0
 INITIAL_RESEND_TIMEOUT_MS = 100.0
-MIN_RESEND_TIMEOUT_MS = 10.0
+MIN_RESEND_MARGIN_MS = 1.5
 MAX_RESEND_TIMEOUT_MS = 1000.0
 # A token bucket for the log entries that a site causes by itself: events and reported charges.
 MAX_LOG_CREDIT_BYTES = 16.0 * 2**20
 LOG_CREDIT_BYTES_PER_MS = 64
 MIN_LOG_ENTRY_BYTES = 1024
+
+
+@dataclass(slots=True)
+class RoundTripEstimate:
+    """A smoothed mean and deviation, and the resend timeout that follows from them, as in TCP."""
+
+    mean_ms: float = 0.0
+    deviation_ms: float = 0.0
+    timeout_ms: float = INITIAL_RESEND_TIMEOUT_MS
+
+    def add_sample(self, sample_ms: float) -> None:
+        if not self.mean_ms:
+            self.mean_ms, self.deviation_ms = sample_ms, sample_ms / 2
+        error_ms = sample_ms - self.mean_ms
+        mean_ms = self.mean_ms = self.mean_ms + error_ms / 8
+        self.deviation_ms += (abs(error_ms) - self.deviation_ms) / 4
+        # The term in `mean_ms` covers a long path whose jitter has been near zero.
+        self.timeout_ms = 1.1 * mean_ms + 4 * self.deviation_ms + MIN_RESEND_MARGIN_MS
 
 
 @dataclass(slots=True, eq=False)
@@ -27,10 +45,8 @@ class Link:
     is_serving: bool = False
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
-    round_trip_ms: float = 0.0
-    deviation_ms: float = 0.0
-    resend_timeout_ms: float = INITIAL_RESEND_TIMEOUT_MS
-    outbox: dict[int, AnyCall] = field(default_factory=dict)  # The latest call of each attempt.
+    receipt_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)
+    commit_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)  # With a sync.
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
     log_credit_ms: float = 0.0
 
@@ -63,12 +79,3 @@ class Link:
             return False
         self.log_credit_bytes -= max(size_bytes, MIN_LOG_ENTRY_BYTES)
         return True
-
-    def record_round_trip(self, sample_ms: float) -> None:
-        """Update the resend timeout with the smoothed mean and deviation, as TCP does."""
-        if not self.round_trip_ms:
-            self.round_trip_ms, self.deviation_ms = sample_ms, sample_ms / 2
-        self.deviation_ms += (abs(sample_ms - self.round_trip_ms) - self.deviation_ms) / 4
-        self.round_trip_ms += (sample_ms - self.round_trip_ms) / 8
-        timeout_ms = self.round_trip_ms + max(4 * self.deviation_ms, MIN_RESEND_TIMEOUT_MS)
-        self.resend_timeout_ms = min(timeout_ms, MAX_RESEND_TIMEOUT_MS)

@@ -28,7 +28,7 @@ class CoordinatorMachine:
     def get_oldest_roster_versions(self) -> dict[str, int]:
         """Return, per dataset, the lowest roster version that sites must keep pinned."""
         roster_ids = {dataset.roster_id for dataset in self.state.datasets.values()}
-        network_ids = {request.network_snapshot_id for request in self.state.requests.values()}
+        network_ids = self.admission.open_network_counts
         roster_ids.update(self.archive.get_network(item).record.roster_id for item in network_ids)
         versions: dict[str, int] = {}
         for roster in map(self.archive.get_roster, roster_ids):

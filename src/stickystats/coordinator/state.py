@@ -52,6 +52,7 @@ class Dataset(msgspec.Struct):
     network_snapshot_id: bytes | None = None  # `None` until every member has published.
     totals: dict[str, int] = {}  # Budgets, by site.
     accounts: dict[str, Account] = {}  # By site.
+    attempt_count: int = 0
 
 
 class Requester(msgspec.Struct, frozen=True):
@@ -80,6 +81,12 @@ class Request(msgspec.Struct):
     attempt: int = 0
     reserved_quota: int = 0
     supersedes: list[int] = []
+    attempt_index: int = 0  # Counts the attempts of the dataset; `attempt` follows the clock.
+    value_count: int = 0  # Per site. Used for scheduling only.
+
+    @property
+    def analyst(self) -> str:
+        return self.requesters[0].analyst
 
     @property
     def size_bytes(self) -> int:

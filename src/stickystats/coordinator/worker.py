@@ -43,6 +43,7 @@ class CanonicalRequest(msgspec.Struct, frozen=True, tag=True):
     statistic_ids: tuple[bytes, ...]
     costs: tuple[str, ...]
     expected_counts: tuple[int | None, ...]
+    value_count: int
 
 
 class _Canonicalize(msgspec.Struct, tag=True):
@@ -102,6 +103,7 @@ def _canonicalize_body(
         tuple(map(get_statistic_id, definitions)),
         tuple(format_cost(statistic.cost) for statistic in statistics),
         tuple(map(read_expected_count, request.statistics)),
+        sum(statistic.value_count for statistic in statistics),
     )
 
 

@@ -112,6 +112,10 @@ class Abort(Call, frozen=True, tag=3):
     pass
 
 
+class Probe(Call, frozen=True, tag=4):
+    """Asks whether a call of the attempt is in progress, where repeating it would be costly."""
+
+
 class Reply(Message, frozen=True):
     attempt: Number
 
@@ -138,13 +142,31 @@ class Failure(Reply, frozen=True, tag=5):
     """A transient error: the call had no effect."""
 
 
+class InProgress(Reply, frozen=True, tag=6):
+    """The receipt for a prepare or a repeated call, whose answer follows."""
+
+
+class NotInProgress(Reply, frozen=True, tag=7):
+    """The answer to a probe: the call did not arrive, or its answer was sent before this one."""
+
+
 AnyCall = Prepare | Commit | Abort
-AnyReply = Vote | Committed | Aborted | NotPrepared | Failure
+AnyReply = Vote | Committed | Aborted | NotPrepared | Failure | InProgress | NotInProgress
 
 
 class Calls(Message, frozen=True, tag=1):
     position: Position | None  # The latest that the coordinator has seen from this site.
-    calls: list[AnyCall]
+    calls: list[AnyCall | Probe]
+    # The time until the next batch, and so how long the site may hold its replies.
+    batch_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
+
+
+class _EncodedCalls(Message, frozen=True, tag=1):
+    """Encodes as `Calls`."""
+
+    position: Position | None
+    calls: msgspec.Raw
+    batch_interval_ms: int
 
 
 class Acknowledgement(Message, frozen=True, tag=2):
@@ -228,7 +250,7 @@ decode_roster = msgspec.msgpack.Decoder(Roster).decode
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
-def encode_batches(create_batch: Callable[[list[Item]], Message], items: list[Item]) -> list[bytes]:
+def encode_batches(create_batch: Callable[[list[Item]], object], items: list[Item]) -> list[bytes]:
     """Encode `items`, in order, as batches of one item or of at most `MAX_BATCH_BYTES`.
 
     The transport drops an oversized frame, so a backlog in one batch would never be delivered.
@@ -238,3 +260,12 @@ def encode_batches(create_batch: Callable[[list[Item]], Message], items: list[It
         return [payload]
     halves = items[: len(items) // 2], items[len(items) // 2 :]
     return [batch for half in halves for batch in encode_batches(create_batch, half)]
+
+
+def encode_call_lists(calls: list[AnyCall | Probe]) -> list[msgspec.Raw]:
+    """Encode `calls` once, for `encode_calls` to address to any number of sites."""
+    return [msgspec.Raw(encoded) for encoded in encode_batches(list, calls)]
+
+
+def encode_calls(position: Position | None, calls: msgspec.Raw, batch_interval_ms: int) -> bytes:
+    return encode(_EncodedCalls(position, calls, batch_interval_ms))

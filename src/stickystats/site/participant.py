@@ -7,7 +7,7 @@ repeat old answers but never make up new ones.
 
 import math
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from random import Random
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from stickystats.protocol.state_format import encode_state
 from stickystats.site import commands
 from stickystats.site.jobs import DrawJob, DrawResult
 from stickystats.site.machine import SiteMachine
+from stickystats.site.outbox import ReplyOutbox
 from stickystats.site.policy import DRIFT_REFUSAL, STORE_LOST_REFUSAL
 from stickystats.site.reporting import Reporter
 from stickystats.site.requests import RequestValidator
@@ -33,6 +34,7 @@ SMALL_CALL_BYTES = 64 * 2**10  # Smaller calls are bounded by their count alone.
 # Past these, calls are dropped until the next flush, and the coordinator resends them.
 MAX_CALLS_PER_FLUSH = 8192
 MAX_SEALED_BYTES_PER_FLUSH = 32 * 2**20
+MAX_HELD_BYTES_PER_FLUSH = 64 * 2**10  # Larger replies do not wait for the batch interval.
 MAX_ATTEMPTS_PER_DATASET = 50_000
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
@@ -87,7 +89,7 @@ class Participant:
         self._now_ms = 0.0
         self._coordinators: dict[Peer, None] = {}
         self._calls: dict[CallKey, tuple[messages.AnyCall, Peer | None]] = {}
-        self._replies: dict[Peer, list[messages.AnyReply]] = {}
+        self._outbox = ReplyOutbox()
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
         self._history_queries: list[bytes] = []
@@ -141,21 +143,19 @@ class Participant:
         self._now_ms = now_ms
 
     def get_deadline_ms(self) -> float:
-        return math.inf if self.reporter is None else max(self._now_ms, self.reporter.deadline_ms)
+        status_ms = math.inf if self.reporter is None else self.reporter.deadline_ms
+        return max(self._now_ms, min(status_ms, self._outbox.deadline_ms))
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         output = [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()
+        expects_more = bool(self._calls) and self._sealed_bytes <= MAX_HELD_BYTES_PER_FLUSH
         self._received_call_count = self._sealed_bytes = 0
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
-        if self._replies:
-            create_replies = partial(messages.Replies, self.machine.audit.get_position())
-            for peer, replies in self._replies.items():
-                for payload in messages.encode_batches(create_replies, replies):
-                    output.append((peer, payload))
-            self._replies = {}
+        if self._outbox.is_due(self._now_ms, expects_more):
+            output += self._outbox.take_messages(self.machine.audit.get_position())
         return output
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -173,6 +173,7 @@ class Participant:
             if callback := self._history_callbacks.pop(message.query_id, None):
                 callback(message)
         elif is_current and self.machine.is_serving:
+            self._outbox.interval_ms = message.batch_interval_ms
             for call in message.calls[: MAX_CALLS_PER_FLUSH - self._received_call_count]:
                 self._received_call_count += 1
                 if self._sealed_bytes < MAX_SEALED_BYTES_PER_FLUSH:
@@ -251,7 +252,7 @@ class Participant:
                     if attempt.state == "prepared":
                         self._start_call(None, messages.Abort(name, number))
 
-    def _receive_call(self, sender: Peer, call: messages.AnyCall) -> None:
+    def _receive_call(self, sender: Peer, call: messages.AnyCall | messages.Probe) -> None:
         peer: Peer | None = sender
         if self._fault_rate and self._random.random() < self._fault_rate:
             fault = self._random.choice(("error", "error", "lost request", "lost reply"))
@@ -260,7 +261,16 @@ class Participant:
             if fault != "lost reply":
                 return
             peer = None
+        if isinstance(call, messages.Probe):
+            keys = [(call_type, call.dataset, call.attempt) for call_type in _CALL_TYPES.values()]
+            is_in_progress = any(key in self._calls for key in keys)
+            reply_type = messages.InProgress if is_in_progress else messages.NotInProgress
+            return self._send_reply(peer, reply_type(call.attempt))
+        key = (type(call), call.dataset, call.attempt)
+        needs_receipt = isinstance(call, messages.Prepare) or key in self._calls
         self._start_call(peer, call)
+        if needs_receipt and key in self._calls:
+            self._outbox.add_receipt(sender, call.attempt, self._now_ms)
 
     def _start_call(self, peer: Peer | None, call: messages.AnyCall) -> None:
         key = (type(call), call.dataset, call.attempt)
@@ -365,7 +375,7 @@ class Participant:
 
     def _send_reply(self, peer: Peer | None, reply: messages.AnyReply | None) -> None:
         if peer is not None and reply is not None:
-            self._replies.setdefault(peer, []).append(reply)
+            self._outbox.add_reply(peer, reply, self._now_ms)
 
     def _propose(self, entry: commands.AnyEntry) -> None:
         self._group.propose(encode(entry))

@@ -152,6 +152,7 @@ class ReleaseHandlers:
             site_count=pooling.site_count,
             definitions=canonical.definitions,
             costs=canonical.costs,
+            value_count=canonical.value_count,
             purpose=canonical.purpose,
         )
         return command, canonical

@@ -1,0 +1,140 @@
+"""Sends the rounds' calls in batches, and repeats those that go unanswered.
+
+At a low rate every call leaves at once. Under load, all calls leave together once per interval,
+and sites hold their replies likewise, so that both sides pay for a message, a wake-up and a sync
+per interval instead of per call. See journal/coordinator-throughput.md.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+
+from stickystats.consensus.interface import Peer
+from stickystats.coordinator.links import Link
+from stickystats.coordinator.rounds import Round
+from stickystats.protocol import messages
+
+# The rate is of calls to single sites, 2 per site and release, averaged over this time constant.
+RATE_WINDOW_MS = 250.0
+MAX_UNBATCHED_CALLS_PER_S = 4000
+CALLS_PER_S_PER_INTERVAL_MS = 500
+MAX_BATCH_INTERVAL_MS = 50
+
+
+class Outbox:
+    def __init__(self, get_position: Callable[[Link], messages.Position | None]) -> None:
+        self._get_position = get_position
+        self._rounds: list[Round] = []
+        self._resends: dict[Link, dict[Round, bool]] = {}  # With whether to send a probe.
+        self._timers: list[tuple[float, int, Round]] = []
+        self._timer_numbers = itertools.count()
+        self._calls_per_s = 0.0
+        self._rate_updated_ms = 0.0
+        self.interval_ms = 0
+        self.next_batch_ms = -math.inf
+        self.call_count = self.resend_count = 0
+
+    def add_round(self, call_round: Round) -> None:
+        self._rounds.append(call_round)
+
+    def add_resend(self, call_round: Round, link: Link, is_probe: bool = False) -> None:
+        self._resends.setdefault(link, {})[call_round] = is_probe
+
+    def set_timer(self, call_round: Round, deadline_ms: float) -> None:
+        if deadline_ms < call_round.deadline_ms:
+            call_round.deadline_ms = deadline_ms
+            heapq.heappush(self._timers, (deadline_ms, next(self._timer_numbers), call_round))
+
+    def get_deadline_ms(self) -> float:
+        if self._rounds or self._resends:
+            return self.next_batch_ms
+        timers = self._timers
+        while timers and not timers[0][2].unanswered:
+            heapq.heappop(timers)
+        return max(timers[0][0], self.next_batch_ms) if timers else math.inf
+
+    def take_batch(self, now_ms: float) -> list[tuple[Peer, bytes]]:
+        """Return the messages to send. Call it no earlier than `next_batch_ms`."""
+        while self._timers and self._timers[0][0] <= now_ms:
+            deadline_ms, _, call_round = heapq.heappop(self._timers)
+            if call_round.deadline_ms == deadline_ms:
+                self._queue_overdue(call_round, now_ms)
+        if not self._rounds and not self._resends:
+            return []
+        rounds = [call_round for call_round in self._rounds if call_round.unanswered]
+        self._rounds = []
+        self._update_interval(sum(len(call_round.links) for call_round in rounds), now_ms)
+        self.next_batch_ms = now_ms + self.interval_ms
+        output: list[tuple[Peer, bytes]] = []
+        # Rounds of one roster share their tuple of links, and so one encoding.
+        by_roster: dict[int, list[Round]] = {}
+        for call_round in rounds:
+            by_roster.setdefault(id(call_round.links), []).append(call_round)
+        for group in by_roster.values():
+            output += self._send_rounds(group, now_ms)
+        resends, self._resends = self._resends, {}
+        for link, link_resends in resends.items():
+            output += self._send_resends(link, link_resends, now_ms)
+        return output
+
+    def _update_interval(self, call_count: int, now_ms: float) -> None:
+        self.call_count += call_count
+        decay = math.exp(min(self._rate_updated_ms - now_ms, 0) / RATE_WINDOW_MS)
+        self._calls_per_s = self._calls_per_s * decay + call_count * 1000 / RATE_WINDOW_MS
+        self._rate_updated_ms = now_ms
+        excess_per_s = max(self._calls_per_s - MAX_UNBATCHED_CALLS_PER_S, 0)
+        self.interval_ms = min(
+            int(excess_per_s / CALLS_PER_S_PER_INTERVAL_MS), MAX_BATCH_INTERVAL_MS
+        )
+
+    def _send_rounds(self, rounds: list[Round], now_ms: float) -> list[tuple[Peer, bytes]]:
+        links = rounds[0].links
+        timeouts_ms: dict[type, float] = {}
+        for call_round in rounds:
+            call_type = type(call_round.call)
+            if call_type not in timeouts_ms:
+                timeouts_ms[call_type] = min(
+                    [call_round.get_estimate(link).timeout_ms for link in links]
+                )
+            call_round.sent_ms = now_ms
+            self.set_timer(call_round, now_ms + timeouts_ms[call_type])
+        return self._address_calls([call_round.call for call_round in rounds], links)
+
+    def _send_resends(
+        self, link: Link, resends: dict[Round, bool], now_ms: float
+    ) -> list[tuple[Peer, bytes]]:
+        calls: list[messages.AnyCall | messages.Probe] = []
+        for call_round, is_probe in resends.items():
+            if link in call_round.unanswered:
+                call = call_round.call
+                calls.append(messages.Probe(call.dataset, call.attempt) if is_probe else call)
+                call_round.record_resend(link, now_ms, is_probe)
+                self.set_timer(call_round, self.get_due_ms(call_round, link))
+        self.resend_count += len(calls)
+        return self._address_calls(calls, (link,)) if calls else []
+
+    def _address_calls(
+        self, calls: list[messages.AnyCall | messages.Probe], links: tuple[Link, ...]
+    ) -> list[tuple[Peer, bytes]]:
+        get_position, interval_ms = self._get_position, self.interval_ms
+        return [
+            (link.peer, messages.encode_calls(get_position(link), encoded_calls, interval_ms))
+            for encoded_calls in messages.encode_call_lists(calls)
+            for link in links
+            if link.peer is not None
+        ]
+
+    def get_due_ms(self, call_round: Round, link: Link) -> float:
+        # A site may hold its reply for a whole interval.
+        return call_round.get_due_ms(link, 1.5 * self.interval_ms)
+
+    def _queue_overdue(self, call_round: Round, now_ms: float) -> None:
+        call_round.deadline_ms = next_due_ms = math.inf
+        for link in call_round.unanswered:
+            due_ms = self.get_due_ms(call_round, link)
+            if due_ms > now_ms:
+                next_due_ms = min(next_due_ms, due_ms)
+            else:
+                self._resends.setdefault(link, {}).setdefault(call_round, call_round.is_large)
+        self.set_timer(call_round, next_due_ms)

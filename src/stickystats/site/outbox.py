@@ -1,0 +1,40 @@
+"""A site's unsent replies. Under load they leave once per batch interval of the coordinator."""
+
+import math
+
+from stickystats.consensus.interface import Peer
+from stickystats.protocol import messages
+
+
+class ReplyOutbox:
+    def __init__(self) -> None:
+        self._replies: dict[Peer, list[messages.AnyReply]] = {}
+        self._receipts: dict[int, Peer] = {}  # By attempt. A reply replaces its receipt.
+        self.interval_ms = 0
+        self.deadline_ms = math.inf
+
+    def add_reply(self, peer: Peer, reply: messages.AnyReply, now_ms: float) -> None:
+        self._receipts.pop(reply.attempt, None)
+        self._replies.setdefault(peer, []).append(reply)
+        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms)
+
+    def add_receipt(self, peer: Peer, attempt: int, now_ms: float) -> None:
+        self._receipts[attempt] = peer
+        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms)
+
+    def is_due(self, now_ms: float, expects_more: bool) -> bool:
+        return now_ms >= self.deadline_ms or (self.deadline_ms < math.inf and not expects_more)
+
+    def take_messages(self, position: messages.Position) -> list[tuple[Peer, bytes]]:
+        replies_by_peer, self._replies = self._replies, {}
+        for attempt, peer in self._receipts.items():
+            replies_by_peer.setdefault(peer, []).append(messages.InProgress(attempt))
+        self._receipts.clear()
+        self.deadline_ms = math.inf
+        return [
+            (peer, payload)
+            for peer, replies in replies_by_peer.items()
+            for payload in messages.encode_batches(
+                lambda batch: messages.Replies(position, batch), replies
+            )
+        ]

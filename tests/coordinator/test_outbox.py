@@ -1,0 +1,114 @@
+"""Loss recovery and batching, in virtual time, between a coordinator and real participants."""
+
+from collections import Counter
+
+import pytest
+
+from stickystats.coordinator import driver, outbox
+from stickystats.protocol import messages
+from tests.simulation import fixtures
+from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator
+
+STEP_MS = 0.5
+QUERIES = list(fixtures.QUERIES.values())
+
+
+class TimedNetwork:
+    def __init__(self, round_trips_ms, scan_ms):
+        self.coordinator = HonestCoordinator()
+        self.sites = self.coordinator.sites
+        self.round_trips_ms = dict(zip(self.sites, round_trips_ms, strict=True))
+        self.counts = Counter()  # Messages, calls and replies, by type.
+        self.lost_types = []  # Each loses one call to, or one reply from, site-a.
+        self._events = []
+        for site in self.sites.values():
+            site.application._start_job = self._delay_jobs(site.application._start_job, scan_ms)
+        self._queries = iter(QUERIES)
+
+    def _delay_jobs(self, start_job, scan_ms):
+        return lambda job: self._events.append((self.coordinator.now_ms + scan_ms, start_job, job))
+
+    def submit_request(self):
+        command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, [next(self._queries)])
+        self.coordinator.application.submit(command, lambda outcome: None)
+
+    def time_release(self):
+        self.counts.clear()
+        self.submit_request()
+        return self.wait_until_published()
+
+    def wait_until_published(self):
+        start_ms = self.coordinator.now_ms
+        self.step()
+        while self.coordinator.application.machine.state.requests:
+            assert self.coordinator.now_ms - start_ms < 10_000
+            self.step()
+        return self.coordinator.now_ms - start_ms
+
+    def step(self):
+        coordinator = self.coordinator
+        now_ms = coordinator.now_ms + STEP_MS
+        for group in (coordinator, *self.sites.values()):
+            group.now_ms = now_ms
+            group.application.tick(now_ms)
+        due = [event for event in self._events if event[0] <= now_ms]
+        self._events = [event for event in self._events if event[0] > now_ms]
+        for _, function, *arguments in due:
+            function(*arguments)
+        for peer, payload in coordinator.flush():
+            message = messages.decode_coordinator_message(payload)
+            self._send(peer.group, message, self.sites[peer.group], COORDINATOR_PEER)
+        for name, site in self.sites.items():
+            for _, payload in site.flush():
+                self._send(name, messages.decode_site_message(payload), coordinator, site.peer)
+
+    def _send(self, site_name, message, recipient, sender):
+        self.counts[type(message)] += 1
+        items = getattr(message, "calls", None) or getattr(message, "replies", [])
+        for item in list(items):
+            self.counts[type(item)] += 1
+            if site_name == "site-a" and type(item) in self.lost_types:
+                self.lost_types.remove(type(item))
+                items.remove(item)
+        due_ms = self.coordinator.now_ms + self.round_trips_ms[site_name] / 2
+        receive = recipient.application.receive
+        self._events.append((due_ms, receive, sender, messages.encode(message)))
+
+
+def test_release_over_a_wan_takes_two_round_trips_and_no_resend():
+    network = TimedNetwork([20, 50, 80], scan_ms=15)
+    for _ in range(4):
+        assert network.time_release() <= 2 * 80 + 15 + 2 * STEP_MS
+        assert network.counts[messages.Prepare] == network.counts[messages.Commit] == 3
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize(
+    "lost_type", [messages.Prepare, messages.Vote, messages.Commit, messages.Committed]
+)
+def test_silent_loss_costs_a_fraction_of_a_long_scan(lost_type, is_large, monkeypatch):
+    network = TimedNetwork([1, 1, 1], scan_ms=60)
+    usual_ms = min(network.time_release() for _ in range(3))
+    if is_large:
+        monkeypatch.setattr(driver, "MAX_RESENT_DEFINITION_BYTES", -1)
+        monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
+    network.lost_types = [lost_type]
+    assert network.time_release() <= usual_ms + 18
+    assert not network.lost_types
+    if is_large:
+        assert network.counts[messages.Prepare] + network.counts[messages.Commit] == 7
+        assert network.counts[messages.Probe]
+
+
+def test_calls_and_replies_share_messages_under_load(monkeypatch):
+    network = TimedNetwork([1, 1, 1], scan_ms=2)
+    monkeypatch.setattr(outbox, "MAX_UNBATCHED_CALLS_PER_S", 0)
+    monkeypatch.setattr(outbox, "CALLS_PER_S_PER_INTERVAL_MS", 0.001)
+    for _ in range(5):
+        network.submit_request()
+        network.step()
+        network.step()
+    assert network.wait_until_published() < 2.2 * outbox.MAX_BATCH_INTERVAL_MS
+    assert network.counts[messages.Prepare] == network.counts[messages.Committed] == 5 * 3
+    assert network.counts[messages.Calls] == network.counts[messages.Replies] == 3 * 3
+    assert not network.counts[messages.InProgress]

@@ -1,0 +1,97 @@
+from itertools import count
+
+import pytest
+
+from stickystats.coordinator import scheduler as limits
+from stickystats.coordinator.backlog import Backlog
+from stickystats.coordinator.scheduler import Scheduler
+from stickystats.coordinator.state import Request, Requester
+
+HEAVY = 20_000
+
+
+class Queue:
+    def __init__(self, site_count=40):
+        self.now_ms = 0.0
+        self.scheduler, self.backlog = Scheduler(), Backlog()
+        self._numbers, self._site_count = count(1), site_count
+
+    def add(self, analyst, value_count=1, supersedes=()):
+        request = Request(b"", "patients", b"", (b"{}",), {}, [Requester(analyst, "")])
+        request.attempt = request.attempt_index = next(self._numbers)
+        request.value_count, request.supersedes = value_count, list(supersedes)
+        self.backlog.add(request)
+        self.scheduler.add(request, self.now_ms)
+        return request
+
+    def start_all(self):
+        started, oldest = [], self.backlog.get_oldest_request("patients")
+        while request := self.scheduler.find_next(oldest, self.now_ms):
+            self.scheduler.start(request, self._site_count)
+            started.append(request)
+        return started
+
+    def close(self, *requests):
+        for request in requests:
+            self.backlog.remove(request)
+            self.scheduler.remove(request)
+
+
+def test_analysts_alternate_within_the_window():
+    queue = Queue()
+    first = [queue.add("ana") for _ in range(500)]
+    second = [queue.add("ben") for _ in range(2)]
+    started = queue.start_all()
+    assert started[:5] == [first[0], second[0], first[1], second[1], first[2]]
+    assert len(started) == limits.MAX_ACTIVE_ATTEMPTS
+
+
+def test_flood_of_heavy_attempts_runs_one_at_a_time_beside_another_analyst():
+    queue = Queue()
+    flood = [queue.add("ana", HEAVY) for _ in range(50)]
+    light = queue.add("ben")
+    assert queue.start_all() == [flood[0], light]
+    queue.close(flood[0], light)
+    assert queue.start_all() == [flood[1]]
+    queue.now_ms += limits.ANALYST_PRESENCE_MS
+    assert len(queue.start_all()) == limits.SOLE_ANALYST_HEAVY_ATTEMPTS - 1
+
+
+def test_mixed_workload_of_one_analyst_fills_the_window():
+    queue = Queue()
+    queue.close(queue.add("ben"))
+    for index in range(500):
+        queue.add("ana", 1 if index % 10 else HEAVY)
+    assert len(queue.start_all()) == limits.MAX_ACTIVE_ATTEMPTS
+
+
+@pytest.mark.parametrize(("site_count", "expected_count"), [(200, 5), (1000, 1)])
+def test_heavy_attempts_are_bounded_in_bytes_without_blocking_light_ones(
+    site_count, expected_count
+):
+    queue = Queue(site_count)
+    heavy = [queue.add(f"analyst-{index}", HEAVY) for index in range(20)]
+    light = queue.add("ben")
+    assert queue.start_all() == [*heavy[:expected_count], light]
+
+
+def test_open_attempt_is_overtaken_a_bounded_number_of_times(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_OVERTAKING_ATTEMPTS", 3)
+    queue = Queue()
+    oldest = queue.add("ana")
+    others = [queue.add("ben") for _ in range(5)]
+    assert queue.start_all() == [oldest, *others[:3]]
+    queue.close(*others[:3])
+    assert queue.start_all() == []
+    queue.close(oldest)
+    assert queue.start_all() == others[3:]
+
+
+def test_floor_includes_superseded_attempts():
+    queue = Queue()
+    first, second = queue.add("ana"), queue.add("ana")
+    queue.close(first)
+    successor = queue.add("ben", supersedes=[first.attempt])
+    assert queue.backlog.get_floor("patients") == first.attempt
+    queue.close(successor)
+    assert queue.backlog.get_floor("patients") == second.attempt
