@@ -74,7 +74,7 @@ class Session:
         self.releases: list[Release] = []
         self.first_repeatable_index = 0  # Earlier releases used a superseded snapshot.
         self.failures: list[str] = []
-        self._urls = deployment.client_config["urls"]
+        self.urls = deployment.client_config["urls"]
         self._nodes = deployment.get_local_nodes() if deployment.is_local else []
 
     def generate_requests(self, count: int) -> list[Request]:
@@ -138,7 +138,7 @@ class Session:
         rate_per_s = len(requests) / max(due_times_s[-1], 5)
         worker_count = 2 + int(rate_per_s / _REQUESTS_PER_S_PER_WORKER)
         options = DriverOptions(
-            self._urls,
+            self.urls,
             self.deployment.ca_file,
             self.options.timeout_seconds,
             min(worker_count, max(CORE_COUNT // 4, 1)),
@@ -156,7 +156,7 @@ class Session:
         """Send `calls` as the administrator, who has no rate limit."""
         token = self.deployment.client_config["token"]
         options = DriverOptions(
-            self._urls,
+            self.urls,
             self.deployment.ca_file,
             _SETTLE_TIMEOUT_S,
             max_in_flight=32,
@@ -174,6 +174,6 @@ class Session:
     ) -> list[Call]:
         tokens = self.state.analyst_tokens
         return [
-            Call(due_s, index % len(self._urls), tokens[request.analyst_index], request.body)
+            Call(due_s, index % len(self.urls), tokens[request.analyst_index], request.body)
             for index, (request, due_s) in enumerate(zip(requests, due_times_s, strict=True))
         ]

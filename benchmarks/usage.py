@@ -1,4 +1,4 @@
-"""CPU time of local replicas, child processes included, from /proc."""
+"""CPU time, memory and disk writes of local replicas, from /proc."""
 
 import os
 from collections import Counter
@@ -35,3 +35,17 @@ def read_cpu_seconds(nodes: list[dict[str, Any]]) -> Counter[str]:
                 fields = text.rpartition(")")[2].split()
                 seconds["leader_loop"] += sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
     return seconds
+
+
+def _read_field(pid: int, file_name: str, field: str) -> int:
+    return int(Path(f"/proc/{pid}/{file_name}").read_text().partition(f"\n{field}:")[2].split()[0])
+
+
+def read_memory_mb(pid: int) -> float:
+    """Return the resident memory of one process, mapped files aside."""
+    return _read_field(pid, "status", "RssAnon") * 1024 / 1e6
+
+
+def read_written_bytes(pid: int) -> int:
+    """Return the bytes that one process has caused to be written to storage."""
+    return _read_field(pid, "io", "write_bytes")

@@ -54,7 +54,10 @@ def check_site_ledger(deployment: Deployment, site_name: str, expected: Budget) 
 
 
 def check_ledgers(
-    session: Session, initial_budgets: dict[str, Budget], documents: list[DocumentFacts]
+    session: Session,
+    initial_budgets: dict[str, Budget],
+    documents: list[DocumentFacts],
+    reads_sites: bool = True,
 ) -> None:
     """Check that each site charged each statistic of this run exactly once, and nothing else."""
     deployment = session.deployment
@@ -77,6 +80,7 @@ def check_ledgers(
             )
     # With only a client.toml, the stewards' credentials for the sites' own ledgers are absent.
     names = [name for name in budgets if (deployment.cluster_directory / name).is_dir()]
+    names = names if reads_sites else []
     with create_pool(session.options.workers) as pool:
         futures = [
             pool.submit(check_site_ledger, deployment, name, budgets[name]) for name in names

@@ -91,7 +91,7 @@ _decode_result = msgspec.msgpack.Decoder(_Result).decode
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
 
 
-def _canonicalize_body(
+def canonicalize_body(
     body: bytes, schema: bytes, pooling: Pooling, max_step_count: int = MAX_CANONICALIZATION_STEPS
 ) -> CanonicalRequest:
     request = decode_request(body)
@@ -127,7 +127,7 @@ def _handle_job(payload: bytes) -> bytes:
         elif isinstance(job, _Summarize):
             result = _Summaries([summarize_release(item, job.terms) for item in job.releases])
         else:
-            result = _canonicalize_body(job.body, job.schema, job.pooling)
+            result = canonicalize_body(job.body, job.schema, job.pooling)
     except (InvalidRequest, InvalidReply) as error:
         result = _Failure(type(error).__name__, str(error))
     except Exception:
@@ -150,7 +150,7 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
     ):
         return None
     try:
-        return _canonicalize_body(body, schema, pooling, MAX_INLINE_STEPS)
+        return canonicalize_body(body, schema, pooling, MAX_INLINE_STEPS)
     except TooLarge:
         return None
 
