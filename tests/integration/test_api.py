@@ -307,3 +307,26 @@ def test_api_over_tls(create_network):
     check_answers(network, ([build_count(1)], network.get_release(release.id)))
     with pytest.raises(ConfigurationError, match="ca_file"):
         Client(list(network.urls.values()), network.token).get_release(release.id)
+
+
+def test_admission_checks_the_token_of_a_stale_replica(network):
+    """The replica is paused through the revocation, so its own state still has the token."""
+    name, follower = "revoked-while-paused", network.get_followers("coordinator")[0]
+    leader = network.get_leader("coordinator")
+    token = network.call_api("POST", "/v1/analysts", {"name": name}).json()["token"]
+    assert network.call_api("GET", "/v1/me", token=token, node=follower).status == 200
+    budgets = network.get_coordinator_budgets()
+    connection = http.client.HTTPConnection(urlsplit(network.urls[follower]).netloc)
+    with closing(connection):
+        connection.request("GET", "/healthz")
+        connection.getresponse().read()
+        network.pause_node(follower)
+        try:
+            path = f"/v1/analysts/{name}/token"
+            assert network.call_api("DELETE", path, node=leader).status == 200
+            body = json.dumps(build_body(build_count(77, "0.000123")))
+            connection.request("POST", "/v1/releases", body, {"Authorization": f"Bearer {token}"})
+        finally:
+            network.resume_node(follower)
+        assert connection.getresponse().status == 401
+    assert network.get_coordinator_budgets() == budgets

@@ -23,7 +23,7 @@ from stickystats.query.identity import get_release_id, get_statistic_id, hash_fi
 
 MAX_OPEN_REQUESTS = 8192
 MAX_OPEN_BYTES = 64 * 2**20
-MAX_OPEN_REQUESTS_PER_ANALYST = 256
+MAX_OPEN_REQUESTS_PER_ANALYST = 512
 MAX_WAITING_REQUESTS = 1024
 MAX_REQUESTERS = 256  # Per request; also bounds its idempotency keys, at 16 per requester.
 MAX_SITES_IN_DETAIL = 3
@@ -107,7 +107,9 @@ class Admission:
 
     def admit(self, command: Admit) -> bytes:
         """Return the id of the release, which is now saved or open, or raise `Refused`."""
-        self._registry.get_analyst(command.analyst)
+        analyst = self._registry.get_analyst(command.analyst)
+        if command.token_hash not in (None, analyst.token_hash):
+            raise Refused("unauthenticated", "the bearer token is unknown or revoked")
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)
         if self.is_stale(command, network_id):

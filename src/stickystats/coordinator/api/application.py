@@ -11,7 +11,9 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
 from stickystats.coordinator.api.estimates import EstimateHandlers
+from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.openapi import get_description
+from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.releases import ReleaseHandlers
 from stickystats.coordinator.api.requests import Authenticator
 from stickystats.coordinator.api.responses import (
@@ -60,14 +62,16 @@ def create_application(backend: Backend, transport: Transport, pool: WorkerPool)
         return create_json_response({"status": "ready"})
 
     authenticator = Authenticator(backend)
-    releases = ReleaseHandlers(backend, authenticator, WaitingSites(backend, transport), pool)
+    queues = AnalystQueues()
+    parser = BodyParser(backend, pool, queues)
+    releases = ReleaseHandlers(backend, authenticator, WaitingSites(backend, transport), parser)
     # Older aiohttp versions treat the size as exclusive; `decode_request` has the exact limit.
     application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES + 1)
     application.add_routes(
         [
             *releases.get_routes(),
-            *EstimateHandlers(backend, authenticator, releases, pool).get_routes(),
-            *CatalogueHandlers(backend, authenticator, pool, releases.queues).get_routes(),
+            *EstimateHandlers(backend, authenticator, parser, pool, queues).get_routes(),
+            *CatalogueHandlers(backend, authenticator, pool, queues).get_routes(),
             *StatusHandlers(backend, authenticator).get_routes(),
             *DatasetHandlers(backend, authenticator).get_routes(),
             *AnalystHandlers(backend, authenticator).get_routes(),

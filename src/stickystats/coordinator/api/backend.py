@@ -3,6 +3,7 @@
 import asyncio
 from typing import Any
 
+from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.commands import Command
 from stickystats.coordinator.coordinator import Coordinator
@@ -17,6 +18,10 @@ RECOVERY_TIMEOUT_S = 0.5
 RECOVERY_POLL_INTERVAL_S = 0.02
 MAX_OUTSTANDING_BARRIERS = 4096
 MAX_LONG_POLLS = 20_000
+# Each barrier costs the leader a round of messages, so frequent readers wait for a shared one.
+BARRIERS_PER_S = 500
+BARRIER_BURST = 16
+MIN_TIMER_DELAY_S = 0.001  # uvloop rounds a shorter delay to zero.
 
 
 def resolve_future(future: asyncio.Future[Any], value: object) -> None:
@@ -31,12 +36,21 @@ class Backend:
         self._loop = asyncio.get_running_loop()
         self._next_readers: list[asyncio.Future[bool]] = []
         self._outstanding_barrier_count = 0
+        self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
         self._long_polls: set[asyncio.Future[bool]] = set()
 
     @property
     def machine(self) -> CoordinatorMachine:
         """A state transfer replaces the machine, so do not keep it across an `await`."""
         return self.host.application.machine
+
+    def has_leader(self) -> bool:
+        return self._is_serving() and self.host.group.leader_name is not None
+
+    def is_network_up(self, network_snapshot_id: bytes) -> bool:
+        self.host.wake()
+        sites = self.machine.archive.get_network(network_snapshot_id).record.sites
+        return all(map(self.host.application.is_site_up, sites))
 
     async def wait_for_read_barrier(self) -> None:
         """Return once the local state holds everything that was committed before this call."""
@@ -106,6 +120,9 @@ class Backend:
 
     def _start_barrier(self) -> None:
         """The readers of one loop iteration share one read request and one timer."""
+        if delay_s := self._barrier_limiter.acquire_tokens("", 1, self._loop.time()):
+            self._loop.call_later(max(delay_s, MIN_TIMER_DELAY_S), self._start_barrier)
+            return
         readers, self._next_readers = self._next_readers, []
 
         def resolve_readers(is_current: bool) -> None:

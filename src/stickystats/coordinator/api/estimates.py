@@ -9,7 +9,9 @@ import msgspec
 from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.releases import MAX_SCHEMA_RETRIES, ReleaseHandlers
+from stickystats.coordinator.api.fairness import AnalystQueues
+from stickystats.coordinator.api.parsing import Body, BodyParser
+from stickystats.coordinator.api.releases import MAX_SCHEMA_RETRIES
 from stickystats.coordinator.api.requests import Authenticator, read_body
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.archive import Saved
@@ -130,12 +132,14 @@ class EstimateHandlers:
         self,
         backend: Backend,
         authenticator: Authenticator,
-        releases: ReleaseHandlers,
+        parser: BodyParser,
         pool: WorkerPool,
+        queues: AnalystQueues,
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
-        self._releases = releases
+        self._parser = parser
+        self._queues = queues
         self._pool = pool
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -143,10 +147,11 @@ class EstimateHandlers:
 
     async def estimate_release(self, request: web.Request) -> web.Response:
         caller = await self._authenticator.authenticate_caller(request)
-        body = await read_body(request)
+        body = Body(await read_body(request))
         for _ in range(MAX_SCHEMA_RETRIES):
-            command, canonical = await self._releases.build_command(caller.name, body)
-            forecasts = await self._releases.queues.run_job(
+            command, parsed = await self._parser.build_command(caller, body)
+            canonical = parsed.canonical
+            forecasts = await self._queues.run_job(
                 caller.name,
                 sum(map(len, canonical.definitions)),
                 partial(run_forecast, self._pool, canonical, command.site_count),

@@ -28,6 +28,10 @@ class RateLimiter:
         self._full_times_s[name] = full_time_s
         return 0.0
 
+    def refund_tokens(self, name: str, token_count: float) -> None:
+        if name in self._full_times_s:
+            self._full_times_s[name] -= token_count / self.rate_per_s
+
 
 class SizedCache(Generic[KeyT, ValueT]):
     """Evicts the least recently used entries beyond `capacity_bytes`."""
@@ -46,8 +50,10 @@ class SizedCache(Generic[KeyT, ValueT]):
 
     def put(self, key: KeyT, value: ValueT, size_bytes: int) -> None:
         size_bytes += _CACHE_ENTRY_OVERHEAD_BYTES
-        if key in self._entries or size_bytes > self._capacity_bytes // 2:
+        if size_bytes > self._capacity_bytes // 2:
             return
+        if (previous := self._entries.pop(key, None)) is not None:
+            self._size_bytes -= previous[1]
         self._entries[key] = (value, size_bytes)
         self._size_bytes += size_bytes
         while self._size_bytes > self._capacity_bytes:

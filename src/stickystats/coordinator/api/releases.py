@@ -1,17 +1,14 @@
 """`POST /v1/releases` and `GET /v1/releases/ID`."""
 
 import asyncio
-from functools import partial
-from hashlib import sha256
 
-import msgspec
 from aiohttp import web
 
 from stickystats.coordinator.admission import STALE_SCHEMA
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.documents import DocumentSender
-from stickystats.coordinator.api.fairness import AnalystQueues
-from stickystats.coordinator.api.limits import SizedCache
+from stickystats.coordinator.api.overload import LoadShedder
+from stickystats.coordinator.api.parsing import Body, BodyParser, ParsedBody
 from stickystats.coordinator.api.requests import (
     Authenticator,
     Caller,
@@ -24,46 +21,10 @@ from stickystats.coordinator.api.responses import Problem, convert_refusal, crea
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.archive import Redirect, RefusedRelease, Saved
 from stickystats.coordinator.commands import Admit
-from stickystats.coordinator.pool import WorkerPool
 from stickystats.coordinator.state import Refused, Request
-from stickystats.coordinator.worker import (
-    CanonicalRequest,
-    canonicalize_inline,
-    run_canonicalization,
-)
-from stickystats.query.errors import quote_input
-from stickystats.query.identity import get_release_id
-from stickystats.query.request import Pooling, decode_request
+from stickystats.query.errors import InvalidRequest
 
-REQUEST_CACHE_BYTES = 8 << 20
 MAX_SCHEMA_RETRIES = 3
-
-
-class _Target(msgspec.Struct):
-    """The fields of a request that select its schema. The decoder skips the others quickly."""
-
-    dataset: str
-    snapshot: str | None = None
-
-
-_decode_target = msgspec.json.Decoder(_Target).decode
-
-
-def _read_target(body: bytes) -> tuple[str, bytes | None]:
-    """Return the dataset's name and the pinned network snapshot id."""
-    try:
-        target = _decode_target(body)
-    except (msgspec.DecodeError, UnicodeError, RecursionError):
-        request = decode_request(body)  # Raises the error that describes the cause.
-        target = _Target(request.dataset, request.snapshot)
-    pinned_id = None if target.snapshot is None else parse_id(target.snapshot)
-    if target.snapshot is not None and pinned_id is None:
-        raise Problem(
-            "invalid_request",
-            "`snapshot` must be the 64-digit network snapshot id of a document, "
-            f"got {quote_input(target.snapshot)}",
-        )
-    return target.dataset, pinned_id
 
 
 def _get_location(release_id: bytes) -> str:
@@ -76,16 +37,14 @@ class ReleaseHandlers:
         backend: Backend,
         authenticator: Authenticator,
         waiting_sites: WaitingSites,
-        pool: WorkerPool,
+        parser: BodyParser,
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
-        self._pool = pool
-        self._requests: SizedCache[tuple[bytes, int, int], CanonicalRequest]
-        self._requests = SizedCache(REQUEST_CACHE_BYTES)
+        self._parser = parser
         self._documents = DocumentSender(backend)
-        self.queues = AnalystQueues()
+        self._shedder = LoadShedder(lambda: backend.machine.state.requests, backend.is_network_up)
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -95,12 +54,16 @@ class ReleaseHandlers:
 
     async def create_release(self, request: web.Request) -> web.StreamResponse:
         start_s = asyncio.get_running_loop().time()
-        caller = await self._authenticator.authenticate_caller(request)
+        caller = await self._authenticator.identify_caller(request)
         deadline_s = start_s + get_wait_s(request)
         idempotency_key = get_idempotency_key(request)
-        release_id = await self._admit_request(
-            caller.name, await read_body(request), idempotency_key
-        )
+        body = Body(await read_body(request))
+        release_id = None
+        if not self._parser.is_cached(body):
+            release_id = await self._admit_first_time(caller, body, idempotency_key)
+        if release_id is None:
+            await self._authenticator.confirm_token(caller.token_hash)
+            release_id = await self._admit_request(caller, body, idempotency_key)
         while isinstance(
             result := await self._wait_for_response(request, caller, release_id, deadline_s),
             Redirect,
@@ -115,6 +78,8 @@ class ReleaseHandlers:
         release_id = parse_id(request.match_info["id"])
         if release_id is None:
             raise Problem("not_found", "a release id has 64 hexadecimal digits")
+        if self._documents.is_cached(release_id):
+            self._authenticator.discount_repeat(caller)
         result = await self._wait_for_response(request, caller, release_id, deadline_s)
         if not isinstance(result, Redirect):
             return result
@@ -126,65 +91,51 @@ class ReleaseHandlers:
             {"Location": f"{_get_location(new_id)}?wait={wait_s:.3f}"},
         )
 
-    async def build_command(
-        self, analyst: str, body: bytes, idempotency_key: str | None = None
-    ) -> tuple[Admit, CanonicalRequest]:
-        """Canonicalize `body` for the schema and site count of the snapshot that it resolves to."""
-        dataset_name, pinned_id = _read_target(body)
-        machine = self._backend.machine
-        dataset = machine.registry.get_dataset(dataset_name)
-        schemas = dataset.schemas
-        command = Admit(analyst, dataset_name, pinned_id, 0, (), (), "", idempotency_key)
-        try:
-            record = machine.archive.get_network(machine.admission.resolve_network(command)).record
-        except Refused:
-            # An invalid request gets its own error, not one that invites a retry.
-            site_count = len(machine.archive.get_roster(dataset.roster_id).members)
-            pooling = Pooling(dataset.unit, site_count)
-            await self._canonicalize_body(analyst, body, schemas, len(schemas), pooling)
-            raise
-        version = record.schema_version if record.dataset == dataset_name else len(schemas)
-        pooling = Pooling(dataset.unit, len(record.sites))
-        canonical = await self._canonicalize_body(analyst, body, schemas, version, pooling)
-        command = msgspec.structs.replace(
-            command,
-            schema_version=version,
-            site_count=pooling.site_count,
-            definitions=canonical.definitions,
-            costs=canonical.costs,
-            value_count=canonical.value_count,
-            purpose=canonical.purpose,
-        )
-        return command, canonical
+    async def _admit_first_time(self, caller: Caller, body: Body, key: str | None) -> bytes | None:
+        """Admit without a read barrier: the log entry checks the token, schema and snapshot again.
 
-    async def _canonicalize_body(
-        self, analyst: str, body: bytes, schemas: list[bytes], version: int, pooling: Pooling
-    ) -> CanonicalRequest:
-        cache_key = (sha256(body).digest(), version, pooling.site_count)
-        if (canonical := self._requests.get(cache_key)) is not None:
-            return canonical
-        schema = schemas[version - 1]
-        canonical = canonicalize_inline(body, schema, pooling) or await self.queues.run_job(
-            analyst, len(body), partial(run_canonicalization, self._pool, body, schema, pooling)
-        )
-        size_bytes = len(canonical.purpose) + sum(len(item) + 200 for item in canonical.definitions)
-        self._requests.put(cache_key, canonical, size_bytes)
-        return canonical
+        Return None if the answer would rest on the local state alone, which may be stale.
+        """
+        if rejection := self._shedder.find_rejection(caller):
+            if not self._shedder.acquire_probe(len(body.data)):
+                raise rejection
+            return None
+        with self._shedder.count_arrival(caller.name):
+            try:
+                command, parsed = await self._parser.build_command(caller, body, key)
+                if self._find_saved_release(command, parsed) is not None:
+                    return None
+            except (Refused, InvalidRequest):
+                return None
+            return await self._submit_command(command)
 
-    async def _admit_request(self, analyst: str, body: bytes, idempotency_key: str | None) -> bytes:
+    async def _admit_request(self, caller: Caller, body: Body, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
         for _ in range(MAX_SCHEMA_RETRIES):
-            command, canonical = await self.build_command(analyst, body, idempotency_key)
-            if (release_id := self._find_saved_release(command, canonical)) is not None:
+            is_cached = self._parser.is_cached(body)
+            command, parsed = await self._parser.build_command(caller, body, key)
+            if (release_id := self._find_saved_release(command, parsed)) is not None:
+                if is_cached and self._documents.is_cached(release_id):
+                    self._authenticator.discount_repeat(caller)
                 return release_id
-            outcome = await self._backend.submit_command(command)
-            if outcome.refusal is None:
-                return outcome.release_id
-            if outcome.refusal.code != STALE_SCHEMA:
-                raise convert_refusal(outcome.refusal)
+            rejection = self._shedder.find_rejection(caller)
+            if rejection and not self._is_saved_or_open(command, parsed):
+                raise rejection
+            with self._shedder.count_arrival(caller.name):
+                if (release_id := await self._submit_command(command)) is not None:
+                    return release_id
         raise Problem("unavailable", "the dataset's schema changed during the request")
 
-    def _find_saved_release(self, command: Admit, canonical: CanonicalRequest) -> bytes | None:
+    async def _submit_command(self, command: Admit) -> bytes | None:
+        """Return the release id, or None if `command` must be canonicalized again."""
+        outcome = await self._backend.submit_command(command)
+        if outcome.refusal is None:
+            return outcome.release_id
+        if outcome.refusal.code != STALE_SCHEMA:
+            raise convert_refusal(outcome.refusal)
+        return None
+
+    def _find_saved_release(self, command: Admit, parsed: ParsedBody) -> bytes | None:
         """Return the id if `command` is a repeat that would change nothing, so needs no entry."""
         machine = self._backend.machine
         network_id = machine.admission.resolve_network(command)
@@ -192,11 +143,16 @@ class ReleaseHandlers:
             return None
         if machine.admission.check_idempotency_key(command) is not None:
             return None  # A new key is bound to its snapshot in the log.
-        release_id = get_release_id(network_id, canonical.statistic_ids)
+        release_id = parsed.get_release_id(network_id)
         is_saved = self._documents.is_cached(release_id) or isinstance(
             machine.archive.get_release(release_id), Saved
         )
         return release_id if is_saved else None
+
+    def _is_saved_or_open(self, command: Admit, parsed: ParsedBody) -> bool:
+        machine = self._backend.machine
+        release_id = parsed.get_release_id(machine.admission.resolve_network(command))
+        return isinstance(machine.get_release(release_id), Saved | Request)
 
     async def _wait_for_response(
         self, request: web.Request, caller: Caller, release_id: bytes, deadline_s: float

@@ -25,6 +25,7 @@ MAX_IDEMPOTENCY_KEY_LENGTH = 255
 REQUESTS_PER_S = 100
 REQUEST_BURST = 1000
 BYTES_PER_TOKEN = 8192
+REPEAT_TOKEN_COUNT = 0.2  # For a saved release that needs neither parsing nor a log entry.
 
 _WAIT_PATTERN = re.compile(r"[0-9]{1,9}(\.[0-9]{1,20})?")
 _ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
@@ -33,11 +34,19 @@ _ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 class Caller(NamedTuple):
     name: str
     is_administrator: bool
+    token_hash: bytes = b""
 
 
 def hash_token(token: str) -> bytes:
     """A token has 256 random bits, so it needs neither a salt nor a slow hash."""
     return sha256(token.encode(errors="surrogateescape")).digest()
+
+
+def _read_token_hash(request: web.Request) -> bytes:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token.strip():
+        raise Problem("unauthenticated", "the header `Authorization: Bearer TOKEN` is missing")
+    return hash_token(token.strip())
 
 
 class Authenticator:
@@ -47,18 +56,29 @@ class Authenticator:
 
     async def authenticate_caller(self, request: web.Request) -> Caller:
         """Take the read barrier for `request`, check its token and apply the rate limit."""
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer" or not token.strip():
-            raise Problem("unauthenticated", "the header `Authorization: Bearer TOKEN` is missing")
-        await self._backend.wait_for_read_barrier()
-        machine = self._backend.machine
-        name = machine.registry.analysts_by_token.get(hash_token(token.strip()))
-        if name is None:
-            raise Problem("unauthenticated", "the bearer token is unknown or revoked")
-        caller = Caller(name, machine.state.analysts[name].is_administrator)
-        if not caller.is_administrator:
-            self._apply_rate_limit(name, request)
+        caller = await self.confirm_token(_read_token_hash(request))
+        self._apply_rate_limit(caller, request)
         return caller
+
+    async def identify_caller(self, request: web.Request) -> Caller:
+        """As `authenticate_caller`, but from the local state, which may lack a revocation.
+
+        Before anything is disclosed or changed, the token needs `confirm_token` or a log entry.
+        """
+        token_hash = _read_token_hash(request)
+        caller = self._find_caller(token_hash) if self._backend.has_leader() else None
+        caller = caller or await self.confirm_token(token_hash)
+        self._apply_rate_limit(caller, request)
+        return caller
+
+    async def confirm_token(self, token_hash: bytes) -> Caller:
+        await self._backend.wait_for_read_barrier()
+        if (caller := self._find_caller(token_hash)) is None:
+            raise Problem("unauthenticated", "the bearer token is unknown or revoked")
+        return caller
+
+    def discount_repeat(self, caller: Caller) -> None:
+        self._limiter.refund_tokens(caller.name, 1 - REPEAT_TOKEN_COUNT)
 
     async def authenticate_administrator(self, request: web.Request) -> Caller:
         caller = await self.authenticate_caller(request)
@@ -66,8 +86,16 @@ class Authenticator:
             raise Problem("forbidden", f"analyst {caller.name!r} is not an administrator")
         return caller
 
-    def _apply_rate_limit(self, name: str, request: web.Request) -> None:
-        size_bytes = request.content_length
+    def _find_caller(self, token_hash: bytes) -> Caller | None:
+        machine = self._backend.machine
+        if (name := machine.registry.analysts_by_token.get(token_hash)) is None:
+            return None
+        return Caller(name, machine.state.analysts[name].is_administrator, token_hash)
+
+    def _apply_rate_limit(self, caller: Caller, request: web.Request) -> None:
+        if caller.is_administrator:
+            return
+        name, size_bytes = caller.name, request.content_length
         if size_bytes is None:  # A chunked body is charged for what has arrived.
             size_bytes = request.content.total_bytes if request.content.is_eof() else MAX_BODY_BYTES
         token_count = 1 + min(size_bytes, MAX_BODY_BYTES) // BYTES_PER_TOKEN

@@ -1,0 +1,128 @@
+"""Load shedding: rejects first-time releases before they reach the log, largest backlog first.
+
+Every replica decides from its own copy of the open requests. A capacity is divided max-min fairly:
+an analyst may add a request while its count is below the share at which all counts, each capped to
+that share, would fill the capacity. So a lone analyst can use all of it, and an analyst with no
+open request is rejected only if as many analysts are waiting as the capacity has requests.
+
+A request that a site's outage delayed says nothing about load. It counts only against the larger
+capacity, also after the site returns.
+"""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
+from functools import cache
+
+from stickystats.coordinator.admission import MAX_OPEN_REQUESTS, MAX_OPEN_REQUESTS_PER_ANALYST
+from stickystats.coordinator.api.limits import RateLimiter
+from stickystats.coordinator.api.requests import Caller
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.state import Request
+
+RUNNING_CAPACITY = 512
+# Below the replicated limit, which rejects in order of arrival and costs a log entry.
+OPEN_CAPACITY = MAX_OPEN_REQUESTS * 3 // 4
+MIN_COUNTED_BACKLOG = RUNNING_CAPACITY // 4
+RECOUNT_INTERVAL_S = 0.02
+# Only its canonical form shows that an uncached body is a repeat. At about 1 µs a byte, bodies
+# that would otherwise be rejected take at most a tenth of the event loop.
+PROBE_BYTES_PER_S = 100_000
+MAX_PROBE_BYTES = 2048
+
+
+def compute_fair_share(counts: Collection[int], capacity: int) -> float:
+    """Return the cap at which the capped `counts` sum to `capacity`; infinite if they fit."""
+    remaining_count = len(counts)
+    for count in sorted(counts):
+        if count * remaining_count >= capacity:
+            return capacity / remaining_count
+        capacity -= count
+        remaining_count -= 1
+    return math.inf
+
+
+class LoadShedder:
+    """`is_network_up` tells whether every site of a network snapshot id is up."""
+
+    def __init__(
+        self,
+        get_requests: Callable[[], Mapping[bytes, Request]],
+        is_network_up: Callable[[bytes], bool],
+        get_time_s: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._get_requests = get_requests
+        self._is_network_up = is_network_up
+        self._get_time_s = get_time_s
+        self._probes = RateLimiter(PROBE_BYTES_PER_S, PROBE_BYTES_PER_S / 10)
+        # By analyst: requests that this replica is canonicalizing or replicating.
+        self._arriving_counts: Counter[str] = Counter()
+        self._arriving_count = 0
+        self._delayed_ids: set[bytes] = set()
+        self._open_counts: Counter[str] = Counter()
+        self._running_counts: Counter[str] = Counter()
+        self._open_share = self._running_share = math.inf
+        self._recount_time_s = -math.inf
+
+    def find_rejection(self, caller: Caller) -> Problem | None:
+        """Return the response to a first-time release of `caller`, or None to admit it."""
+        if len(self._get_requests()) + self._arriving_count < MIN_COUNTED_BACKLOG:
+            return None
+        if self._get_time_s() >= self._recount_time_s:
+            self._recount_requests()
+        open_count, running_count = (
+            self._open_counts[caller.name],
+            self._running_counts[caller.name],
+        )
+        is_rejected = open_count + 1 > self._open_share
+        if not caller.is_administrator:
+            is_rejected |= open_count >= MAX_OPEN_REQUESTS_PER_ANALYST
+            is_rejected |= running_count + 1 > self._running_share
+        if not is_rejected:
+            return None
+        detail = f"{self._open_counts.total()} releases are pending"
+        if caller.is_administrator or not open_count:
+            return Problem("unavailable", f"{detail}; this request was not admitted")
+        detail += f", and analyst {caller.name!r} has reached its share with {open_count}"
+        return Problem("rate_limited", detail)
+
+    def acquire_probe(self, size_bytes: int) -> bool:
+        """Return whether a body may be canonicalized only to see if it is a repeat."""
+        return size_bytes <= MAX_PROBE_BYTES and not self._probes.acquire_tokens(
+            "", size_bytes, self._get_time_s()
+        )
+
+    @contextmanager
+    def count_arrival(self, analyst: str) -> Iterator[None]:
+        for counts in (self._arriving_counts, self._open_counts, self._running_counts):
+            counts[analyst] += 1
+        self._arriving_count += 1
+        try:
+            yield
+        finally:
+            self._arriving_count -= 1
+            self._arriving_counts[analyst] -= 1
+            if not self._arriving_counts[analyst]:
+                del self._arriving_counts[analyst]
+
+    def _recount_requests(self) -> None:
+        requests, is_up = self._get_requests(), cache(self._is_network_up)
+        delayed_ids, running, delayed = set(), [], []
+        for release_id, request in requests.items():
+            if release_id in self._delayed_ids or not is_up(request.network_snapshot_id):
+                delayed_ids.add(release_id)
+                delayed.append(request.requesters[0].analyst)
+            else:
+                running.append(request.requesters[0].analyst)
+        self._delayed_ids = delayed_ids
+        self._running_counts = self._arriving_counts.copy()
+        self._running_counts.update(running)
+        self._open_counts = self._running_counts.copy()
+        self._open_counts.update(delayed)
+        self._running_share = compute_fair_share(self._running_counts.values(), RUNNING_CAPACITY)
+        self._open_share = compute_fair_share(self._open_counts.values(), OPEN_CAPACITY)
+        # A recount takes about 0.3 µs a request, so a long backlog is counted less often.
+        interval_s = RECOUNT_INTERVAL_S * max(1, len(requests) / RUNNING_CAPACITY / 2)
+        self._recount_time_s = self._get_time_s() + interval_s

@@ -1,0 +1,137 @@
+"""Turns the body of a release request into its `Admit` command, through a cache of bodies."""
+
+from dataclasses import dataclass
+from functools import partial
+from hashlib import sha256
+
+import msgspec
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.fairness import AnalystQueues
+from stickystats.coordinator.api.limits import SizedCache
+from stickystats.coordinator.api.requests import Caller, parse_id
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.commands import Admit
+from stickystats.coordinator.pool import WorkerPool
+from stickystats.coordinator.state import Refused
+from stickystats.coordinator.worker import (
+    CanonicalRequest,
+    canonicalize_inline,
+    run_canonicalization,
+)
+from stickystats.query.errors import quote_input
+from stickystats.query.identity import get_release_id
+from stickystats.query.request import Pooling, decode_request
+
+CACHE_BYTES = 12 << 20
+ENTRY_OVERHEAD_BYTES = 400
+STATISTIC_OVERHEAD_BYTES = 200
+
+
+class _Target(msgspec.Struct):
+    """The fields of a request that select its schema. The decoder skips the others quickly."""
+
+    dataset: str
+    snapshot: str | None = None
+
+
+_decode_target = msgspec.json.Decoder(_Target).decode
+
+
+@dataclass(slots=True)
+class ParsedBody:
+    dataset: str
+    pinned_id: bytes | None
+    schema_version: int
+    site_count: int
+    canonical: CanonicalRequest
+    _release: tuple[bytes, bytes] = (b"", b"")  # The last network snapshot id, and the id on it.
+
+    def get_release_id(self, network_snapshot_id: bytes) -> bytes:
+        if self._release[0] != network_snapshot_id:
+            release_id = get_release_id(network_snapshot_id, self.canonical.statistic_ids)
+            self._release = (network_snapshot_id, release_id)
+        return self._release[1]
+
+
+class Body:
+    __slots__ = ("data", "digest")
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.digest = sha256(data).digest()
+
+
+def _read_target(body: bytes) -> tuple[str, bytes | None]:
+    """Return the dataset's name and the pinned network snapshot id."""
+    try:
+        target = _decode_target(body)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        request = decode_request(body)  # Raises the error that describes the cause.
+        target = _Target(request.dataset, request.snapshot)
+    pinned_id = None if target.snapshot is None else parse_id(target.snapshot)
+    if target.snapshot is not None and pinned_id is None:
+        raise Problem(
+            "invalid_request",
+            "`snapshot` must be the 64-digit network snapshot id of a document, "
+            f"got {quote_input(target.snapshot)}",
+        )
+    return target.dataset, pinned_id
+
+
+class BodyParser:
+    def __init__(self, backend: Backend, pool: WorkerPool, queues: AnalystQueues) -> None:
+        self._backend = backend
+        self._pool = pool
+        self._queues = queues
+        self._bodies: SizedCache[bytes, ParsedBody] = SizedCache(CACHE_BYTES)
+
+    def is_cached(self, body: Body) -> bool:
+        return self._bodies.get(body.digest) is not None
+
+    async def build_command(
+        self, caller: Caller, body: Body, idempotency_key: str | None = None
+    ) -> tuple[Admit, ParsedBody]:
+        """Canonicalize `body` for the schema and site count of the snapshot that it resolves to."""
+        parsed = self._bodies.get(body.digest)
+        name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else _read_target(body.data)
+        machine = self._backend.machine
+        dataset = machine.registry.get_dataset(name)
+        schemas = dataset.schemas
+        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
+        try:
+            record = machine.archive.get_network(machine.admission.resolve_network(target)).record
+        except Refused:
+            # An invalid request gets its own error, not one that invites a retry.
+            site_count = len(machine.archive.get_roster(dataset.roster_id).members)
+            await self._canonicalize_body(
+                caller, body.data, schemas[-1], Pooling(dataset.unit, site_count)
+            )
+            raise
+        version = record.schema_version if record.dataset == name else len(schemas)
+        site_count = len(record.sites)
+        if parsed is None or (parsed.schema_version, parsed.site_count) != (version, site_count):
+            canonical = await self._canonicalize_body(
+                caller, body.data, schemas[version - 1], Pooling(dataset.unit, site_count)
+            )
+            parsed = ParsedBody(name, pinned_id, version, site_count, canonical)
+            size_bytes = sum(len(item) + STATISTIC_OVERHEAD_BYTES for item in canonical.definitions)
+            size_bytes += len(canonical.purpose) + ENTRY_OVERHEAD_BYTES
+            self._bodies.put(body.digest, parsed, size_bytes)
+        canonical = parsed.canonical
+        command = Admit(
+            *(caller.name, name, pinned_id, version, canonical.definitions, canonical.costs),
+            purpose=canonical.purpose,
+            idempotency_key=idempotency_key,
+            site_count=site_count,
+            value_count=canonical.value_count,
+            token_hash=caller.token_hash,
+        )
+        return command, parsed
+
+    async def _canonicalize_body(
+        self, caller: Caller, body: bytes, schema: bytes, pooling: Pooling
+    ) -> CanonicalRequest:
+        return canonicalize_inline(body, schema, pooling) or await self._queues.run_job(
+            caller.name, len(body), partial(run_canonicalization, self._pool, body, schema, pooling)
+        )

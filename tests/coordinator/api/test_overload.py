@@ -1,0 +1,78 @@
+import math
+from collections import Counter
+
+import pytest
+
+from stickystats.coordinator.api import overload
+from stickystats.coordinator.api.overload import OPEN_CAPACITY, RUNNING_CAPACITY, LoadShedder
+from stickystats.coordinator.api.requests import Caller
+from stickystats.coordinator.state import Request, Requester
+
+
+class Backlog:
+    """Open requests behind a `LoadShedder`. Each submission advances the clock by `interval_s`."""
+
+    def __init__(self, interval_s):
+        self.requests, self.is_up, self.now_s, self.interval_s = {}, True, 0.0, interval_s
+        self.shedder = LoadShedder(lambda: self.requests, lambda _: self.is_up, lambda: self.now_s)
+
+    def submit_requests(self, analysts, is_administrator=False):
+        """Return the number of outcomes by code, with "admitted" for success."""
+        outcomes = Counter()
+        for analyst in analysts:
+            self.now_s += self.interval_s
+            rejection = self.shedder.find_rejection(Caller(analyst, is_administrator))
+            outcomes[rejection.code if rejection else "admitted"] += 1
+            if rejection is None:
+                with self.shedder.count_arrival(analyst):
+                    key = len(self.requests).to_bytes(4)
+                    self.requests[key] = Request(key, "d", b"n", (), {}, [Requester(analyst, "")])
+        return outcomes
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [([], math.inf), ([3, 4], math.inf), ([50], 10), ([1, 2, 50], 7), ([1] * 20, 0.5)],
+)
+def test_fair_share_fills_the_capacity(counts, expected):
+    assert overload.compute_fair_share(counts, 10) == expected
+
+
+@pytest.mark.parametrize("interval_s", [0, 0.001])
+def test_burst_is_admitted_and_a_flood_is_rejected_first(interval_s):
+    backlog = Backlog(interval_s)
+    outcomes = backlog.submit_requests(["flood"] * 2000)
+    assert outcomes == {"admitted": RUNNING_CAPACITY, "rate_limited": 2000 - RUNNING_CAPACITY}
+    assert backlog.submit_requests(["ada", "bob"] * 100) == {"admitted": 200}
+    assert backlog.submit_requests(["flood"]) == {"rate_limited": 1}
+
+
+def test_backlog_of_many_analysts_is_bounded():
+    backlog = Backlog(0.001)
+    outcomes = backlog.submit_requests(f"analyst-{index}" for index in range(3000))
+    assert RUNNING_CAPACITY <= outcomes["admitted"] < 1.1 * RUNNING_CAPACITY
+    assert outcomes.keys() == {"admitted", "unavailable"}
+
+
+def test_outage_queues_requests_and_they_displace_no_later_ones():
+    backlog = Backlog(0.001)
+    backlog.is_up = False
+    analysts = [f"analyst-{index % 300}" for index in range(3000)]
+    assert backlog.submit_requests(analysts) == {"admitted": 3000}
+    backlog.is_up = True
+    assert backlog.submit_requests(analysts[:300]) == {"admitted": 300}
+
+
+def test_outage_backlog_is_bounded_for_administrators_too():
+    backlog = Backlog(0.01)
+    backlog.is_up = False
+    outcomes = backlog.submit_requests(["admin"] * 7000, is_administrator=True)
+    assert OPEN_CAPACITY <= outcomes["admitted"] < OPEN_CAPACITY + 20
+    assert backlog.submit_requests(["ada"]) == {"admitted": 1}
+
+
+def test_probes_are_bounded_in_bytes():
+    backlog = Backlog(0)
+    assert not backlog.shedder.acquire_probe(overload.MAX_PROBE_BYTES + 1)
+    probe_count = sum(backlog.shedder.acquire_probe(1000) for _ in range(100))
+    assert probe_count == overload.PROBE_BYTES_PER_S / 10 / 1000
