@@ -1,11 +1,14 @@
 """The network under test, reached only through the `stickystats` command and the HTTP API."""
 
 import json
+import os
 import ssl
 import subprocess
 import tomllib
 import urllib.error
 import urllib.request
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -13,6 +16,11 @@ from typing import Any
 
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
+
+
+def signal_processes(pids: Iterable[int], signal_number: int) -> None:
+    for pid in pids:
+        os.kill(pid, signal_number)
 
 
 @dataclass
@@ -50,10 +58,10 @@ class Deployment:
     def run_site_command(self, verb: str, site_name: str, *arguments: object) -> str:
         return self.run_command("site", verb, self.cluster_directory / site_name, *arguments)
 
-    def call_api(self, path: str, body: object = None) -> Any:
+    def call_api(self, path: str, body: object = None, url_index: int = 0) -> Any:
         """GET `path`, or POST `body` to it, as the administrator."""
         request = urllib.request.Request(
-            self.client_config["urls"][0] + path,
+            self.client_config["urls"][url_index] + path,
             None if body is None else json.dumps(body).encode(),
             {
                 "Authorization": f"Bearer {self.client_config['token']}",
@@ -82,6 +90,12 @@ class Deployment:
         if not self.is_local:
             raise ValueError("this phase signals replicas, so it cannot run with --client-config")
         return json.loads(self.run_cluster_command("status", "--json"))["nodes"]
+
+    def get_pids_by_group(self) -> dict[str, list[int]]:
+        pids = defaultdict(list)
+        for node in self.get_local_nodes():
+            pids[node["group"]].append(node["pid"])
+        return pids
 
     def publish_source(self, site_name: str, source: Source, path: Path) -> None:
         self.run_site_command(

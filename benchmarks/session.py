@@ -46,6 +46,11 @@ class Load:
         ]
         return len(finish_times_s) / max(finish_times_s, default=1)
 
+    def get_last_finish_s(self) -> float:
+        """Return the offset at which the last release was published; infinite after an error."""
+        pairs = zip(self.due_times_s, self.outcomes, strict=True)
+        return max(due_s + outcome.latency_s for due_s, outcome in pairs)
+
     def get_cpu_fields(self) -> dict[str, float]:
         """Return CPU time per request by role. It includes what the replicas use while idle."""
         return {

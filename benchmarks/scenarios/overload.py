@@ -1,31 +1,66 @@
-"""Arrivals at a multiple of the drain rate: goodput, and how fast the excess is rejected."""
+"""Arrivals at a multiple of the drain rate: goodput, rejections, fairness, repeats and memory."""
 
 from argparse import ArgumentParser
+from collections import Counter
 
-from benchmarks.report import get_percentile
+from benchmarks.driver import PUBLISHED
+from benchmarks.report import summarize_latencies
 from benchmarks.scenarios.capacity import measure_drain_rate
-from benchmarks.session import Session
+from benchmarks.scenarios.repeats import run_beside_repeats
+from benchmarks.session import Load, Session
+from benchmarks.usage import read_memory_mb
+
+_REJECTIONS = ("rate_limited", "unavailable")
+_REPEATS_PER_S = 50
+_BUSIEST_ANALYST_COUNT = 10
 
 
 def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--overload-factor", type=float, default=3, help="times the drain rate")
-    parser.add_argument("--overload-seconds", type=float, default=10, help="duration")
+    parser.add_argument("--overload-seconds", type=float, default=20, help="duration")
 
 
 def run_scenario(session: Session) -> None:
-    options = session.options
-    drain_rate_per_s = measure_drain_rate(session)
+    options, report, deployment = session.options, session.report, session.deployment
+    drain_rate_per_s, duration_s = measure_drain_rate(session), options.overload_seconds
     rate_per_s = options.overload_factor * drain_rate_per_s
-    load = session.run_poisson_load("overload", rate_per_s, options.overload_seconds)
-    rejection_times_s = [
-        outcome.elapsed_s
-        for outcome in load.outcomes
-        if outcome.status in ("rate_limited", "unavailable")
+    pids = deployment.get_pids_by_group()["coordinator"] if deployment.is_local else []
+    memory_mb: list[float] = []
+    events = [
+        (duration_s * fraction, lambda: memory_mb.append(max(map(read_memory_mb, pids), default=0)))
+        for fraction in (0, 0.5, 1)
     ]
-    session.report.add_line(
+    load, repeats = run_beside_repeats(
+        session, "overload", rate_per_s, _REPEATS_PER_S, duration_s, events
+    )
+    for name, statuses in (("admitted", (PUBLISHED,)), ("rejected", _REJECTIONS)):
+        elapsed_s = [outcome.elapsed_s for outcome in load.outcomes if outcome.status in statuses]
+        report.add_line(f"overload.{name}", **summarize_latencies(elapsed_s))
+    report.add_line("overload.repeats", **repeats.summarize())
+    report.add_line("overload.fairness", **_get_rejected_percentages(load))
+    report.add_line(
+        "overload.memory", **dict(zip(("start_mb", "middle_mb", "end_mb"), memory_mb, strict=True))
+    )
+    # Only what finished while requests kept arriving counts, not the backlog that drained later.
+    published_count = sum(
+        due_s + outcome.latency_s <= duration_s
+        for due_s, outcome in zip(load.due_times_s, load.outcomes, strict=True)
+    )
+    report.add_line(
         "overload",
         rate_per_s=rate_per_s,
-        goodput_ratio=load.get_goodput_per_s() / drain_rate_per_s,
-        rejection99_ms=1000 * get_percentile(rejection_times_s, 99),
-        **load.summarize(),
+        goodput_ratio=published_count / duration_s / drain_rate_per_s,
+        **Counter(outcome.status for outcome in load.outcomes),
     )
+
+
+def _get_rejected_percentages(load: Load) -> dict[str, float]:
+    is_rejected: dict[str, list[bool]] = {"busiest_analysts": [], "other_analysts": []}
+    for request, outcome in zip(load.requests, load.outcomes, strict=True):
+        is_busiest = request.analyst_index < _BUSIEST_ANALYST_COUNT
+        name = "busiest_analysts" if is_busiest else "other_analysts"
+        is_rejected[name].append(outcome.status in _REJECTIONS)
+    return {
+        f"{name}_rejected_percent": 100 * sum(flags) / max(len(flags), 1)
+        for name, flags in is_rejected.items()
+    }
