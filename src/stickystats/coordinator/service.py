@@ -13,6 +13,7 @@ from aiohttp import web
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.application import create_application
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.indexing import CatalogueIndex
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
 from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
@@ -59,12 +60,14 @@ class CoordinatorService:
 
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
-        application = create_application(self._backend, self._transport, self._pool)
+        index = CatalogueIndex(self._backend, self._pool, self._config.data_directory)
+        application = create_application(self._backend, self._transport, self._pool, index)
         application.add_routes(extra_routes)
         application.middlewares.insert(0, self._health.measure_request)
         self._start_task(self._host.run())
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
+        self._start_task(index.run())
         try:
             # The API stops first, because its handlers read the host's records.
             async with serve_application(application, self._config):

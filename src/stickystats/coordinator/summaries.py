@@ -1,5 +1,6 @@
 """Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
 
+from collections.abc import Iterable
 from fractions import Fraction
 
 import msgspec
@@ -34,11 +35,20 @@ def _shorten_description(text: str) -> str:
     return f"{text[:_KEPT_LENGTH]} … {text[-_KEPT_LENGTH:]}"
 
 
+def _join_descriptions(descriptions: Iterable[str]) -> str:
+    return "\n".join(descriptions).casefold()
+
+
+def get_search_text(definitions: tuple[bytes, ...]) -> str:
+    """Return the text in which `summarize_release` looks for its terms."""
+    return _join_descriptions(map(describe_statistic, map(decode_statistic, definitions)))
+
+
 def summarize_release(definitions: tuple[bytes, ...], terms: list[str]) -> list[Summary] | None:
     """Return None unless each case-folded term occurs in some statistic's full description."""
     statistics = list(map(decode_statistic, definitions))
     descriptions = list(map(describe_statistic, statistics))
-    text = "\n".join(descriptions).casefold()
+    text = _join_descriptions(descriptions)
     if not all(term in text for term in terms):
         return None
     return [

@@ -5,7 +5,9 @@ from functools import lru_cache
 
 import msgspec
 
+from stickystats.coordinator.archive import CatalogueEntry
 from stickystats.coordinator.pool import WorkerError, WorkerPool, serve_jobs
+from stickystats.coordinator.search_index import DamagedIndex, append_segment, search_segments
 from stickystats.coordinator.summaries import (
     Forecast,
     Summary,
@@ -66,6 +68,25 @@ class _Summarize(msgspec.Struct, tag=True):
     terms: list[str]
 
 
+class _Index(msgspec.Struct, tag=True):
+    path: str
+    first: int
+    entries: list[CatalogueEntry]
+
+
+class _Search(msgspec.Struct, tag=True):
+    path: str
+    before: int
+    dataset: str | None
+    terms: list[str]
+    limit: int
+
+
+class _Matches(msgspec.Struct, tag=True):
+    numbers: list[int]
+    cursor: int
+
+
 class _Summaries(msgspec.Struct, tag=True):
     releases: list[list[Summary] | None]
 
@@ -83,9 +104,13 @@ class _Failure(msgspec.Struct, tag=True):
     message: str
 
 
-_ERROR_CLASSES = {"InvalidRequest": InvalidRequest, "TooLarge": TooLarge}
-_Job = _Canonicalize | _Assemble | _Forecast | _Summarize
-_Result = CanonicalRequest | _Document | _Forecasts | _Summaries | _Failure
+_ERROR_CLASSES = {
+    "InvalidRequest": InvalidRequest,
+    "TooLarge": TooLarge,
+    "DamagedIndex": DamagedIndex,
+}
+_Job = _Canonicalize | _Assemble | _Forecast | _Summarize | _Index | _Search
+_Result = CanonicalRequest | _Document | _Forecasts | _Summaries | _Matches | _Failure
 _decode_job = msgspec.msgpack.Decoder(_Job).decode
 _decode_result = msgspec.msgpack.Decoder(_Result).decode
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
@@ -124,11 +149,16 @@ def _handle_job(payload: bytes) -> bytes:
             result = _Document(assemble_document(job.job))
         elif isinstance(job, _Forecast):
             result = _Forecasts(_forecast_request(job.request, job.site_count))
+        elif isinstance(job, _Index):
+            append_segment(job.path, job.first, job.entries)
+            result = _Matches([], job.first)
+        elif isinstance(job, _Search):
+            result = _Matches(*search_segments(*msgspec.structs.astuple(job)))
         elif isinstance(job, _Summarize):
             result = _Summaries([summarize_release(item, job.terms) for item in job.releases])
         else:
             result = canonicalize_body(job.body, job.schema, job.pooling)
-    except (InvalidRequest, InvalidReply) as error:
+    except (InvalidRequest, InvalidReply, DamagedIndex) as error:
         result = _Failure(type(error).__name__, str(error))
     except Exception:
         result = _Failure("WorkerError", traceback.format_exc())
@@ -172,6 +202,21 @@ async def run_forecast(
     result = await _run_job(pool, _Forecast(request, site_count), is_heavy)
     assert isinstance(result, _Forecasts)
     return result.statistics
+
+
+async def run_indexing(
+    pool: WorkerPool, path: str, first: int, entries: list[CatalogueEntry]
+) -> None:
+    """Raises `DamagedIndex` or `WorkerError`."""
+    await _run_job(pool, _Index(path, first, entries), is_heavy=True)
+
+
+async def run_index_search(
+    pool: WorkerPool, path: str, before: int, dataset: str | None, terms: list[str], limit: int
+) -> tuple[list[int], int]:
+    result = await _run_job(pool, _Search(path, before, dataset, terms, limit), is_heavy=True)
+    assert isinstance(result, _Matches)
+    return result.numbers, result.cursor
 
 
 async def run_summary(

@@ -1,10 +1,13 @@
 import asyncio
+import sqlite3
+from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from stickystats.coordinator import worker
-from stickystats.coordinator.api import catalogue
+from stickystats.coordinator import search_index, worker
+from stickystats.coordinator.api import catalogue, indexing
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.archive import CatalogueEntry
 from tests.support.query import build_definition
@@ -31,12 +34,39 @@ class InlinePool:
         return worker._handle_job(payload)
 
 
-def scan_catalogue(archive, before, dataset=None, terms=(), limit=50):
+def create_index(archive, directory=Path(), indexed_count=0):
+    async def wait_for_read_barrier():
+        pass
+
+    async def index_entries():
+        while await index.index_next_batch():
+            pass
+
+    machine = SimpleNamespace(archive=archive, state=SimpleNamespace(catalogue_size=indexed_count))
+    backend = SimpleNamespace(machine=machine, wait_for_read_barrier=wait_for_read_barrier)
+    index = indexing.CatalogueIndex(backend, InlinePool(), directory)
+    asyncio.run(index_entries())
+    return index
+
+
+def scan_catalogue(archive, before, dataset=None, terms=(), limit=50, index=None):
     backend = SimpleNamespace(machine=SimpleNamespace(archive=archive))
-    handlers = catalogue.CatalogueHandlers(backend, None, InlinePool(), AnalystQueues())
+    index = index or create_index(archive)
+    handlers = catalogue.CatalogueHandlers(backend, None, InlinePool(), AnalystQueues(), index)
     return asyncio.run(handlers.scan_catalogue("ada", dataset, list(terms), limit, range(before)))
 
 
+def list_matches(before, **options):
+    numbers = []
+    while before is not None:
+        page = scan_catalogue(GeneratedArchive(COMMON), before, **options)
+        assert len(page["releases"]) <= options.get("limit", 50)
+        numbers += [item["number"] for item in page["releases"]]
+        before = page["next"]
+    return numbers
+
+
+@pytest.mark.parametrize("indexed_fraction", [0, 0.5, 1])
 @pytest.mark.parametrize(
     ("size", "options", "step"),
     [
@@ -46,13 +76,10 @@ def scan_catalogue(archive, before, dataset=None, terms=(), limit=50):
         (9000, {"terms": ["smoker"], "limit": 3}, 1000),
     ],
 )
-def test_pages_hold_each_match_once(size, options, step):
-    numbers, before = [], size
-    while before is not None:
-        page = scan_catalogue(GeneratedArchive(COMMON), before, **options)
-        assert len(page["releases"]) <= options.get("limit", 50)
-        numbers += [item["number"] for item in page["releases"]]
-        before = page["next"]
+def test_pages_hold_each_match_once(size, options, step, indexed_fraction, tmp_path, monkeypatch):
+    monkeypatch.setattr(search_index, "MAX_SEARCHED_BYTES", 20_000)
+    index = create_index(GeneratedArchive(COMMON), tmp_path, int(size * indexed_fraction))
+    numbers = list_matches(size, index=index, **options)
     assert numbers == [number for number in reversed(range(0, size, step)) if number % 7]
 
 
@@ -67,8 +94,41 @@ def test_large_definitions_end_the_scan_early_and_are_abridged():
     axis = {"column": "age", "edges": list(range(15_000))}
     archive = GeneratedArchive(build_definition(kind="histogram", by=[axis], where="NOT smoker"))
     page = scan_catalogue(archive, 5_000_000, terms=["7777"])
-    limit_bytes = catalogue.MAX_SCANNED_BYTES + catalogue.BATCH_SIZE_BYTES + len(archive.definition)
+    limit_bytes = catalogue.MAX_SCANNED_BYTES + indexing.BATCH_SIZE_BYTES + len(archive.definition)
     assert archive.read_count * len(archive.definition) < limit_bytes
     assert page["next"] == 5_000_000 - archive.read_count
     description = page["releases"][0]["statistics"][0].description
     assert len(description) < 1000 and "smoker" in description and "7777" not in description
+
+
+def test_indexed_search_reads_only_its_matches(tmp_path):
+    index, archive = (
+        create_index(GeneratedArchive(COMMON), tmp_path, 3200),
+        GeneratedArchive(COMMON),
+    )
+    page = scan_catalogue(archive, 3200, terms=["smoker"], index=index)
+    assert [item["number"] for item in page["releases"]] == [3000, 2000, 1000]
+    assert (page["next"], archive.read_count) == (None, 3)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM segments WHERE first = 1920",
+        "DELETE FROM segments WHERE first = 0",
+        "UPDATE segments SET text = substr(text, 1, 40) WHERE first = 896",
+        "DROP TABLE segments",
+    ],
+)
+def test_damaged_index_hides_no_match(statement, tmp_path):
+    index = create_index(GeneratedArchive(COMMON), tmp_path, 3200)
+    with closing(sqlite3.connect(tmp_path / search_index.INDEX_NAME)) as connection, connection:
+        connection.execute(statement)
+    assert list_matches(3200, terms=["smoker"], index=index) == [3000, 2000, 1000]
+    assert not index.covers(1)
+
+
+def test_index_of_another_history_is_rejected(tmp_path):
+    create_index(GeneratedArchive(COMMON), tmp_path, 256)
+    with pytest.raises(search_index.DamagedIndex, match="another history"):
+        asyncio.run(create_index(GeneratedArchive(COMMON), tmp_path)._load_size())

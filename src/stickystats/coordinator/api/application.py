@@ -12,6 +12,7 @@ from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
 from stickystats.coordinator.api.estimates import EstimateHandlers
 from stickystats.coordinator.api.fairness import AnalystQueues
+from stickystats.coordinator.api.indexing import CatalogueIndex
 from stickystats.coordinator.api.openapi import get_description
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.releases import ReleaseHandlers
@@ -53,7 +54,9 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return create_problem_response(Problem("unavailable", "a worker process failed"))
 
 
-def create_application(backend: Backend, transport: Transport, pool: WorkerPool) -> web.Application:
+def create_application(
+    backend: Backend, transport: Transport, pool: WorkerPool, index: CatalogueIndex
+) -> web.Application:
     async def get_liveness(request: web.Request) -> web.Response:
         return create_json_response({"status": "ok"})
 
@@ -71,7 +74,7 @@ def create_application(backend: Backend, transport: Transport, pool: WorkerPool)
         [
             *releases.get_routes(),
             *EstimateHandlers(backend, authenticator, parser, pool, queues).get_routes(),
-            *CatalogueHandlers(backend, authenticator, pool, queues).get_routes(),
+            *CatalogueHandlers(backend, authenticator, pool, queues, index).get_routes(),
             *StatusHandlers(backend, authenticator).get_routes(),
             *DatasetHandlers(backend, authenticator).get_routes(),
             *AnalystHandlers(backend, authenticator).get_routes(),

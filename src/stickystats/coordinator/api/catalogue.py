@@ -7,6 +7,7 @@ from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.fairness import AnalystQueues
+from stickystats.coordinator.api.indexing import CatalogueIndex, read_batch
 from stickystats.coordinator.api.requests import Authenticator, get_integer_parameter, parse_id
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.archive import CatalogueEntry, Saved
@@ -17,9 +18,7 @@ DEFAULT_LIMIT = 50
 MAX_LIMIT = 200
 MAX_NUMBER = 2**62
 MAX_SEARCH_LENGTH = 200
-# The event loop reads one batch at a time, and a worker decodes and filters it.
-BATCH_SIZE = 128
-BATCH_SIZE_BYTES = 256 << 10
+# For entries that are read from the records: those that are not indexed yet, and the matches.
 MAX_SCANNED_ENTRIES = 2048
 MAX_SCANNED_BYTES = 2 << 20
 
@@ -31,11 +30,13 @@ class CatalogueHandlers:
         authenticator: Authenticator,
         pool: WorkerPool,
         queues: AnalystQueues,
+        index: CatalogueIndex,
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
         self._pool = pool
         self._queues = queues
+        self._index = index
 
     def get_routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/releases", self.list_releases)]
@@ -66,48 +67,63 @@ class CatalogueHandlers:
         self, analyst: str, dataset: str | None, terms: list[str], limit: int, numbers: range
     ) -> dict[str, Any]:
         """Return a page. It is short, with a `next` number, if the scan reached its bound."""
-        cursor = numbers.stop
-        end = max(numbers.start, cursor - MAX_SCANNED_ENTRIES)
+        dataset = dataset or None
+        candidates, cursor = await self._select_candidates(analyst, dataset, terms, limit, numbers)
         releases: list[dict[str, Any]] = []
         scanned_bytes = 0
-        while cursor > end and len(releases) < limit and scanned_bytes < MAX_SCANNED_BYTES:
-            batch_size = BATCH_SIZE if terms or dataset else min(BATCH_SIZE, limit - len(releases))
-            entries, size_bytes = self._read_batch(cursor, max(end, cursor - batch_size))
+        while candidates and len(releases) < limit and scanned_bytes < MAX_SCANNED_BYTES:
+            batch = candidates if terms or dataset else candidates[: limit - len(releases)]
+            entries = await read_batch(self._backend, batch)
+            candidates = candidates[len(entries) :]
+            size_bytes = sum(len(item) for entry in entries.values() for item in entry.definitions)
             scanned_bytes += size_bytes
-            cursor = min(entries)
-            candidates = [
-                (number, entry.release_id, entry)
-                for number, entry in entries.items()
-                if entry.release_id is not None and dataset in (None, "", entry.dataset)
-            ]
-            definitions = [entry.definitions for _, _, entry in candidates]
-            summaries = await self._queues.run_job(
-                analyst, size_bytes, partial(run_summary, self._pool, definitions, terms)
-            )
-            releases += [
-                {
-                    "number": number,
-                    "id": release_id.hex(),
-                    "dataset": entry.dataset,
-                    "snapshot": entry.network_snapshot_id.hex(),
-                    "statistics": statistics,
-                }
-                for (number, release_id, entry), statistics in zip(
-                    candidates, summaries, strict=True
-                )
-                if statistics is not None
-            ]
+            releases += await self._describe_matches(analyst, dataset, terms, entries, size_bytes)
         if len(releases) > limit:
             del releases[limit:]
             cursor = releases[-1]["number"]
+        elif candidates:
+            cursor = candidates[0] + 1
         return {"releases": releases, "next": cursor if cursor > numbers.start else None}
 
-    def _read_batch(self, before: int, end: int) -> tuple[dict[int, CatalogueEntry], int]:
-        """Return at least one entry, by descending number, and the size of their definitions."""
-        archive, entries, size_bytes = self._backend.machine.archive, {}, 0
-        for number in range(before - 1, end - 1, -1):
-            entry = entries[number] = archive.get_catalogue_entry(number)
-            size_bytes += sum(map(len, entry.definitions))
-            if size_bytes >= BATCH_SIZE_BYTES:
-                break
-        return entries, size_bytes
+    async def _select_candidates(
+        self, analyst: str, dataset: str | None, terms: list[str], limit: int, numbers: range
+    ) -> tuple[list[int], int]:
+        """Return descending numbers that include every match from the returned cursor on."""
+        cursor = max(numbers.start, numbers.stop - MAX_SCANNED_ENTRIES)
+        index_end = min(self._index.size, numbers.stop)
+        is_indexed = index_end > cursor and self._index.covers(index_end)
+        if numbers.start or not (terms or dataset) or not is_indexed:
+            return list(reversed(range(cursor, numbers.stop))), cursor
+        matches, cursor = await self._queues.run_job(
+            analyst, 0, partial(self._index.search, index_end, dataset, terms, limit)
+        )
+        return [*reversed(range(index_end, numbers.stop)), *matches], cursor
+
+    async def _describe_matches(
+        self,
+        analyst: str,
+        dataset: str | None,
+        terms: list[str],
+        entries: dict[int, CatalogueEntry],
+        size_bytes: int,
+    ) -> list[dict[str, Any]]:
+        candidates = [
+            (number, entry.release_id, entry)
+            for number, entry in entries.items()
+            if entry.release_id is not None and dataset in (None, entry.dataset)
+        ]
+        definitions = [entry.definitions for _, _, entry in candidates]
+        summaries = await self._queues.run_job(
+            analyst, size_bytes, partial(run_summary, self._pool, definitions, terms)
+        )
+        return [
+            {
+                "number": number,
+                "id": release_id.hex(),
+                "dataset": entry.dataset,
+                "snapshot": entry.network_snapshot_id.hex(),
+                "statistics": statistics,
+            }
+            for (number, release_id, entry), statistics in zip(candidates, summaries, strict=True)
+            if statistics is not None
+        ]

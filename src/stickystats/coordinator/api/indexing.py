@@ -1,0 +1,100 @@
+"""Keeps this replica's search index level with the catalogue, in the background."""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+
+from stickystats.consensus.errors import DamagedState
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.archive import CatalogueEntry
+from stickystats.coordinator.pool import WorkerError, WorkerPool
+from stickystats.coordinator.search_index import INDEX_NAME, DamagedIndex, read_end
+from stickystats.coordinator.worker import run_index_search, run_indexing
+
+logger = logging.getLogger(__name__)
+
+# The event loop reads one batch at a time, and a worker decodes it.
+BATCH_SIZE = 128
+BATCH_SIZE_BYTES = 256 << 10
+ENTRIES_PER_YIELD = 16
+POLL_INTERVAL_S = 1.0
+
+
+async def read_batch(backend: Backend, numbers: Iterable[int]) -> dict[int, CatalogueEntry]:
+    """Return the entries of the first `numbers`: at least one, and at most a batch."""
+    entries, size_bytes = {}, 0
+    for number in numbers:
+        entry = entries[number] = backend.machine.archive.get_catalogue_entry(number)
+        size_bytes += sum(map(len, entry.definitions))
+        if len(entries) >= BATCH_SIZE or size_bytes >= BATCH_SIZE_BYTES:
+            break
+        if len(entries) % ENTRIES_PER_YIELD == 0:
+            await asyncio.sleep(0)
+    return entries
+
+
+class CatalogueIndex:
+    def __init__(self, backend: Backend, pool: WorkerPool, directory: Path) -> None:
+        self._backend = backend
+        self._pool = pool
+        self._path = directory / INDEX_NAME
+        self._damage: DamagedIndex | None = None
+        self.size = 0  # The entries below this number are indexed.
+
+    async def run(self) -> None:
+        """Index each full batch of new entries, until cancelled."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if self._backend.machine.state.catalogue_size < BATCH_SIZE:
+                continue
+            try:
+                await self._load_size()
+                while self._damage is None:
+                    if not await self.index_next_batch():
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                raise self._damage
+            except DamagedIndex as error:
+                logger.warning("rebuilding the search index: %s", error)
+                self.size, self._damage = 0, None
+                for path in self._path.parent.glob(f"{INDEX_NAME}*"):
+                    path.unlink(missing_ok=True)
+            except (Problem, WorkerError, DamagedState, OSError):
+                continue  # Their sources report these. Meanwhile a search reads the records.
+
+    async def _load_size(self) -> None:
+        await self._backend.wait_for_read_barrier()
+        size, release_id = await asyncio.to_thread(read_end, str(self._path))
+        machine = self._backend.machine
+        # A restored backup or a quorum override can replace the end of the history.
+        if size > machine.state.catalogue_size or (
+            size and machine.archive.get_catalogue_entry(size - 1).release_id != release_id
+        ):
+            raise DamagedIndex(f"{self._path} belongs to another history")
+        self.size = size
+
+    async def index_next_batch(self) -> bool:
+        """Return False if too few entries are new."""
+        first = self.size
+        if self._backend.machine.state.catalogue_size < first + BATCH_SIZE:
+            return False
+        entries = await read_batch(self._backend, range(first, first + BATCH_SIZE))
+        await run_indexing(self._pool, str(self._path), first, list(entries.values()))
+        self.size = first + len(entries)
+        return True
+
+    async def search(
+        self, before: int, dataset: str | None, terms: list[str], limit: int
+    ) -> tuple[list[int], int]:
+        """As `search_segments`. After damage it examines nothing, and the index is rebuilt."""
+        if self.covers(before):
+            try:
+                path = str(self._path)
+                return await run_index_search(self._pool, path, before, dataset, terms, limit)
+            except DamagedIndex as error:
+                self._damage = error
+        return [], before
+
+    def covers(self, before: int) -> bool:
+        return before <= self.size and self._damage is None
