@@ -1,19 +1,30 @@
 """The C extensions. All other packaging metadata is in pyproject.toml."""
 
+from glob import glob
+
 from setuptools import Extension, setup
 
 EXTENSION_NAMES = [
     "stickystats.privacy._sampler",
     "stickystats.protocol._numbers",
 ]
+COMPILE_ARGUMENTS = ["-std=gnu11", "-O3", "-Wall", "-Wextra"]
 
 setup(
     ext_modules=[
+        *(
+            Extension(
+                name,
+                sources=[f"src/{name.replace('.', '/')}.c"],
+                extra_compile_args=COMPILE_ARGUMENTS,
+            )
+            for name in EXTENSION_NAMES
+        ),
         Extension(
-            name,
-            sources=[f"src/{name.replace('.', '/')}.c"],
-            extra_compile_args=["-std=gnu11", "-O3", "-Wall", "-Wextra"],
-        )
-        for name in EXTENSION_NAMES
+            "stickystats.store._scan",
+            sources=sorted(glob("src/stickystats/store/native/*.c")),
+            depends=sorted(glob("src/stickystats/store/native/*.h")),
+            extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden"],
+        ),
     ]
 )

@@ -11,7 +11,7 @@ import pytest
 from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import load_schema, parse_schema
-from stickystats.store import aggregation, selection
+from stickystats.store import _scan
 from stickystats.store.ingest import build_store
 from stickystats.store.manifest import DamagedStore, UnsupportedStore, verify_store
 from stickystats.store.snapshot import open_store
@@ -91,8 +91,7 @@ def check_against_oracle(store, oracle, statistics):
 
 
 @pytest.mark.parametrize("where", FILTERS, ids=range(len(FILTERS)))
-def test_values_match_direct_sql(site, monkeypatch, where):
-    monkeypatch.setattr(selection, "BLOCK_ROWS", 8192)
+def test_values_match_direct_sql(site, where):
     check_against_oracle(*site[:2], [shape | {"where": where} for shape in SHAPES])
 
 
@@ -189,8 +188,8 @@ def flip_bit(path):
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
-@pytest.mark.parametrize("name", ["rows.duckdb", "codes.json"])
-def test_damage_after_a_scan_is_detected_and_repair_is_accepted(store_directory, name):
+def test_damage_after_a_scan_is_detected_and_repair_is_accepted(store_directory):
+    name = "rows.bin"
     store = open_store(store_directory)
     statistic = {"kind": "count", "where": "has_code(diagnoses, 'n18.4')"}
     assert evaluate_statistics(store, statistic) == [[1]]
@@ -206,13 +205,13 @@ def test_damage_after_a_scan_is_detected_and_repair_is_accepted(store_directory,
 
 
 def test_damage_during_a_scan_discards_the_result(store_directory, monkeypatch):
-    compute_values = aggregation.compute_values
+    scan_rows = _scan.scan_rows
 
-    def damage_and_compute(*arguments):
-        flip_bit(store_directory / "rows.duckdb")
-        return compute_values(*arguments)
+    def damage_and_scan(*arguments):
+        flip_bit(store_directory / "rows.bin")
+        return scan_rows(*arguments)
 
-    monkeypatch.setattr(aggregation, "compute_values", damage_and_compute)
+    monkeypatch.setattr(_scan, "scan_rows", damage_and_scan)
     with pytest.raises(DamagedStore):
         evaluate_statistics(open_store(store_directory), {"kind": "count"})
 
@@ -222,7 +221,7 @@ def test_damage_during_a_scan_discards_the_result(store_directory, monkeypatch):
     [
         (b'"row_count":3', b'"row_count":2', DamagedStore),
         (b"{", b"", DamagedStore),
-        (b'"format":1', b'"format":99', UnsupportedStore),
+        (b'"format":2', b'"format":99', UnsupportedStore),
     ],
 )
 def test_damaged_or_newer_manifest_is_refused(store_directory, old, new, error_type):

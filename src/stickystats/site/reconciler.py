@@ -111,7 +111,10 @@ class StoreReconciler:
 
     def _check_store(self, key: StoreKey, is_current: bool) -> None:
         self._stores.verify(key)
-        if not is_current:
+        if is_current:
+            with self._stores.acquire(key) as store:
+                store.load()  # On followers too, so that a new leader's first scan is fast.
+        else:
             self._stores.release_memory(key)
 
     async def _erase_retired_stores(self) -> None:

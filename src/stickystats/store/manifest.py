@@ -9,7 +9,7 @@ import msgspec
 from stickystats.query.schema import Schema, decode_schema, encode_schema
 from stickystats.store.sources import FileMonitor, hash_file
 
-STORE_FORMAT = 1
+STORE_FORMAT = 2
 MANIFEST_NAME = "manifest.json"
 
 

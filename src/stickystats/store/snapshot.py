@@ -1,23 +1,35 @@
 """Opening a store and evaluating statistics on it."""
 
+import mmap
+import sys
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from stickystats.query.statistic import Statistic, check_statistic
-from stickystats.store.layout import DATABASE_NAME, VOCABULARIES_NAME, quote_string
+from stickystats.store import _scan
+from stickystats.store.layout import ROWS_NAME, Layout, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
+from stickystats.store.planner import compile_program
 
-if TYPE_CHECKING:
-    from duckdb import DuckDBPyConnection
+KERNEL_NAME = _scan.get_kernel_names()[0]
+_MADV_POPULATE_READ = 22  # Linux 5.14 and later.
+_POPULATE_CHUNK_BYTES = 4 << 20  # mmap.madvise holds the GIL.
 
-# Many site leaders may share a host. No query builds a large hash table, so this is mostly cache.
-MEMORY_LIMIT_BYTES = 128 << 20
+
+@dataclass
+class _MappedFile:
+    """Unmapped when the last evaluation that uses it ends."""
+
+    mapping: mmap.mmap
+    layout: Layout
+    version: int
+    is_populated: bool = False
 
 
 class Store:
@@ -29,72 +41,79 @@ class Store:
         self.fingerprint = manifest.fingerprint
         self._monitor = StoreMonitor(directory, manifest)
         self._lock = threading.Lock()
-        self._database: tuple[DuckDBPyConnection, dict[str, list[str]]] | None = None
-        self._database_version = -1
+        self._file: _MappedFile | None = None
 
     def verify(self) -> None:
         """Raise DamagedStore unless every file matches its checksum. Cheap if none changed."""
         self._monitor.verify_files()
 
+    def load(self) -> None:
+        """Verify and map every page, so that no scan takes page faults. Cheap when repeated."""
+        file = self._map_file(self._monitor.verify_files())
+        if not file.is_populated:
+            file.is_populated = True
+            for start in range(0, len(file.mapping), _POPULATE_CHUNK_BYTES):
+                _advise_kernel(file.mapping, _MADV_POPULATE_READ, start, _POPULATE_CHUNK_BYTES)
+
     def evaluate(self, statistics: Sequence[Statistic]) -> list[npt.NDArray[np.int64]]:
-        """Return each statistic's true values.
+        """Return each statistic's true values, from one pass over the rows.
 
         Raises InvalidRequest if one does not fit the snapshot's schema, and DamagedStore.
         """
-        import duckdb
-
-        from stickystats.store.aggregation import compute_values
-        from stickystats.store.selection import Selector
-
         for statistic in statistics:
             check_statistic(statistic, self.manifest.schema)
         while True:
             version = self._monitor.verify_files()
             try:
-                database, vocabularies = self._open_database(version)
-                with database.cursor() as connection:
-                    selector = Selector(connection, self.manifest, vocabularies)
-                    values = [compute_values(selector, statistic) for statistic in statistics]
-            except (duckdb.Error, msgspec.DecodeError, OSError) as error:
-                self.close()
-                if self._monitor.verify_files() != version:
-                    continue
-                if isinstance(error, duckdb.IOException | OSError):
-                    raise DamagedStore(f"cannot scan {self.directory}: {error}") from error
-                raise
+                values = self._scan_file(self._map_file(version), statistics)
+            except (DamagedStore, LookupError, ValueError):
+                if self._monitor.verify_files() == version:
+                    raise
+                continue
             # A file that changed during the scan may have been read in its changed state.
             if self._monitor.verify_files() == version:
                 return values
 
     def close(self) -> None:
-        """Release the files once running evaluations end. A later evaluation reopens them."""
+        """Unmap the file once running evaluations end. A later evaluation maps it again."""
         with self._lock:
-            self._database = None
+            self._file = None
 
-    def _open_database(self, version: int) -> "tuple[DuckDBPyConnection, dict[str, list[str]]]":
-        """Open the files again after any change, so that no block cached before it is used."""
-        import duckdb
+    def _scan_file(
+        self, file: _MappedFile, statistics: Sequence[Statistic]
+    ) -> list[npt.NDArray[np.int64]]:
+        program = compile_program(self.manifest.schema, file.layout, statistics)
+        output = np.zeros(program.output_length, np.int64)
+        instructions, aggregations = program.instructions, program.aggregations
+        row_count = self.manifest.row_count
+        if not _scan.scan_rows(
+            KERNEL_NAME, file.mapping, row_count, instructions, aggregations, output
+        ):
+            raise DamagedStore(f"cannot scan {self.directory / ROWS_NAME}: a page is unreadable")
+        return [output[output_slice] for output_slice in program.output_slices]
 
+    def _map_file(self, version: int) -> _MappedFile:
+        """Map the file again after any change, since it may have been replaced."""
         with self._lock:
-            if self._database is None or self._database_version != version:
-                vocabularies = msgspec.json.decode(
-                    (self.directory / VOCABULARIES_NAME).read_bytes(), type=dict[str, list[str]]
-                )
-                memory_limit_bytes = MEMORY_LIMIT_BYTES + self.manifest.row_count
-                database = duckdb.connect(
-                    config={
-                        "threads": 1,
-                        "memory_limit": f"{memory_limit_bytes}B",
-                        "temp_directory": "",  # Rows are never written outside the store.
-                        "autoinstall_known_extensions": False,
-                    }
-                )
-                path = quote_string(str(self.directory.absolute() / DATABASE_NAME))
-                database.execute(f"ATTACH {path} AS store (READ_ONLY)")
-                self._database, self._database_version = (database, vocabularies), version
-            return self._database
+            if self._file is None or self._file.version != version:
+                path = self.directory / ROWS_NAME
+                try:
+                    with path.open("rb") as file:
+                        layout = read_layout(file)
+                        mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+                except (OSError, ValueError) as error:
+                    raise DamagedStore(f"cannot map {path}: {error}") from error
+                self._file = _MappedFile(mapping, layout, version)
+            return self._file
+
+
+def _advise_kernel(mapping: mmap.mmap, advice: int, start: int, size_bytes: int) -> None:
+    """Advice affects only speed, so a kernel that refuses it is not an error."""
+    if sys.platform == "linux":
+        with suppress(OSError):
+            mapping.madvise(advice, start, size_bytes)
 
 
 def open_store(directory: Path) -> Store:
-    """Read the manifest only. The first evaluation verifies the checksums and loads DuckDB."""
+    """Read the manifest only. The first evaluation verifies the checksums and maps the rows."""
     return Store(directory, read_manifest(directory))

@@ -55,9 +55,16 @@ class Run:
 
     def get_codes(self, column_name: str) -> tuple[npt.NDArray[np.int32], npt.NDArray[np.uint32]]:
         """Return each row's code count, and the rows' vocabulary ids, ascending within a row."""
-        lists = self.batch[column_name]
-        ids = self.code_ids[column_name].take(lists.flatten().to_numpy())
-        return np.diff(lists.offsets.to_numpy()), ids
+        ids = self.code_ids[column_name].take(self.get_local_ids(column_name))
+        return self.get_code_counts(column_name), ids
+
+    def get_code_counts(self, column_name: str) -> npt.NDArray[np.int32]:
+        offsets: npt.NDArray[np.int32] = self.batch[column_name].offsets.to_numpy()
+        return np.diff(offsets)
+
+    def get_local_ids(self, column_name: str) -> npt.NDArray[np.integer]:
+        local_ids: npt.NDArray[np.integer] = self.batch[column_name].flatten().to_numpy()
+        return local_ids
 
 
 @dataclass(frozen=True)

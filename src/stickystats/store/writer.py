@@ -1,22 +1,36 @@
-"""Writing a normalised table as a store of format 1 (see layout.py)."""
+"""Writing a normalised table as a store (see layout.py), one column at a time."""
 
-import os
-from collections.abc import Iterator
+from collections.abc import Callable
+from itertools import accumulate, pairwise
 from pathlib import Path
 
-import duckdb
-import msgspec
 import numpy as np
-import numpy.typing as npt
-import pyarrow as pa
+from msgspec.structs import replace
 
-from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.layout import DATABASE_NAME, ROW_GROUP_ROWS, VOCABULARIES_NAME, get_sql_names
-from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
-from stickystats.store.parallel import map_in_order
+from stickystats.query.schema import Column
+from stickystats.store import clustering
+from stickystats.store._scan import LINE_ROWS
+from stickystats.store.encoding import get_null_ordinal
+from stickystats.store.indexing import plan_code_index, plan_range_index, write_index
+from stickystats.store.layout import (
+    ROWS_NAME,
+    CodesColumn,
+    Layout,
+    RangeIndex,
+    ScalarColumn,
+    SegmentTable,
+    Vocabulary,
+    encode_layout,
+)
+from stickystats.store.options import LoadOptions, Progress, ProgressCallback
+from stickystats.store.output import Array, StoreOutput, pack_bitmap
 from stickystats.store.table import NormalizedTable, Run
 
-_POSTINGS_SCHEMA = pa.schema({"code_id": pa.int32(), "row_id": pa.int32()})
+# A bound costs about two bitmap reads with a range index, and one per plane without. The widest
+# columns get one first, while their indexes fit this budget.
+RANGE_INDEX_BYTES_PER_ROW = 5.5
+MIN_INDEXED_PLANES = 5
+MAX_INDEXED_PLANES = 20
 
 
 def write_store(
@@ -26,94 +40,163 @@ def write_store(
     options: LoadOptions,
     on_progress: ProgressCallback,
 ) -> None:
-    (store_directory / VOCABULARIES_NAME).write_bytes(msgspec.json.encode(table.vocabularies))
-    sql_names = get_sql_names(table.schema)
-    step_count = 1 + len(table.vocabularies)
-    config: dict[str, str | bool | int | float | list[str]] = {
-        "threads": options.threads,
-        "memory_limit": f"{max(256 << 20, options.memory_limit_bytes // 2)}B",
-        "temp_directory": str(work_directory / "writer"),
-    }
+    step_count = len(table.schema.columns)
     on_progress(Progress("write", 0, step_count))
-    try:
-        with duckdb.connect(store_directory / DATABASE_NAME, config=config) as connection:
-            connection.execute("SET enable_progress_bar = false")
-            connection.from_arrow(_read_rows(table, sql_names)).create("patients")
-            on_progress(Progress("write", 1, step_count))
-            for step, name in enumerate(table.vocabularies, 2):
-                postings = _iterate_postings(table, name, work_directory / "postings", options)
-                reader = pa.RecordBatchReader.from_batches(_POSTINGS_SCHEMA, postings)
-                connection.from_arrow(reader).create(sql_names[name])
-                on_progress(Progress("write", step, step_count))
-            connection.execute("CHECKPOINT")
-    except duckdb.Error as error:
-        raise LoadError(f"cannot write the store: {error}") from error
+    with (store_directory / ROWS_NAME).open("wb") as file:
+        output = StoreOutput(file, table.row_count, work_directory, options)
+        writer = _Writer(table, output)
+        scalar_columns = writer.scalar_columns
+        codes_columns = {}
+        segment_tables = writer.sort_rows()
+        names = sorted(scalar_columns, key=lambda name: -scalar_columns[name].id_count)
+        for step, name in enumerate([*names, *table.vocabularies], 1):
+            if name in table.vocabularies:
+                codes_columns[name] = writer.write_codes(name)
+            elif scalar_columns[name].cluster_level is None:
+                scalar_columns[name] = writer.write_scalars(name)
+            on_progress(Progress("write", step, step_count))
+        layout = Layout(segment_tables, scalar_columns, codes_columns)
+        output.append_array(np.frombuffer(encode_layout(layout), np.uint8))
 
 
-def _read_rows(table: NormalizedTable, sql_names: dict[str, str]) -> pa.RecordBatchReader:
-    columns = [column for column in table.schema.columns if column.type != "codes"]
-    schema = pa.schema(
-        {"row_id": pa.int32()}
-        | {
-            sql_names[column.name]: pa.from_numpy_dtype(get_ordinal_dtype(column))
-            for column in columns
-        }
-    )
+class _Writer:
+    def __init__(self, table: NormalizedTable, output: StoreOutput) -> None:
+        self._table = table
+        self._output = output
+        self._index_budget_bytes = RANGE_INDEX_BYTES_PER_ROW * table.row_count
+        # Per run, where each of its rows is stored.
+        positions = output.create_temporary_array(table.row_count, np.uint32)
+        run_starts = accumulate((run.batch.num_rows for run in table.runs), initial=0)
+        self._run_positions = [positions[start:stop] for start, stop in pairwise(run_starts)]
+        columns = [column for column in table.schema.columns if column.type != "codes"]
+        described = output.map_items(self._describe_column, columns)
+        self.scalar_columns = dict(zip([c.name for c in columns], described, strict=True))
 
-    def iterate_batches() -> Iterator[pa.RecordBatch]:
-        """Yield whole row groups: DuckDB rewrites partial ones, which leaves unused blocks."""
-        batches = [run.batch.select([column.name for column in columns]) for run in table.runs]
-        for start in range(0, table.row_count, ROW_GROUP_ROWS):
-            row_ids = np.arange(start, min(start + ROW_GROUP_ROWS, table.row_count), dtype=np.int32)
-            rows = pa.Table.from_batches(batches).slice(start, ROW_GROUP_ROWS)
-            ordinals = [array.combine_chunks() for array in rows.columns]
-            yield pa.record_batch([row_ids, *ordinals], schema=schema)
+    def sort_rows(self) -> list[SegmentTable]:
+        names = clustering.choose_cluster_columns(self.scalar_columns, self._table.row_count)
+        radixes = [self.scalar_columns[name].id_count for name in names]
+        for level, name in enumerate(names):
+            self.scalar_columns[name] = replace(self.scalar_columns[name], cluster_level=level)
 
-    return pa.RecordBatchReader.from_batches(schema, iterate_batches())
+        def write_keys(run: Run, keys: Array) -> None:
+            keys[:] = 0
+            for name, radix in zip(names, radixes, strict=True):
+                keys *= radix
+                keys += self._read_values(run, name)
+
+        self._process_runs(write_keys)
+        key_counts = clustering.sort_keys(self._output, self._run_positions, radixes)
+        return clustering.write_segment_tables(self._output, key_counts, radixes)
+
+    def write_scalars(self, name: str) -> ScalarColumn:
+        output, column = self._output, self.scalar_columns[name]
+        values = output.create_temporary_array(output.row_count, _get_value_dtype(column))
+        self._process_runs(
+            lambda run, positions: values.put(positions, self._read_values(run, name))
+        )
+
+        def pack_planes(rows: slice) -> Array:
+            planes = [pack_bitmap(values[rows] & 1 << bit != 0) for bit in range(plane_count)]
+            return np.stack([plane.reshape(-1, LINE_ROWS // 8) for plane in planes], axis=1)
+
+        plane_count = column.plane_count
+        offset = output.reserve_bytes(plane_count * output.bitmap_size_bytes)
+        for rows, planes in zip(
+            output.blocks, output.map_items(pack_planes, output.blocks), strict=True
+        ):
+            output.write_array(offset + rows.start // 8 * plane_count, planes)
+        range_index = self._write_range_index(column, values)
+        return replace(column, planes_offset=offset, range_index=range_index)
+
+    def write_codes(self, name: str) -> CodesColumn:
+        output, codes = self._output, self._table.vocabularies[name]
+        row_starts, ids, counts = self._sort_codes(name)
+
+        def read_block(rows: slice) -> tuple[Array, Array]:
+            starts = row_starts[rows.start : rows.stop + 1]
+            block_rows = np.arange(rows.stop - rows.start, dtype=np.uint16)
+            return np.repeat(block_rows, np.diff(starts)), ids[starts[0] : starts[-1]]
+
+        plan = plan_code_index(codes, counts, output.row_count)
+        texts = [code.encode() for code in codes]
+        text_offsets = np.cumsum([0, *map(len, texts)], dtype=np.uint64)
+        vocabulary = Vocabulary(
+            int(text_offsets[-1]),
+            output.append_array(text_offsets),
+            output.append_array(np.frombuffer(b"".join(texts), np.uint8)),
+            output.append_array(np.array(plan.bitmap_ranges, np.uint32)),
+        )
+        return CodesColumn(write_index(output, plan, read_block), vocabulary)
+
+    def _process_runs(self, function: Callable[[Run, Array], None]) -> None:
+        """Call `function` with each run and its rows' positions, in parallel."""
+        runs = zip(self._table.runs, self._run_positions, strict=True)
+        for _ in self._output.map_items(lambda arguments: function(*arguments), runs):
+            pass
+
+    def _describe_column(self, column: Column) -> ScalarColumn:
+        """Find the range of the values that occur, which may be far narrower than the schema's."""
+        null_ordinal = get_null_ordinal(column)
+        low, high, has_nulls = null_ordinal, 0, False
+        for run in self._table.runs:
+            ordinals = run.get_ordinals(column.name)
+            is_present = ordinals != null_ordinal
+            low = min(low, int(ordinals.min()))
+            high = max(high, int((ordinals * is_present).max()))
+            has_nulls |= not is_present.all()
+        low = min(low, high)
+        return ScalarColumn(column.minimum + low, high - low + 1, has_nulls)
+
+    def _read_values(self, run: Run, name: str) -> Array:
+        column = self.scalar_columns[name]
+        low = column.minimum - self._table.schema.get_column(name).minimum
+        values: Array = np.minimum(run.get_ordinals(name) - low, column.value_count)
+        return values.astype(_get_value_dtype(column))
+
+    def _write_range_index(self, column: ScalarColumn, values: Array) -> RangeIndex | None:
+        output = self._output
+        if not MIN_INDEXED_PLANES <= column.plane_count <= MAX_INDEXED_PLANES:
+            return None
+        counts = np.zeros(column.id_count, np.int64)
+        for rows in output.blocks:
+            counts += np.bincount(values[rows], minlength=column.id_count)
+        plan, bin_bounds, medians = plan_range_index(counts)
+        if (size_bytes := plan.get_size_bytes(output)) > self._index_budget_bytes:
+            return None
+        self._index_budget_bytes -= size_bytes
+        index = write_index(
+            output,
+            plan,
+            lambda rows: (np.arange(rows.stop - rows.start, dtype=np.uint16), values[rows]),
+        )
+        return RangeIndex(index, bin_bounds, medians)
+
+    def _sort_codes(self, name: str) -> tuple[Array, Array, Array]:
+        """Return each stored row's start in the ids, the ids, and the row count of each id."""
+        output, id_count = self._output, len(self._table.vocabularies[name])
+        row_starts = output.create_temporary_array(output.row_count + 1, np.int64)
+        row_starts[0] = 0
+        self._process_runs(
+            lambda run, positions: row_starts[1:].put(positions, run.get_code_counts(name))
+        )
+        for rows in output.blocks:
+            block_starts = row_starts[rows.start : rows.stop + 1]
+            block_starts[:] = np.cumsum(block_starts)
+        ids = output.create_temporary_array(int(row_starts[-1]), np.min_scalar_type(id_count))
+
+        def scatter_ids(run: Run, positions: Array) -> None:
+            lengths = run.get_code_counts(name)
+            destinations = np.repeat(row_starts[positions] - np.cumsum(lengths) + lengths, lengths)
+            destinations += np.arange(len(destinations))
+            ids[destinations] = run.code_ids[name].astype(ids.dtype).take(run.get_local_ids(name))
+
+        self._process_runs(scatter_ids)
+        counts = np.zeros(id_count, np.int64)
+        for run in self._table.runs:
+            run_ids = run.code_ids[name]
+            counts[run_ids] += np.bincount(run.get_local_ids(name), minlength=len(run_ids))
+        return row_starts, ids, counts
 
 
-def _sort_postings(
-    run: Run, column_name: str, code_count: int
-) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.int32]]:
-    """Return the run's row count per code, and its row indexes in order of code."""
-    lengths, ids = run.get_codes(column_name)
-    # NumPy's stable sort of 16-bit integers is a radix sort.
-    order = np.argsort(ids.astype(np.min_scalar_type(code_count)), kind="stable")
-    rows = np.repeat(np.arange(len(lengths), dtype=np.int32), lengths)
-    return np.bincount(ids, minlength=code_count), rows.take(order)
-
-
-def _iterate_postings(
-    table: NormalizedTable, column_name: str, path: Path, options: LoadOptions
-) -> Iterator[pa.RecordBatch]:
-    """Yield (code_id, row_id) in order, by a counting sort into a memory-mapped file."""
-    code_count = len(table.vocabularies[column_name])
-    if code_count == 0:
-        return
-    totals = np.zeros(code_count, np.int64)
-    for run in table.runs:
-        local_ids, ids = run.batch[column_name].flatten().to_numpy(), run.code_ids[column_name]
-        totals[ids] += np.bincount(local_ids, minlength=len(ids))
-    ends: npt.NDArray[np.int64] = np.cumsum(totals)
-    with path.open("w+b") as file:
-        path.unlink()
-        # A write to an unallocated page of a full disk would raise SIGBUS.
-        if hasattr(os, "posix_fallocate"):
-            os.posix_fallocate(file.fileno(), 0, 4 * int(ends[-1]))
-        row_ids = np.memmap(file, np.int32, "r+", shape=int(ends[-1]))
-    cursors = ends - totals
-    first_row = 0
-    sorted_runs = map_in_order(
-        lambda run: _sort_postings(run, column_name, code_count), table.runs, options.threads
-    )
-    for run, (counts, rows) in zip(table.runs, sorted_runs, strict=True):
-        positions = np.repeat(cursors - (np.cumsum(counts) - counts), counts)
-        positions += np.arange(len(rows))
-        row_ids[positions] = rows + first_row
-        cursors += counts
-        first_row += run.batch.num_rows
-    for start in range(0, len(row_ids), ROW_GROUP_ROWS):
-        stop = start + ROW_GROUP_ROWS
-        lengths = np.diff(np.clip(ends, start, stop), prepend=start).astype(np.int64)
-        code_ids = np.repeat(np.arange(code_count, dtype=np.int32), lengths)
-        yield pa.record_batch([code_ids, row_ids[start:stop]], schema=_POSTINGS_SCHEMA)
+def _get_value_dtype(column: ScalarColumn) -> np.dtype[np.unsignedinteger]:
+    return np.min_scalar_type(column.id_count - 1)

@@ -1,0 +1,31 @@
+from mmap import mmap
+
+import numpy as np
+import numpy.typing as npt
+
+LINE_ROWS: int
+BLOCK_ROWS: int
+SELECT_SEGMENTS: int
+SELECT_PLANES: int
+SELECT_CODES: int
+SELECT_INDEXED: int
+UNITE: int
+SUBTRACT: int
+AGGREGATE: int
+CLAMP_BELOW: int
+CLAMP_INSIDE: int
+CLAMP_ABOVE: int
+
+def get_kernel_names() -> tuple[str, ...]:
+    """Return the kernels that this CPU supports, fastest first."""
+
+def scan_rows(
+    kernel_name: str,
+    mapping: mmap,
+    row_count: int,
+    instructions: tuple[object, ...],
+    aggregations: tuple[object, ...],
+    output: npt.NDArray[np.int64],
+    /,
+) -> bool:
+    """Add a program's sums to `output`, without the GIL. Return False if `mapping` is damaged."""

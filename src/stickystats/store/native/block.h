@@ -1,0 +1,214 @@
+/* Reading one block: its non-empty cache lines, its runs, and comparing or decoding bit planes. */
+#include "vector.h"
+
+#define PREFETCH_LINES 64
+#define CHUNK_LINES 8 /* Rows are decoded in chunks that fit the L1 cache. */
+#define CHUNK_ROWS (CHUNK_LINES * LINE_ROWS)
+
+typedef struct {
+    const Program *program;
+    size_t index;
+    size_t row_count;
+    size_t line_count;
+} Block;
+
+/* The lines in which a bitmap has a row, followed by the first lines of the next block. */
+typedef struct {
+    size_t count;
+    uint8_t lines[BLOCK_LINES + PREFETCH_LINES];
+} LineList;
+
+#define FOR_EACH_VECTOR(word, first_line, line_count)                                          \
+    for (size_t word = (first_line) * LINE_WORDS, stop_ = word + (line_count) * LINE_WORDS;    \
+         word < stop_; word += VECTOR_WORDS)
+
+/* The address may lie outside the mapping. */
+INLINE void prefetch(const void *base, size_t offset_bytes) {
+    __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes), 0, 2);
+}
+
+static void list_lines(const Block *block, const uint64_t *mask, LineList *list) {
+    size_t count = 0;
+    for (size_t line = 0; line < block->line_count; line++) {
+        Vector rows = {0};
+        FOR_EACH_VECTOR(word, line, 1) rows |= VECTOR_AT(mask + word);
+        list->lines[count] = (uint8_t)line;
+        count += has_any_bit(rows);
+    }
+    list->count = count;
+    /* If this block is sparse, the next is likely to be: repeat line 0 instead of guessing. */
+    size_t step = count >= BLOCK_LINES / 2;
+    for (size_t index = 0; index < PREFETCH_LINES; index++)
+        list->lines[count + index] = (uint8_t)((BLOCK_LINES + index) * step);
+}
+
+INLINE const uint64_t *get_planes(const Block *block, const Axis *axis, size_t line) {
+    size_t first_plane = (block->index * BLOCK_LINES + line) * axis->plane_count;
+    return (const uint64_t *)axis->data + first_plane * LINE_WORDS;
+}
+
+INLINE void prefetch_planes(const uint64_t *planes, size_t plane_count, size_t line) {
+    for (size_t plane = 0; plane < plane_count; plane++)
+        prefetch(planes, (line * plane_count + plane) * LINE_BYTES);
+}
+
+/* Returns the number of rows of `mask` in [start, stop), which must not be empty. */
+INLINE uint64_t count_rows(const uint64_t *mask, size_t start, size_t stop) {
+    size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
+    size_t last_word = (stop - 1) / (64 * VECTOR_WORDS) * VECTOR_WORDS;
+    Vector rows = VECTOR_AT(mask + word) & ~get_rows_below(word, start), counts = {0};
+    while (word < last_word) {
+        counts += count_lane_bits(rows);
+        word += VECTOR_WORDS;
+        rows = VECTOR_AT(mask + word);
+    }
+    return sum_lanes(counts + count_lane_bits(rows & get_rows_below(word, stop)));
+}
+
+/* Fills program->runs with non-empty runs that cover the block, and returns their number, or 0 if
+ * the segments are damaged. `values` has a byte per segment, or is NULL. */
+static size_t list_runs(const Block *block, const Grouping *grouping, const uint8_t *values) {
+    Run *runs = block->program->runs;
+    if (grouping->segment_count == 0) {
+        runs[0] = (Run){(uint32_t)block->row_count, 0, 0};
+        return 1;
+    }
+    size_t first_row = block->index * BLOCK_ROWS, count = 0;
+    Run last = {0, UINT32_MAX, 0};
+    for (size_t segment = grouping->first_segments[block->index]; last.stop < block->row_count;
+         segment++) {
+        if (segment >= grouping->segment_count) return 0;
+        size_t stop = MIN(grouping->segment_ends[segment] - first_row, block->row_count);
+        if (stop <= last.stop || stop > block->row_count) return 0;
+        Run run = {(uint32_t)stop, 0, values ? values[segment] : 0};
+        for (size_t index = 0; index < grouping->axis_count; index++)
+            run.cell += grouping->axes[index].table[grouping->axes[index].data[segment]];
+        count += (run.cell != last.cell) | (run.value != last.value);
+        runs[count - 1] = last = run;
+    }
+    return count;
+}
+
+INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_count,
+                          const uint64_t *mask, const LineList *list, uint64_t *restrict output,
+                          bool is_selection) {
+    const uint64_t *planes = get_planes(block, axis, 0), *thresholds = axis->thresholds;
+    size_t interval_count = axis->interval_count;
+    size_t distance = (PREFETCH_LINES + plane_count - 1) / plane_count;
+    uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
+    for (size_t index = 0; index < list->count; index++) {
+        size_t line = list->lines[index];
+        prefetch_planes(planes, plane_count, list->lines[index + distance]);
+        FOR_EACH_VECTOR(word, line, 1) {
+            const uint64_t *bits = planes + line * (plane_count - 1) * LINE_WORDS + word;
+            Vector rows = VECTOR_AT(mask + word), previous = rows, selected = rows & includes_zero;
+            for (size_t interval = 1; interval < interval_count; interval++) {
+                /* From the lowest plane up: at least the start in the planes so far. */
+                Vector at_least = ~(Vector){0};
+#pragma GCC unroll 16
+                for (size_t plane = 0; plane < plane_count; plane++)
+                    at_least = get_majority(at_least, VECTOR_AT(bits + plane * LINE_WORDS),
+                                            thresholds[interval * plane_count + plane]);
+                at_least &= rows;
+                if (is_selection) selected ^= at_least;
+                else VECTOR_AT(output + (interval - 1) * BLOCK_WORDS + word) = previous ^ at_least;
+                previous = at_least;
+            }
+            if (is_selection) VECTOR_AT(output + word) = selected;
+            else VECTOR_AT(output + (interval_count - 1) * BLOCK_WORDS + word) = previous;
+        }
+    }
+}
+
+/* Splits `mask` into one register per interval. For a selection, whose intervals alternate with
+ * NO_CELL, writes one register with the selected rows instead. */
+static void compare_planes(const Block *block, const Axis *axis, const uint64_t *mask,
+                           uint64_t *output, bool is_selection) {
+    LineList list;
+    list_lines(block, mask, &list);
+    if (list.count < block->line_count)
+        memset(output, 0, BLOCK_BYTES * (is_selection ? 1 : axis->interval_count));
+    /* With a constant plane count, the planes stay in registers across the intervals. */
+    switch (axis->plane_count) {
+#define CASE(count)                                                                  \
+    case count:                                                                      \
+        if (is_selection) compare_lines(block, axis, count, mask, &list, output, true); \
+        else compare_lines(block, axis, count, mask, &list, output, false);          \
+        return;
+        CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8)
+        CASE(9) CASE(10) CASE(11) CASE(12) CASE(13) CASE(14) CASE(15) CASE(16)
+#undef CASE
+    }
+    compare_lines(block, axis, axis->plane_count, mask, &list, output, is_selection);
+}
+
+/* The stored values of a chunk's selected rows, as one array per byte of the value. */
+typedef struct {
+    _Alignas(LINE_BYTES) uint8_t bytes[(MAX_PLANES + 7) / 8][CHUNK_ROWS + LINE_BYTES];
+} Values;
+
+INLINE size_t transpose_line(const uint64_t *planes, size_t plane_count, const uint64_t *mask,
+                             uint8_t *output) {
+    size_t count = 0;
+    for (size_t word = 0; word < LINE_WORDS; word++) {
+        transpose_word(planes + word, plane_count, mask[word], output + count);
+        count += (size_t)__builtin_popcountll(mask[word]);
+    }
+    return count;
+}
+
+/* Decodes the rows of `mask` in the chunk that starts at list->lines[first]; returns their count. */
+static size_t decode_chunk(const Block *block, const Axis *axis, const uint64_t *mask,
+                           const LineList *list, size_t first, Values *values) {
+    size_t count = 0, plane_count = axis->plane_count;
+    for (size_t index = first; index < MIN(first + CHUNK_LINES, list->count); index++) {
+        size_t line = list->lines[index], line_row_count = 0;
+        prefetch_planes(get_planes(block, axis, 0), plane_count, list->lines[index + CHUNK_LINES]);
+        for (size_t plane = 0; plane < plane_count; plane += 8) {
+            const uint64_t *planes = get_planes(block, axis, line) + plane * LINE_WORDS;
+            uint8_t *output = values->bytes[plane / 8] + count;
+            switch (MIN(plane_count - plane, 8)) {
+#define CASE(planes_in_byte)                                                                    \
+    case planes_in_byte:                                                                        \
+        line_row_count = transpose_line(planes, planes_in_byte, mask + line * LINE_WORDS, output); \
+        break;
+                CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8)
+#undef CASE
+            }
+        }
+        count += line_row_count;
+    }
+    return count;
+}
+
+static void widen_values(const Values *values, size_t plane_count, size_t count,
+                         uint64_t *restrict output) {
+    for (size_t row = 0; row < count; row++) output[row] = values->bytes[0][row];
+    for (size_t byte = 1; byte * 8 < plane_count; byte++)
+        for (size_t row = 0; row < count; row++)
+            output[row] |= (uint64_t)values->bytes[byte][row] << (8 * byte);
+}
+
+/* Adds each decoded row's cell on `axis` to `cells`. */
+static void add_cells(const Axis *axis, const Values *values, size_t count,
+                      uint32_t *restrict cells) {
+    const uint8_t *low = values->bytes[0], *high = values->bytes[1];
+    const uint32_t *table = axis->table;
+    if (table && axis->plane_count <= 8) {
+        for (size_t row = 0; row < count; row++) cells[row] += table[low[row]];
+    } else if (table) {
+        for (size_t row = 0; row < count; row++) cells[row] += table[low[row] | high[row] << 8];
+    } else {
+        /* One step of every row's binary search at a time, so that the loads are independent. */
+        uint64_t wide[CHUNK_ROWS];
+        uint32_t intervals[CHUNK_ROWS];
+        widen_values(values, axis->plane_count, count, wide);
+        memset(intervals, 0, count * sizeof *intervals);
+        for (size_t length = axis->interval_count; length > 1; length -= length / 2) {
+            uint32_t half = (uint32_t)(length / 2);
+            for (size_t row = 0; row < count; row++)
+                intervals[row] += half * (axis->starts[intervals[row] + half] <= wide[row]);
+        }
+        for (size_t row = 0; row < count; row++) cells[row] += axis->cells[intervals[row]];
+    }
+}

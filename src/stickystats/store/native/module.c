@@ -1,0 +1,133 @@
+/* The Python module: chooses a kernel, and runs a program without the GIL. */
+#include "parser.h"
+
+#include <setjmp.h>
+#include <signal.h>
+#include <string.h>
+
+typedef struct {
+    const char *name;
+    RunBlocks *run_blocks;
+} Kernel;
+
+static Kernel kernels[3]; /* Those that this CPU supports, fastest first. */
+static size_t kernel_count;
+
+/* Reading a page of a truncated file or a failing disk raises SIGBUS. That ends the scan only. */
+typedef struct {
+    const Parser *parser;
+    sigjmp_buf jump_buffer;
+} FaultGuard;
+
+static _Thread_local FaultGuard *volatile fault_guard;
+static struct sigaction previous_action;
+
+static void handle_bus_error(int signal_number, siginfo_t *information, void *context) {
+    (void)context;
+    FaultGuard *guard = fault_guard;
+    if (guard && (uintptr_t)information->si_addr - (uintptr_t)guard->parser->mapping <
+                     guard->parser->mapping_size_bytes)
+        siglongjmp(guard->jump_buffer, 1);
+    sigaction(signal_number, &previous_action, NULL);
+    raise(signal_number);
+}
+
+static bool run_program(const Program *program, const Kernel *kernel) {
+    for (size_t index = 0; index < program->instruction_count; index++) {
+        const Instruction *instruction = &program->instructions[index];
+        if (instruction->opcode == SELECT_CODES && !resolve_patterns(instruction->lookup))
+            return false;
+    }
+    return kernel->run_blocks(program, 0, program->block_count);
+}
+
+static bool run_guarded_program(const Parser *parser, const Kernel *kernel) {
+    FaultGuard guard = {.parser = parser};
+    volatile bool is_intact = false;
+    if (sigsetjmp(guard.jump_buffer, 0) == 0) {
+        fault_guard = &guard;
+        is_intact = run_program(&parser->program, kernel);
+    }
+    fault_guard = NULL;
+    return is_intact;
+}
+
+static const Kernel *find_kernel(const char *name) {
+    for (size_t index = 0; index < kernel_count; index++)
+        if (strcmp(kernels[index].name, name) == 0) return &kernels[index];
+    PyErr_Format(PyExc_ValueError, "kernel '%s' is not supported on this CPU", name);
+    return NULL;
+}
+
+static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
+    (void)module;
+    const char *kernel_name;
+    Py_buffer mapping, output;
+    Py_ssize_t row_count;
+    PyObject *instructions, *aggregations, *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "sy*nO!O!w*", &kernel_name, &mapping, &row_count,
+                          &PyTuple_Type, &instructions, &PyTuple_Type, &aggregations, &output))
+        return NULL;
+    Parser parser = {.mapping = mapping.buf,
+                     .mapping_size_bytes = (size_t)mapping.len,
+                     .output = output.buf,
+                     .output_length = (uintptr_t)output.buf % 8 ? 0 : (size_t)output.len / 8};
+    const Kernel *kernel = find_kernel(kernel_name);
+    if (kernel && parse_program(&parser, (size_t)row_count, instructions, aggregations)) {
+        PyThreadState *thread_state = PyEval_SaveThread();
+        bool is_intact = run_guarded_program(&parser, kernel);
+        PyEval_RestoreThread(thread_state);
+        result = PyBool_FromLong(is_intact);
+    }
+    free_program(&parser);
+    PyBuffer_Release(&mapping);
+    PyBuffer_Release(&output);
+    return result;
+}
+
+static void detect_kernels(void) {
+#ifdef __x86_64__
+    bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
+                    __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("popcnt");
+    if (has_avx2 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+        __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vpopcntdq"))
+        kernels[kernel_count++] = (Kernel){"avx512", run_blocks_avx512};
+    if (has_avx2) kernels[kernel_count++] = (Kernel){"avx2", run_blocks_avx2};
+#endif
+    kernels[kernel_count++] = (Kernel){"baseline", run_blocks_baseline};
+}
+
+static PyObject *get_kernel_names(PyObject *module, PyObject *unused) {
+    (void)module, (void)unused;
+    const char *formats[] = {"(s)", "(ss)", "(sss)"};
+    return Py_BuildValue(formats[kernel_count - 1], kernels[0].name, kernels[1].name,
+                         kernels[2].name);
+}
+
+static PyMethodDef methods[] = {
+    {"scan_rows", scan_rows, METH_VARARGS, NULL},
+    {"get_kernel_names", get_kernel_names, METH_NOARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_scan", .m_size = -1,
+                                        .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__scan(void) {
+    if (kernel_count == 0) {
+        detect_kernels();
+        /* SA_NODEFER leaves the signal unblocked after the jump, which restores no signal mask. */
+        struct sigaction action = {.sa_sigaction = handle_bus_error,
+                                   .sa_flags = SA_SIGINFO | SA_NODEFER};
+        sigemptyset(&action.sa_mask);
+        if (sigaction(SIGBUS, &action, &previous_action)) return PyErr_SetFromErrno(PyExc_OSError);
+    }
+    PyObject *module = PyModule_Create(&definition);
+#define EXPORT(name) PyModule_AddIntConstant(module, #name, name)
+    if (module && (EXPORT(LINE_ROWS) || EXPORT(BLOCK_ROWS) || EXPORT(SELECT_SEGMENTS) ||
+                   EXPORT(SELECT_PLANES) || EXPORT(SELECT_CODES) || EXPORT(SELECT_INDEXED) ||
+                   EXPORT(UNITE) || EXPORT(SUBTRACT) || EXPORT(AGGREGATE) || EXPORT(CLAMP_BELOW) ||
+                   EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE)))
+        Py_CLEAR(module);
+    return module;
+}

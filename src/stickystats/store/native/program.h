@@ -1,0 +1,181 @@
+/* A scan program: instructions over bitmaps, run once per block of rows. layout.py describes the
+ * file that they read, and planner.py the tuples that they are parsed from.
+ *
+ * The parser checks every array's extent against the mapping. An offset that is read from the
+ * mapping is checked where it is used, so damaged bytes cannot cause an out-of-bounds access. */
+#ifndef STICKYSTATS_PROGRAM_H
+#define STICKYSTATS_PROGRAM_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "the store format is little-endian"
+#endif
+
+#define LINE_BYTES 64
+#define LINE_WORDS 8
+#define LINE_ROWS 512
+#define BLOCK_LINES 128
+#define BLOCK_BYTES (BLOCK_LINES * LINE_BYTES)
+#define BLOCK_WORDS (BLOCK_LINES * LINE_WORDS)
+#define BLOCK_ROWS (BLOCK_LINES * LINE_ROWS)
+
+#define MAX_AXES 3
+#define MAX_PLANES 63
+/* An axis with more intervals is decoded row by row, and not compared with each interval start. */
+#define MAX_COMPARED_INTERVALS 64
+/* The cell of a row that is not counted. Any sum of cells that includes it is out of range. */
+#define NO_CELL (UINT32_C(1) << 24)
+
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+
+/* A column, and a step function from its stored values to cells. */
+typedef struct {
+    const uint8_t *data; /* Bit planes, or for a cluster column one byte per segment. */
+    size_t plane_count;
+    size_t interval_count;
+    uint64_t *starts; /* Ascending, from 0. */
+    uint32_t *cells;
+    uint32_t *table;      /* The cell of each of the 2**plane_count values, or NULL. */
+    uint64_t *thresholds; /* [interval][plane]: all ones where the start has a 0 bit, or NULL. */
+} Axis;
+
+/* Axes on cluster columns, which are constant within a segment. */
+typedef struct {
+    size_t segment_count; /* 0 if no cluster column is read. */
+    const uint32_t *segment_ends;
+    const uint32_t *first_segments; /* Per block. */
+    size_t axis_count;
+    Axis axes[MAX_AXES];
+} Grouping;
+
+typedef enum { MEASURE_NONE, MEASURE_SEGMENTS, MEASURE_PLANES } MeasureSource;
+/* The cells of a measure's axis. A null has NO_CELL. */
+enum { CLAMP_BELOW, CLAMP_INSIDE, CLAMP_ABOVE };
+
+typedef struct {
+    uint64_t *output; /* [cell_count + 1][values_per_cell]; the last cell is discarded. */
+    size_t cell_count;
+    size_t values_per_cell;
+    Grouping grouping;
+    size_t axis_count;
+    Axis axes[MAX_AXES];
+    MeasureSource measure_source;
+    Axis measure;
+    uint64_t lower; /* As a stored value, in two's complement. */
+    uint64_t width;
+    uint64_t null_value;
+} Aggregation;
+
+typedef struct {
+    size_t id_count;
+    size_t shift;
+    size_t directory_length; /* Entries per block. */
+    const uint64_t *block_starts;
+    const uint32_t *directory;
+    const uint16_t *postings;
+    const uint16_t *low_ids;
+    size_t posting_count;
+    const uint8_t *bitmaps;
+    size_t bitmap_count;
+} Index;
+
+typedef struct {
+    uint32_t start, stop;
+} Range;
+
+typedef struct {
+    const char *text;
+    size_t size_bytes;
+    bool is_prefix;
+} Pattern;
+
+typedef struct {
+    const uint64_t *text_offsets;
+    const char *text;
+    size_t text_size_bytes;
+    const Range *bitmap_ranges;
+} Vocabulary;
+
+/* The union (for codes) or symmetric difference (for values) of bitmaps and postings. */
+typedef struct {
+    Index index;
+    bool is_negated;
+    size_t bitmap_count;
+    uint32_t *bitmap_ids;
+    size_t range_count;
+    Range *ranges; /* Of ids whose postings are read. */
+    /* For codes, resolve_patterns computes the bitmaps and ranges from these. */
+    Vocabulary vocabulary;
+    size_t pattern_count;
+    Pattern *patterns;
+} Lookup;
+
+typedef enum {
+    SELECT_SEGMENTS,
+    SELECT_PLANES,
+    SELECT_CODES,
+    SELECT_INDEXED,
+    UNITE,
+    SUBTRACT,
+    AGGREGATE,
+} Opcode;
+
+/* Instruction i defines bitmap i + 1. Bitmap 0 has every row. A selection is a subset of `mask`. */
+typedef struct {
+    Opcode opcode;
+    size_t mask;
+    size_t other;       /* The second operand of UNITE and SUBTRACT. */
+    size_t destination; /* A register. */
+    uint32_t cell;      /* Added to every cell by AGGREGATE. */
+    union {
+        Grouping *grouping;
+        Axis *axis;
+        Lookup *lookup;
+        Aggregation *aggregation;
+    };
+} Instruction;
+
+/* Adjacent rows of a block with the same cell and, for MEASURE_SEGMENTS, the same value. */
+typedef struct {
+    uint32_t stop;
+    uint32_t cell;
+    uint32_t value;
+} Run;
+
+typedef struct {
+    size_t row_count;
+    size_t line_count;
+    size_t block_count;
+    size_t instruction_count;
+    Instruction *instructions;
+    const uint64_t **bitmaps; /* For the current block; NULL stands for an empty bitmap. */
+    uint64_t *registers;      /* Register 0 holds bitmap 0. */
+    uint64_t *scratch;        /* get_split_register_count() registers for any aggregation. */
+    Run *runs;                /* As many as a block can have. */
+} Program;
+
+/* Returns the number of scratch registers needed to aggregate by splitting bitmaps, or 0 if the
+ * aggregation needs none or can only be computed row by row. */
+static inline size_t get_split_register_count(const Aggregation *aggregation) {
+    size_t count = 0;
+    if (aggregation->measure_source == MEASURE_PLANES) {
+        if (aggregation->values_per_cell != 2 || !aggregation->measure.thresholds) return 0;
+        count = aggregation->measure.interval_count;
+    }
+    for (size_t index = 0; index < aggregation->axis_count; index++) {
+        if (!aggregation->axes[index].thresholds) return 0;
+        count += aggregation->axes[index].interval_count;
+    }
+    return count;
+}
+
+/* These return false if an offset in the mapping is out of range. */
+bool resolve_patterns(Lookup *lookup);
+typedef bool RunBlocks(const Program *program, size_t first_block, size_t stop_block);
+RunBlocks run_blocks_baseline, run_blocks_avx2, run_blocks_avx512;
+
+#endif

@@ -1,0 +1,222 @@
+"""Every kernel against the oracle, for each way in which a column can be stored."""
+
+import contextlib
+import mmap
+import os
+import tempfile
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from stickystats.query.schema import parse_schema
+from stickystats.store import _scan, clustering, indexing, snapshot, writer
+from stickystats.store.ingest import build_store
+from stickystats.store.layout import ROWS_NAME, read_layout
+from stickystats.store.manifest import DamagedStore
+from stickystats.store.planner import compile_program
+from stickystats.store.snapshot import open_store
+from tests.support import strategies
+from tests.support.oracle import Oracle
+
+LINE_ROWS, BLOCK_ROWS = _scan.LINE_ROWS, _scan.BLOCK_ROWS
+ROW_COUNTS = [LINE_ROWS, LINE_ROWS + 1, 5000, BLOCK_ROWS - 1, BLOCK_ROWS, 2 * BLOCK_ROWS + 77]
+EXAMPLE_COUNT = int(os.environ.get("STICKYSTATS_SCAN_EXAMPLES", "60"))
+ENCODINGS = {
+    "default": [],
+    "planes": [(clustering, "MAX_CLUSTER_VALUES", 0), (writer, "RANGE_INDEX_BYTES_PER_ROW", 0)],
+    "segments": [(clustering, "MIN_ROWS_PER_SEGMENT", 1), (indexing, "ROWS_PER_POSTING", 2)],
+    "postings": [
+        (clustering, "MAX_CLUSTER_VALUES", 0),
+        (writer, "RANGE_INDEX_BYTES_PER_ROW", 10**6),
+        (writer, "MIN_INDEXED_PLANES", 1),
+        (indexing, "BIN_COUNT", 3),
+        (indexing, "MAX_DIRECTORY_BITS", 3),
+        (indexing, "POSTING_BITS", 1),
+        (indexing, "ROWS_PER_POSTING", 2),
+    ],
+}
+
+SCHEMA_TEXT = f"""
+dataset = "test"
+key = "id"
+[columns]
+small = {{ type = "integer", min = -5, max = 20, nullable = true }}
+medium = {{ type = "integer", min = 0, max = 250 }}
+large = {{ type = "integer", min = 0, max = 40000, nullable = true }}
+wide = {{ type = "integer", min = {-(10**18)}, max = {10**18}, nullable = true }}
+codes = {{ type = "codes" }}
+"""
+CODES = [f"{letter}{number}" for letter in "AéZ" for number in range(12_000)]
+
+
+def format_list(values):
+    return ", ".join(map(repr, values))
+
+
+def create_axis(column, *range_arguments):
+    return {"column": column, "edges": list(range(*range_arguments))}
+
+
+FILTERS = [
+    "TRUE",
+    "small BETWEEN 3 AND 4 AND large >= 123",
+    f"medium IN ({format_list(range(0, 250, 3))}) OR large IN ({format_list(range(0, 900, 7))})",
+    f"wide IN ({format_list(range(-400, 400, 3))}) OR wide IS NULL",
+    f"has_code(codes, {format_list(CODES[::19])}, 'Z10*') AND wide < 300",
+    "NOT has_code(codes, 'A1*', 'A1', 'A2', 'é*') AND large < 39000",
+    "has_code(codes, 'Z11999', 'A700')",
+]
+SHAPES = [
+    {"kind": "count"},
+    {"kind": "histogram", "by": [create_axis("large", 5, 30_000, 50), create_axis("small", 9)]},
+    {"kind": "histogram", "by": [create_axis("wide", -300, 300, 4), create_axis("medium", 40)]},
+    {"kind": "histogram", "by": [create_axis("medium", 3, 200), {"cases": FILTERS[5:]}]},
+    {"kind": "mean", "column": "wide", "lower": -9, "upper": 99, "by": [create_axis("small", 5)]},
+    {"kind": "mean", "column": "small", "lower": 0, "upper": 9, "by": [create_axis("large", 99)]},
+    {"kind": "variance", "column": "large", "by": [create_axis("medium", 0, 200, 50)]},
+]
+
+
+def build_encoded_store(schema, source, encoding):
+    directory = source.with_name("store")
+    with contextlib.ExitStack() as stack:
+        for patch in ENCODINGS[encoding]:
+            stack.enter_context(mock.patch.object(*patch))
+        build_store(schema, [source], directory)
+    return open_store(directory)
+
+
+def check_kernels(store, oracle, requests):
+    statistics = [strategies.canonicalize_statistic(x, store.manifest.schema) for x in requests]
+    expected = [oracle.evaluate_statistic(fields).ravel().tolist() for fields in requests]
+    for kernel_name in _scan.get_kernel_names():
+        with mock.patch.object(snapshot, "KERNEL_NAME", kernel_name):
+            assert [values.tolist() for values in store.evaluate(statistics)] == expected
+
+
+@settings(max_examples=EXAMPLE_COUNT, deadline=None, suppress_health_check=list(HealthCheck))
+@given(st.data())
+def test_random_statistics_on_random_schemas_match_the_oracle(data):
+    schema_text = data.draw(strategies.schema_texts())
+    schema = parse_schema(schema_text)
+    rows = data.draw(strategies.row_lists(schema))
+    requests = data.draw(st.lists(strategies.statistic_requests(schema), min_size=3, max_size=8))
+    with tempfile.TemporaryDirectory() as directory:
+        source = Path(directory) / "rows.parquet"
+        strategies.write_parquet(source, schema, rows)
+        if rows and (row_count := data.draw(st.sampled_from([0, *ROW_COUNTS]))):
+            indexes = np.random.default_rng(0).zipf(1.2, row_count) % len(rows)
+            table = pq.read_table(source).take(indexes)
+            pq.write_table(table.set_column(0, "id", pa.array(np.arange(row_count))), source)
+        store = build_encoded_store(schema, source, data.draw(st.sampled_from(list(ENCODINGS))))
+        with contextlib.closing(Oracle(schema_text, source)) as oracle:
+            check_kernels(store, oracle, requests)
+
+
+@pytest.fixture(scope="module", params=list(ENCODINGS))
+def site(request, tmp_path_factory):
+    generator, row_count = np.random.default_rng(5), 3 * BLOCK_ROWS + 700
+
+    def add_nulls(values):
+        return pa.array(values, mask=generator.random(row_count) < 0.1)
+
+    wide = generator.integers(-500, 500, row_count)
+    wide[:2] = -(10**18), 10**18
+    offsets = np.cumsum([0, *generator.integers(0, 5, row_count)])
+    ids = (len(CODES) ** generator.random(offsets[-1])).astype(np.int32) - 1
+    ids[-len(CODES) :] = np.arange(len(CODES))
+    columns = {
+        "id": np.arange(row_count),
+        "small": add_nulls(generator.integers(-3, 12, row_count)),
+        "medium": generator.integers(0, 251, row_count),
+        "large": add_nulls((40_000 ** generator.random(row_count)).astype(np.int32)),
+        "wide": add_nulls(wide),
+        "codes": pa.ListArray.from_arrays(offsets, pa.array(CODES).take(ids)),
+    }
+    source = tmp_path_factory.mktemp("site") / "rows.parquet"
+    pq.write_table(pa.table(columns), source)
+    store = build_encoded_store(parse_schema(SCHEMA_TEXT), source, request.param)
+    return store, Oracle(SCHEMA_TEXT, source), request.param
+
+
+def list_requests():
+    return [shape | {"where": where, "rho": "1"} for where in FILTERS for shape in SHAPES]
+
+
+def compile_requests(store):
+    schema = store.manifest.schema
+    with (store.directory / ROWS_NAME).open("rb") as file:
+        layout = read_layout(file)
+    statistics = [strategies.canonicalize_statistic(fields, schema) for fields in list_requests()]
+    return compile_program(schema, layout, statistics)
+
+
+def run_program(kernel_name, mapping, row_count, program):
+    output = np.zeros(program.output_length, np.int64)
+    arguments = (mapping, row_count, program.instructions, program.aggregations, output)
+    return _scan.scan_rows(kernel_name, *arguments)
+
+
+def test_long_lists_and_large_histograms_match_the_oracle(site):
+    store, oracle, encoding = site
+    opcodes = {instruction[0] for instruction in compile_requests(store).instructions}
+    assert (_scan.SELECT_SEGMENTS in opcodes) == (encoding in ("default", "segments"))
+    assert _scan.SELECT_INDEXED in opcodes or encoding != "postings"
+    check_kernels(store, oracle, list_requests())
+
+
+@pytest.mark.parametrize("kernel_name", _scan.get_kernel_names())
+def test_damaged_bytes_are_read_within_bounds(site, kernel_name):
+    store, generator = site[0], np.random.default_rng(3)
+    program, content = compile_requests(store), (store.directory / ROWS_NAME).read_bytes()
+    results = set()
+    for damaged_count in (0, 10, 100, 1000, 10_000, len(content)):
+        mapping = mmap.mmap(-1, len(content))
+        mapping.write(content)
+        positions = generator.integers(0, len(content), damaged_count)
+        np.frombuffer(mapping, np.uint8)[positions] = generator.integers(0, 256, damaged_count)
+        results.add(run_program(kernel_name, mapping, store.manifest.row_count, program))
+    assert results == {True, False}
+
+
+def test_program_that_exceeds_the_mapping_or_output_is_refused(site):
+    store, program = site[0], compile_requests(site[0])
+    mapping = mmap.mmap(-1, (store.directory / ROWS_NAME).stat().st_size)
+    row_count = store.manifest.row_count
+    for arguments in [
+        (mapping, 100 * row_count, program),
+        (mapping, -1, program),
+        (mmap.mmap(-1, 4096), row_count, program),
+        (mapping, row_count, program._replace(output_length=program.output_length - 1)),
+        (mapping, row_count, program._replace(instructions=((_scan.UNITE, 0, 1),))),
+        (mapping, row_count, program._replace(aggregations=())),
+    ]:
+        with pytest.raises(ValueError, match="invalid scan program"):
+            run_program("baseline", *arguments)
+
+
+def test_truncation_during_a_scan_is_an_error_and_not_a_crash(site, monkeypatch):
+    store, scan_rows, results = site[0], _scan.scan_rows, []
+    path = store.directory / ROWS_NAME
+    content = path.read_bytes()
+
+    def truncate_and_scan(*arguments):
+        os.truncate(path, 100)
+        results.append(scan_rows(*arguments))
+        return results[-1]
+
+    statistic = strategies.canonicalize_statistic(list_requests()[-1], store.manifest.schema)
+    expected = store.evaluate([statistic])[0].tolist()
+    for _ in range(2):
+        with monkeypatch.context() as patch, pytest.raises(DamagedStore, match=ROWS_NAME):
+            patch.setattr(_scan, "scan_rows", truncate_and_scan)
+            store.evaluate([statistic])
+        path.write_bytes(content)
+        assert store.evaluate([statistic])[0].tolist() == expected
+    assert results == [False, False]
