@@ -76,8 +76,8 @@ def list_stores(network, name):
 
 
 def corrupt_store(store_directory):
-    """Invert one byte in the middle of the largest file."""
-    path = max(store_directory.iterdir(), key=lambda path: path.stat().st_size)
+    """Invert one byte in the middle of the rows."""
+    path = store_directory / "rows.bin"
     offset = path.stat().st_size // 2
     inverted = bytes([path.read_bytes()[offset] ^ 0xFF])
     with path.open("r+b") as file:

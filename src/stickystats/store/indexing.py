@@ -66,7 +66,9 @@ def _list_prefix_nodes(codes: list[str], counts: Array, min_count: float) -> lis
         get_prefix = itemgetter(slice(len(common_prefix) + 1))
         bounds = [start]
         while (first := bounds[-1]) < stop:
-            bounds.append(bisect_right(codes, get_prefix(codes[first]), first, stop, key=get_prefix))
+            bounds.append(
+                bisect_right(codes, get_prefix(codes[first]), first, stop, key=get_prefix)
+            )
         stack += [(*child, len(nodes) - 1) for child in pairwise(bounds)][::-1]
     return nodes
 

@@ -103,6 +103,7 @@ class Store:
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
+                _scan.install_fault_handler()
                 self._file = _MappedFile(mapping, layout, version)
             return self._file
 

@@ -29,7 +29,19 @@ static void handle_bus_error(int signal_number, siginfo_t *information, void *co
                      guard->parser->mapping_size_bytes)
         siglongjmp(guard->jump_buffer, 1);
     sigaction(signal_number, &previous_action, NULL);
+    previous_action = (struct sigaction){.sa_handler = SIG_DFL}; /* It may pass the signal back. */
     raise(signal_number);
+}
+
+static PyObject *install_fault_handler(PyObject *module, PyObject *unused) {
+    (void)module, (void)unused;
+    /* SA_NODEFER leaves the signal unblocked after the jump, which restores no signal mask. */
+    struct sigaction action = {.sa_sigaction = handle_bus_error, .sa_flags = SA_SIGINFO | SA_NODEFER};
+    struct sigaction replaced_action;
+    sigemptyset(&action.sa_mask);
+    if (sigaction(SIGBUS, &action, &replaced_action)) return PyErr_SetFromErrno(PyExc_OSError);
+    if (replaced_action.sa_sigaction != handle_bus_error) previous_action = replaced_action;
+    Py_RETURN_NONE;
 }
 
 static bool run_program(const Program *program, const Kernel *kernel) {
@@ -107,6 +119,7 @@ static PyObject *get_kernel_names(PyObject *module, PyObject *unused) {
 static PyMethodDef methods[] = {
     {"scan_rows", scan_rows, METH_VARARGS, NULL},
     {"get_kernel_names", get_kernel_names, METH_NOARGS, NULL},
+    {"install_fault_handler", install_fault_handler, METH_NOARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
@@ -114,14 +127,7 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_scan"
                                         .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__scan(void) {
-    if (kernel_count == 0) {
-        detect_kernels();
-        /* SA_NODEFER leaves the signal unblocked after the jump, which restores no signal mask. */
-        struct sigaction action = {.sa_sigaction = handle_bus_error,
-                                   .sa_flags = SA_SIGINFO | SA_NODEFER};
-        sigemptyset(&action.sa_mask);
-        if (sigaction(SIGBUS, &action, &previous_action)) return PyErr_SetFromErrno(PyExc_OSError);
-    }
+    if (kernel_count == 0) detect_kernels();
     PyObject *module = PyModule_Create(&definition);
 #define EXPORT(name) PyModule_AddIntConstant(module, #name, name)
     if (module && (EXPORT(LINE_ROWS) || EXPORT(BLOCK_ROWS) || EXPORT(SELECT_SEGMENTS) ||
