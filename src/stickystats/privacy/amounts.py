@@ -6,6 +6,7 @@ epsilon**2 / 2, has at most 25 and is exact.
 
 import math
 import re
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
@@ -37,6 +38,7 @@ class Cost(msgspec.Struct, frozen=True):
         return -(-self.amount * self.amount // (2 * AMOUNT_SCALE))
 
 
+@lru_cache(maxsize=256)
 def parse_amount(text: str, max_places: int = AMOUNT_PLACES) -> int:
     """Parse a non-negative decimal such as "0.10" or "1e-3". Raise ValueError otherwise."""
     match = _DECIMAL_PATTERN.fullmatch(text)

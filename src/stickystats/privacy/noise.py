@@ -100,8 +100,10 @@ def sample_noise(
     parameters = f"{cost.unit}:{cost.amount}:{sensitivity}".encode()
     fields = (_KEYSTREAM_LABEL, draw_id, fingerprint, parameters)
     message = _FIELD_SIZES.pack(*map(len, fields)) + b"".join(fields)
-    draw_key = hmac.digest(noise_key, message, "sha256")
-    cipher = Cipher(algorithms.ChaCha20(draw_key, _ZERO_COUNTER_AND_NONCE), mode=None).encryptor()
+    prf = _create_prf(noise_key).copy()
+    prf.update(message)
+    algorithm = algorithms.ChaCha20(prf.digest(), _ZERO_COUNTER_AND_NONCE)
+    cipher = Cipher(algorithm, mode=None).encryptor()
 
     noise = np.empty(value_count, dtype=np.int64)
     keystream = cipher.update(bytes(_estimate_bytes_per_value(distribution) * value_count + 96))
@@ -109,6 +111,12 @@ def sample_noise(
     while not fill_noise(noise, keystream, *distribution):
         keystream += cipher.update(bytes(len(keystream)))
     return noise
+
+
+@lru_cache(maxsize=1)
+def _create_prf(noise_key: bytes) -> hmac.HMAC:
+    """Unlike `hmac.digest`, a copy of this neither looks up the algorithm nor releases the GIL."""
+    return hmac.new(noise_key, digestmod="sha256")
 
 
 @lru_cache(maxsize=4096)
