@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks import network
 from benchmarks.report import format_line, get_percentile, summarize_latencies
@@ -56,7 +57,12 @@ class RoundDriver:
     def __init__(self, session: Session, nodes: list[Node]) -> None:
         configs = [node.config for node in nodes]
         # The first carries the calls. The others only keep the sites from dialing again and again.
-        self.transports = [Transport(item) for item in configs if item.role == "coordinator"]
+        self.transports = [
+            Transport(replace(item, peers={item.name: item.peers[item.name]}))
+            for item in configs
+            if item.role == "coordinator"
+        ]
+        self._site_replica_count = len(configs) - len(self.transports)
         self._authorities = {
             item.group: item.authority_file.read_bytes() for item in configs if item.role == "site"
         }
@@ -75,7 +81,9 @@ class RoundDriver:
         for transport in self.transports:
             transport.set_site_authorities(self._authorities)
             await transport.start(self)
-        while len(self.leaders) < self.site_count:
+        while len(self.leaders) < self.site_count or any(
+            len(item.get_connected_peers()) < self._site_replica_count for item in self.transports
+        ):
             await asyncio.sleep(0.1)
 
     def create_release(self, request: Request) -> Release:
@@ -108,6 +116,8 @@ class RoundDriver:
             acknowledgement = messages.Acknowledgement(None, 2**62, {}, 0, None)
             return self.transports[0].send_to_peer(peer, messages.encode(acknowledgement))
         for reply in message.replies:
+            if not isinstance(reply, messages.Vote | messages.Committed):
+                continue
             release = self.open_releases[reply.attempt]
             if isinstance(reply, messages.Vote):
                 assert reply.refusal is None, reply
