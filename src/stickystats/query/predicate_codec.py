@@ -93,8 +93,8 @@ class PredicateDecoder:
     identity with its own charge, so it cannot weaken privacy. Raises ValueError.
     """
 
-    def __init__(self) -> None:
-        self._node_count = 0
+    def __init__(self, node_count: int = 0) -> None:
+        self.node_count = node_count
         self._pattern_count = 0
 
     def decode_predicate(self, node: Node) -> Predicate:
@@ -104,8 +104,8 @@ class PredicateDecoder:
         return self._decode_node(node, 1)
 
     def _decode_node(self, node: NodeFields, depth: int) -> Predicate:
-        self._node_count += 1
-        check_limit("the number of conditions", self._node_count, limits.MAX_PREDICATE_NODES)
+        self.node_count += 1
+        check_limit("the number of conditions", self.node_count, limits.MAX_PREDICATE_NODES)
         if node.column and node.type == "codes":
             return self._decode_codes(node.column, node)
         if node.column and node.type and (node.ranges or node.values or node.null):

@@ -5,6 +5,7 @@ that is bound to an older schema version. The encoding is frozen by golden vecto
 """
 
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import pairwise
 from math import prod
 from typing import Literal
@@ -80,6 +81,7 @@ Kind = Literal["count", "histogram", "mean", "variance"]
 
 DEFINITION_VERSION = 1
 COST_DECIMAL_PLACES = 12
+_NOT_CANONICAL = "invalid definition: the encoding is not canonical"
 _VALUES_PER_CELL = {"count": 1, "histogram": 1, "mean": 2, "variance": 3}
 
 
@@ -256,6 +258,9 @@ class _AxisFields(msgspec.Struct, omit_defaults=True):
     cases: list[Node] | None = None
 
 
+_NO_WHERE = msgspec.Raw()
+
+
 class _Definition(msgspec.Struct, omit_defaults=True, kw_only=True):
     kind: Kind
     column: str | None = None
@@ -263,7 +268,7 @@ class _Definition(msgspec.Struct, omit_defaults=True, kw_only=True):
     scale: Scale | None = None
     lower: str | None = None
     upper: str | None = None
-    where: Node = True
+    where: msgspec.Raw = _NO_WHERE  # An encoded `Node`; empty for TRUE.
     by: tuple[_AxisFields, ...] = ()
     epsilon: str | None = None
     rho: str | None = None
@@ -275,13 +280,22 @@ class _VersionField(msgspec.Struct):
 
 
 _DECODER = msgspec.json.Decoder(_Definition)
+_NODE_DECODER: msgspec.json.Decoder[Node] = msgspec.json.Decoder(Node)
 
 
 def encode_statistic(statistic: Statistic) -> bytes:
     """Return the definition: the JSON that identifies the statistic and appears in documents."""
+    return _encode_definition(statistic, msgspec.Raw(_encode_where(statistic.where)))
+
+
+def _encode_where(where: Predicate) -> bytes:
+    return b"" if where == TRUE else msgspec.json.encode(encode_predicate(where))
+
+
+def _encode_definition(statistic: Statistic, where: msgspec.Raw) -> bytes:
     fields = _Definition(
         kind=statistic.kind,
-        where=encode_predicate(statistic.where),
+        where=where or _NO_WHERE,
         by=tuple(map(_encode_axis, statistic.axes)),
         version=DEFINITION_VERSION,
     )
@@ -297,7 +311,8 @@ def decode_statistic(definition: bytes) -> Statistic:
     """Decode untrusted bytes. Raises InvalidRequest unless they are a valid definition."""
     check_limit("the definition's size in bytes", len(definition), limits.MAX_DEFINITION_BYTES)
     try:
-        statistic = _build_statistic(_decode_fields(definition))
+        fields = _decode_fields(definition)
+        statistic = _build_statistic(fields)
     except InvalidRequest:
         raise
     except RecursionError:
@@ -305,9 +320,20 @@ def decode_statistic(definition: bytes) -> Statistic:
     except (ValueError, msgspec.MsgspecError) as error:
         raise InvalidRequest(f"invalid definition: {error}") from None
     check_invariants(statistic)
-    if encode_statistic(statistic) != definition:
-        raise InvalidRequest("invalid definition: the encoding is not canonical")
+    if _encode_definition(statistic, fields.where) != definition:
+        raise InvalidRequest(_NOT_CANONICAL)
     return statistic
+
+
+# The statistics of a release mostly share one filter.
+@lru_cache(maxsize=1)
+def _decode_where(encoded: bytes) -> tuple[Predicate, int]:
+    """Return the predicate and its number of nodes."""
+    decoder = PredicateDecoder()
+    where = decoder.decode_predicate(_NODE_DECODER.decode(encoded) if encoded else True)
+    if _encode_where(where) != encoded:
+        raise InvalidRequest(_NOT_CANONICAL)
+    return where, decoder.node_count
 
 
 def _decode_fields(definition: bytes) -> _Definition:
@@ -340,9 +366,10 @@ def _build_statistic(fields: _Definition) -> Statistic:
         measure = Measure(fields.column, fields.type, scale, lower, upper)
     if len(fields.by) > limits.MAX_AXES:
         raise ValueError(f"`by` takes up to {limits.MAX_AXES} axes")
-    decoder = PredicateDecoder()
+    where, node_count = _decode_where(bytes(fields.where))
+    decoder = PredicateDecoder(node_count)
     axes = tuple([_decode_axis(axis, decoder) for axis in fields.by])
-    return Statistic(fields.kind, cost, decoder.decode_predicate(fields.where), axes, measure)
+    return Statistic(fields.kind, cost, where, axes, measure)
 
 
 def _encode_axis(axis: Axis) -> _AxisFields:
