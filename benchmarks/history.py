@@ -28,7 +28,7 @@ from benchmarks.history_fill import COSTS, fill_history
 from benchmarks.report import format_line, log, summarize_outcomes
 from benchmarks.session import Session
 from benchmarks.traffic import SHAPE_PERCENTAGES, Request
-from benchmarks.usage import read_memory_mb, read_written_bytes
+from benchmarks.usage import read_memory_mb
 from stickystats.cluster.status import get_cluster_status
 from stickystats.runtime.records import DATABASE_NAME
 
@@ -126,14 +126,8 @@ def measure_latency(session: Session, options: argparse.Namespace) -> None:
     """Time first-time releases, repeats of old releases that no cache holds, and restarts."""
     leaders = select_nodes(session, "leader")
     session.run_poisson_load("warmup", options.rate, 2)
-    initial_bytes = {role: read_written_bytes(node["pid"]) for role, node in leaders.items()}
     load = session.run_poisson_load("first_time", options.rate, options.seconds)
-    written_kb = {
-        f"{role}_written_kb": (read_written_bytes(node["pid"]) - initial_bytes[role])
-        / (1000 * len(load.requests))
-        for role, node in leaders.items()
-    }
-    session.report.add_line("first_time", **load.summarize(), **load.get_cpu_fields(), **written_kb)
+    session.report.add_line("first_time", **load.summarize(), **load.get_cpu_fields())
     _repeat_old_releases(session, options.repeat_rate)
     memory = {f"{role}_mb": read_memory_mb(node["pid"]) for role, node in leaders.items()}
     session.report.add_line("memory", **memory)

@@ -1,4 +1,4 @@
-"""CPU time, memory and disk writes of local replicas, from /proc."""
+"""CPU time and memory of local replicas, from /proc."""
 
 import os
 from collections import Counter
@@ -37,15 +37,7 @@ def read_cpu_seconds(nodes: list[dict[str, Any]]) -> Counter[str]:
     return seconds
 
 
-def _read_field(pid: int, file_name: str, field: str) -> int:
-    return int(Path(f"/proc/{pid}/{file_name}").read_text().partition(f"\n{field}:")[2].split()[0])
-
-
 def read_memory_mb(pid: int) -> float:
     """Return the resident memory of one process, mapped files aside."""
-    return _read_field(pid, "status", "RssAnon") * 1024 / 1e6
-
-
-def read_written_bytes(pid: int) -> int:
-    """Return the bytes that one process has caused to be written to storage."""
-    return _read_field(pid, "io", "write_bytes")
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("RssAnon:")[2].split()[0]) * 1024 / 1e6

@@ -3,6 +3,7 @@ from contextlib import closing, suppress
 from random import Random
 
 import pytest
+import zstandard
 
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
@@ -137,19 +138,17 @@ def test_damage_is_reported_and_set_aside(tmp_path):
     assert list((tmp_path / "damaged").glob("*records.sqlite"))
 
 
-def test_version_1_is_upgraded(tmp_path):
-    with create_database(tmp_path) as database:
-        database.open()
-        write_records(database, 1, {b"old": b"1"})
-    with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
-        connection.executescript(
-            "DROP TABLE keys_copy; DROP INDEX revisions_copy; PRAGMA user_version = 1;"
-            "ALTER TABLE keys ADD key_checksum; ALTER TABLE contents ADD key_checksum;"
-        )
-    with create_database(tmp_path) as database:
-        database.open()
-        write_records(database, 2, {b"new": b"2"})
-        assert dict(database.scan(b"", b"")) == {b"old": b"1", b"new": b"2"}
+def test_large_values_are_stored_compressed(database, tmp_path):
+    frame = zstandard.compress(Random(0).randbytes(2000))
+    records = {b"zeros": bytes(1 << 20), b"random": Random(0).randbytes(2000), b"frame": frame}
+    write_records(database, 1, records)
+    assert dict(database.scan(b"", b"")) == records
+    assert {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]} == records
+    with closing(sqlite3.connect(tmp_path / "data" / "records.sqlite")) as connection, connection:
+        assert connection.execute("SELECT sum(length(value)) FROM contents").fetchone()[0] < 5000
+        connection.execute("UPDATE contents SET checksum = checksum & 0xFFFFFFFF")
+    with pytest.raises(DamagedState, match="fails its checksum"):
+        database.get(b"zeros")
 
 
 def test_newer_format_is_refused(tmp_path):

@@ -10,6 +10,7 @@ each stored in two B-trees, and every read compares them.
 """
 
 import sqlite3
+import threading
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -18,6 +19,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+import zstandard
 
 from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
@@ -32,6 +34,9 @@ ROWS_PER_STATEMENT = 128
 SCAN_PAGE_ROWS = 64
 SCAN_PAGE_BYTES = 256 * 1024
 ROW_OVERHEAD_BYTES = 64
+# Compressing smaller values would save another 2% of a site's bytes; see journal/history.md.
+MIN_COMPRESSED_BYTES = 512
+_COMPRESSED_FLAG = 1 << 32  # In the column `checksum`.
 
 _SCHEMA = f"""
 BEGIN;
@@ -41,16 +46,6 @@ CREATE TABLE keys (key BLOB PRIMARY KEY, revision INTEGER) WITHOUT ROWID;
 CREATE TABLE keys_copy (key BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, checksum INTEGER, body BLOB);
 PRAGMA user_version = {DATABASE_VERSION};
-COMMIT;
-"""
-_UPGRADE_FROM_VERSION_1 = """
-BEGIN;
-ALTER TABLE contents DROP COLUMN key_checksum;
-ALTER TABLE keys DROP COLUMN key_checksum;
-CREATE INDEX revisions_copy ON contents (revision);
-CREATE TABLE keys_copy (key BLOB PRIMARY KEY) WITHOUT ROWID;
-INSERT INTO keys_copy SELECT key FROM keys;
-PRAGMA user_version = 2;
 COMMIT;
 """
 # One statement is one snapshot, so a concurrent checkpoint cannot make the two copies differ.
@@ -84,8 +79,28 @@ _CORRUPTION_CODES = {
 }
 
 
-def _compute_checksum(revision: int, key: bytes, value: bytes) -> int:
-    return zlib.crc32(value, zlib.crc32(revision.to_bytes(8, signed=True) + key))
+def _compute_checksum(revision: int, key: bytes, stored: bytes, is_compressed: bool) -> int:
+    # The flag is also the initial value, so a change to it fails the check.
+    header_checksum = zlib.crc32(revision.to_bytes(8, signed=True) + key, is_compressed)
+    return zlib.crc32(stored, header_checksum) | is_compressed * _COMPRESSED_FLAG
+
+
+def _encode_row(row: Row, compressor: zstandard.ZstdCompressor) -> tuple[int, bytes, int, bytes]:
+    stored = row.value
+    if len(stored) >= MIN_COMPRESSED_BYTES and not stored.startswith(zstandard.FRAME_HEADER):
+        stored = min(stored, compressor.compress(stored), key=len)
+    checksum = _compute_checksum(row.revision, row.key, stored, stored is not row.value)
+    return row.revision, row.key, checksum, stored
+
+
+class _Decompressors(threading.local):
+    """One per thread, since a decompressor is not thread-safe and takes long to create."""
+
+    def __init__(self) -> None:
+        self.decompress = zstandard.ZstdDecompressor().decompress
+
+
+_decompressors = _Decompressors()
 
 
 class RecordDatabase:
@@ -121,8 +136,6 @@ class RecordDatabase:
             (version,) = writer.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 writer.executescript(_SCHEMA)
-            elif version == 1:
-                writer.executescript(_UPGRADE_FROM_VERSION_1)
             else:
                 check_format_version(str(self._path), version, DATABASE_VERSION)
             # Syncs a transaction that a killed process left in the page cache.
@@ -189,17 +202,20 @@ class RecordDatabase:
                 if revision is None:
                     copied_keys.append(key)
                 else:
-                    self._verify_row(revision, key, checksum, value)
-                    records.append((key, value))
+                    records.append((key, self._decode_value(revision, key, checksum, value)))
         except _DATABASE_ERRORS as error:
             self._translate_error(error)
         if copied_keys != [key for key, _ in records]:
             self._raise_damage("the two key indexes differ")
         return records
 
-    def _verify_row(self, revision: int, key: bytes, checksum: int, value: bytes | None) -> None:
-        if value is None or _compute_checksum(revision, key, value) != checksum:
+    def _decode_value(
+        self, revision: int, key: bytes, checksum: int, stored: bytes | None
+    ) -> bytes:
+        is_compressed = stored is not None and checksum >= _COMPRESSED_FLAG
+        if stored is None or _compute_checksum(revision, key, stored, is_compressed) != checksum:
             self._raise_damage(f"the record of revision {revision} fails its checksum")
+        return _decompressors.decompress(stored) if is_compressed else stored
 
     def get(self, key: bytes) -> bytes | None:
         records = self._read_range(self._reader, key, key + b"\0", 1)
@@ -246,19 +262,18 @@ class RecordDatabase:
 
     def _replace_staged_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
-        parameters = [
-            (row.revision, row.key, _compute_checksum(row.revision, row.key, row.value), row.value)
-            for row in rows
-        ]
-        # Power-of-two row counts bound the number of cached statements.
+        compressor = zstandard.ZstdCompressor(level=1)
+        # Power-of-two row counts bound the number of cached statements. Encoding one statement's
+        # rows at a time keeps this thread from holding the GIL for a whole checkpoint.
         start, count = 0, ROWS_PER_STATEMENT
-        while start < len(parameters):
-            if count > len(parameters) - start:
+        while start < len(rows):
+            if count > len(rows) - start:
                 count //= 2
                 continue
+            parameters = (_encode_row(row, compressor) for row in rows[start : start + count])
             self._writer.execute(
                 "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?)"] * count),
-                list(chain.from_iterable(parameters[start : start + count])),
+                list(chain.from_iterable(parameters)),
             )
             start += count
 
@@ -299,7 +314,7 @@ class RecordDatabase:
                 (first_revision, end_revision),
             )
             for revision, key, checksum, value in cursor:
-                self._verify_row(revision, key, checksum, value)
+                value = self._decode_value(revision, key, checksum, value)
                 rows.append(Row(revision, key, value))
                 size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES
                 if size_bytes >= max_bytes:
