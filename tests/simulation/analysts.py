@@ -197,8 +197,8 @@ class Analysts:
 
     def _is_over_budget(self, site, submission):
         totals = site.total.get_possible_values(submission.started_ms, "acknowledged_ms")
-        if len(totals) > 1 or self._model.has_replaced_site:
-            return True  # The site may refuse what was admitted under another total or roster.
+        if len(totals) > 1:
+            return True  # The site may refuse what was admitted under another total.
         charged = site.sent_draws | site.recorded_draws
         return any(
             site.get_cost(charged | {(change.value, q.definition) for q in submission.queries})

@@ -136,7 +136,11 @@ class CoordinatorGroup(Group):
         state = application.machine.state
         if not state.is_initialized:
             return
-        model.members = model.rosters[state.datasets[DATASET].roster_id].site_names
+        dataset = state.datasets[DATASET]
+        for roster_id in dataset.list_proposed_roster_ids():
+            model.add_roster(application.machine.archive.get_roster(roster_id))
+        model.add_roster(roster := application.machine.archive.get_roster(dataset.roster_id))
+        model.members = roster.site_names
         self.world.counters["request waiting"] += any(
             not request.attempt for request in state.requests.values()
         )

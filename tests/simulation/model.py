@@ -79,7 +79,6 @@ class AttemptModel:
     call: messages.Prepare
     snapshots: dict  # By site, in roster order.
     started_ms: float  # Of the first attempt that it supersedes, if there is one.
-    has_added_site: bool  # It has a site that an attempt which it supersedes lacked.
     votes: dict = field(default_factory=lambda: defaultdict(set))  # Vote -> sites.
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
     is_closed: bool = False
@@ -112,7 +111,6 @@ class Model:
         self.releases = {}  # Release id -> (attempt, stored document, network snapshot id).
         self.refused_ids = set()
         self.quota_charges = defaultdict(Decimal)
-        self.has_replaced_site = False
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release id -> site -> sealed reply.
@@ -142,12 +140,10 @@ class Model:
         network = messages.decode_network_snapshot(call.network_snapshot)
         site_names = self.rosters[network.roster_id].site_names
         predecessors = [self.attempts[n] for n in call.supersedes if n in self.attempts]
-        has_added_site = any(set(site_names) - other.snapshots.keys() for other in predecessors)
         self.attempts[call.attempt] = AttemptModel(
             call,
             dict(zip(site_names, network.snapshots, strict=True)),
             min((other.started_ms for other in predecessors), default=self._scheduler.now_ms),
-            has_added_site,
         )
         self.superseded_numbers.update(call.supersedes)
         self._counters["attempt superseded"] += bool(predecessors)
@@ -255,8 +251,7 @@ class Model:
             )
         )
         charged, quota = self.quota_charges[call.analyst], self.quotas.get(call.analyst)
-        # A superseded attempt cannot be refused, and also pays for the draws of an added site.
-        is_within_quota = quota is None or charged <= quota or self.has_replaced_site
+        is_within_quota = quota is None or charged <= quota
         require(is_within_quota, f"P4: {call.analyst} spent {charged} of the quota {quota}")
         self._record_charges(attempt, attempt.snapshots)
 
@@ -274,11 +269,9 @@ class Model:
         if (attempt := self._close_attempt(number)) is None:
             return
         self._counters["attempt aborted"] += 1
-        is_disturbed = (
-            attempt.has_added_site
-            or not self.conflicted_numbers.isdisjoint((number, *attempt.call.supersedes))
-            or any(self.sites[site].is_rolled_back for site in attempt.snapshots)
-        )
+        is_disturbed = not self.conflicted_numbers.isdisjoint(
+            (number, *attempt.call.supersedes)
+        ) or any(self.sites[site].is_rolled_back for site in attempt.snapshots)
         if not is_disturbed:
             require(not charged_sites, f"P4: the refused attempt {number} cost {charged_sites}")
             is_unanimous = attempt.votes[True] == attempt.snapshots.keys()

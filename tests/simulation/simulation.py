@@ -155,8 +155,6 @@ class Simulation:
             dropped = None
             if change != "add" and len(members) > 1:
                 dropped = self.sites[members.pop(random.randrange(len(self._members)))]
-                # Attempts of the first roster lack each site that was added since.
-                self.model.has_replaced_site |= any(self.sites[name].is_added for name in members)
                 if random.random() < 0.7:
                     dropped.is_dropped = True
                     dropped.shut_down()
@@ -168,7 +166,6 @@ class Simulation:
                 dropped.is_dropped = True
 
     def _activate_roster(self, members):
-        self.model.add_roster(fixtures.create_roster(members, len(self.model.rosters) + 1))
         command, outcome = ProposeRoster(DATASET, tuple(members)), None
         while outcome is None:
             yield 50

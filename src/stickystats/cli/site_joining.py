@@ -123,6 +123,7 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         offer["roster"] = {
             "id": get_roster_id(roster).hex(),
             "version": roster.version,
+            "is_transitional": approval.is_transitional,
             "sites": _compare_rosters(approval.previous_roster, roster),
         }
     if approval.schemas:
@@ -174,6 +175,8 @@ def _print_offer(offer: dict[str, Any]) -> None:
     print(format_value(f"{title} {offer['dataset']}, with budgets in {offer['unit']}"))
     if roster := offer.get("roster"):
         print(f"\nRoster version {roster['version']}, id {roster['id']}")
+        if roster["is_transitional"]:
+            print("Transitional: offered to finish the releases in progress at the roster change.")
         rows = [list(site.values()) for site in roster["sites"]]
         print_table(["site", "key fingerprint", "change"], rows, text_count=3)
     if schema := offer.get("schema"):

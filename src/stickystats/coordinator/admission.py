@@ -175,15 +175,26 @@ class Admission:
             self._retry_request(request)
 
     def supersede(self, dataset_name: str) -> None:
-        """Admit again, under the active roster, each request that needs a site which left it."""
-        roster = self._archive.get_roster(self._state.datasets[dataset_name].roster_id)
-        members = set(roster.site_names)
+        """Admit again each request that needs a site which left the roster.
+
+        An attempt continues with only those of its sites that stay. A request that has not started,
+        or has no site left, starts afresh under the active roster.
+        """
+        dataset = self._state.datasets[dataset_name]
+        members = set(self._archive.get_roster(dataset.roster_id).site_names)
+        transitional_ids, dataset.transitional_roster_ids = dataset.transitional_roster_ids, {}
         for request in list(self._state.requests.values()):
             network = self._archive.get_network(request.network_snapshot_id)
-            if request.dataset == dataset_name and not members.issuperset(network.record.sites):
-                network_id = self._registry.create_network(dataset_name, network.snapshots_by_site)
-                assert network_id is not None
-                self._supersede_request(request, network_id)
+            snapshots = network.snapshots_by_site
+            if request.dataset != dataset_name or members.issuperset(snapshots):
+                continue
+            roster_id = dataset.roster_id
+            keeps_votes = bool(request.attempt) and not members.isdisjoint(snapshots)
+            if keeps_votes:
+                roster_id = transitional_ids.get(network.record.roster_id, roster_id)
+            network_id = self._registry.create_network(dataset_name, roster_id, snapshots)
+            assert network_id is not None
+            self._supersede_request(request, network_id, keeps_votes)
         self.retry_waiting()
 
     def check_budgets(self, request: Request, demand: Demand) -> bool:
@@ -312,7 +323,9 @@ class Admission:
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
 
-    def _supersede_request(self, old: Request, network_snapshot_id: bytes) -> None:
+    def _supersede_request(
+        self, old: Request, network_snapshot_id: bytes, keeps_votes: bool
+    ) -> None:
         statistic_ids = [get_statistic_id(definition) for definition in old.definitions]
         release_id = get_release_id(network_snapshot_id, statistic_ids)
         if old.attempt:
@@ -333,10 +346,11 @@ class Admission:
             predecessors.append(twin)
         for predecessor in predecessors:
             request.idempotency_keys += predecessor.idempotency_keys
-            if predecessor.attempt:
+            if predecessor.attempt and (keeps_votes or predecessor is twin):
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
         if request.supersedes:
-            # It keeps its reservation unchecked, because sites may already have charged for it.
+            # Unchecked, because sites may already have charged for it. Its sites are a subset of
+            # each predecessor's, so it reserves no more budget or quota than was just refunded.
             self._reserve(request, self.ledger.get_demand(request))
         self._state.requests[release_id] = request
         self._index_request(request)

@@ -66,6 +66,10 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
     active = machine.archive.get_roster(dataset.roster_id)
     active_names = set(active.site_names)
     target_names = set(machine.archive.get_roster(target_id).site_names)
+    rosters = {
+        roster_id: machine.archive.get_roster(roster_id)
+        for roster_id in dataset.list_proposed_roster_ids() or [target_id]
+    }
     members = []
     for site in sorted(active_names | target_names):
         member = MemberOverview(site, "member", None, None, [])
@@ -79,7 +83,11 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         if site in target_names:
             is_pending: dict[PendingStep, bool] = {
                 "approve dataset": view is None,
-                "approve roster": view is not None and target_id not in view.roster_ids,
+                "approve roster": view is not None
+                and any(
+                    site in roster.site_names and roster_id not in view.roster_ids
+                    for roster_id, roster in rosters.items()
+                ),
                 "approve schema": view is not None and view.schema_count < len(dataset.schemas),
                 "publish": (member.schema_version or 0) < len(dataset.schemas),
             }

@@ -90,7 +90,7 @@ class Registry:
     def get_offers(self, site: str) -> dict[str, DatasetOffer]:
         offers = {}
         for name, dataset in self._state.datasets.items():
-            roster_ids = filter(None, (dataset.roster_id, dataset.proposed_roster_id))
+            roster_ids = (dataset.roster_id, *dataset.list_proposed_roster_ids())
             rosters = tuple(map(self._archive.get_roster, roster_ids))
             if any(site in roster.site_names for roster in rosters):
                 offers[name] = DatasetOffer(dataset.unit, tuple(dataset.schemas), rosters)
@@ -148,12 +148,14 @@ class Registry:
             if (view := self.get_view(site, name)) is not None:
                 dataset.totals[site] = parse_amount(view.total)
                 dataset.accounts.setdefault(site, Account())
-        proposed_id = dataset.proposed_roster_id
-        is_activated = proposed_id is not None and not self.get_unready_sites(name, proposed_id)
-        if proposed_id is not None and is_activated:
-            dataset.roster_id, dataset.proposed_roster_id = proposed_id, None
+        proposed_ids = dataset.list_proposed_roster_ids()
+        is_activated = bool(proposed_ids) and not any(
+            self.get_unready_sites(name, roster_id) for roster_id in proposed_ids
+        )
+        if is_activated:
+            dataset.roster_id, dataset.proposed_roster_id = proposed_ids[0], None
             self._state.offer_version += 1
-        dataset.network_snapshot_id = self.create_network(name, {})
+        dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
         return is_activated
 
     def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
@@ -166,10 +168,12 @@ class Registry:
             or self._get_current_snapshot(site, dataset_name) is None
         ]
 
-    def create_network(self, dataset_name: str, preferred: dict[str, str]) -> bytes | None:
-        """Record the active roster's network snapshot: `preferred` ids, or else current ones."""
+    def create_network(
+        self, dataset_name: str, roster_id: bytes, preferred: dict[str, str]
+    ) -> bytes | None:
+        """Record a roster's network snapshot: `preferred` ids, or else current ones."""
         dataset = self._state.datasets[dataset_name]
-        sites = tuple(self._archive.get_roster(dataset.roster_id).site_names)
+        sites = tuple(self._archive.get_roster(roster_id).site_names)
         if not sites:
             return None
         names, snapshots = [], []
@@ -182,12 +186,12 @@ class Registry:
             snapshots.append(view.snapshots[names[-1]])
         # The newest schema in use, so that a negation covers every value that any site has.
         schema_version = max(snapshot.schema_version for snapshot in snapshots)
-        network_id = get_network_snapshot_id(dataset.roster_id, dataset.lineage, names)
+        network_id = get_network_snapshot_id(roster_id, dataset.lineage, names)
         self._archive.put_network(
             network_id,
             NetworkRecord(
                 dataset_name,
-                dataset.roster_id,
+                roster_id,
                 min(max(schema_version, 1), len(dataset.schemas)),
                 sites,
                 tuple(names),
@@ -263,6 +267,31 @@ class Registry:
                 command.dataset, dataset.lineage, active.version + 1, command.sites
             )
         )
+        dataset.transitional_roster_ids = self._create_transitional_rosters(active, command.sites)
+
+    def _create_transitional_rosters(
+        self, active: Roster, sites: tuple[str, ...]
+    ) -> dict[bytes, bytes]:
+        """Return the rosters that finish open attempts when `sites` both adds and drops.
+
+        The other sites may have committed such an attempt. An added site could then refuse it, and
+        would also charge for draws that the analyst's quota did not reserve.
+        """
+        roster_ids = [self._state.datasets[active.dataset].roster_id] + [
+            self._archive.get_network(request.network_snapshot_id).record.roster_id
+            for request in self._state.requests.values()
+            if request.dataset == active.dataset
+        ]
+        transitional_ids = {}
+        for roster_id in dict.fromkeys(roster_ids):
+            members = self._archive.get_roster(roster_id).site_names
+            remaining = tuple(site for site in members if site in sites)
+            if 0 < len(remaining) < min(len(members), len(sites)):
+                # With the outgoing version, so sites unpin it once its attempts have closed.
+                transitional_ids[roster_id] = self._create_roster(
+                    active.dataset, active.lineage, active.version, remaining
+                )
+        return transitional_ids
 
     def _create_roster(
         self, dataset: str, lineage: bytes, version: int, sites: tuple[str, ...]

@@ -53,6 +53,14 @@ class Dataset(msgspec.Struct):
     totals: dict[str, int] = {}  # Budgets, by site.
     accounts: dict[str, Account] = {}  # By site.
     attempt_count: int = 0
+    # By the id of a roster in use: the roster of its sites that stay, if the proposed one has more.
+    transitional_roster_ids: dict[bytes, bytes] = {}
+
+    def list_proposed_roster_ids(self) -> list[bytes]:
+        """Return the rosters that must all be approved before the proposed one is active."""
+        if self.proposed_roster_id is None:
+            return []
+        return [self.proposed_roster_id, *dict.fromkeys(self.transitional_roster_ids.values())]
 
 
 class Requester(msgspec.Struct, frozen=True):

@@ -85,7 +85,7 @@ class DatasetOffer(Message, frozen=True):
 
     unit: Unit
     schemas: tuple[bytes, ...]
-    rosters: tuple[Roster, ...]  # The active roster, then the proposed one if there is one.
+    rosters: tuple[Roster, ...]  # The active roster, then any proposed and transitional ones.
 
 
 class Call(Message, frozen=True):

@@ -28,6 +28,7 @@ class Approval(msgspec.Struct, frozen=True):
     # What the site has approved already, to show the difference.
     previous_roster: Roster | None = None
     previous_schema_count: int = 0
+    is_transitional: bool = False  # The roster only finishes the releases in progress at a change.
 
     @property
     def digest(self) -> str:
@@ -74,8 +75,9 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
         # The baseline is the active roster if it is pinned, and otherwise the newest pinned one.
         active_ids = [item for item in map(get_roster_id, rosters[:1]) if item in pinned]
         previous = machine.get_roster(max(active_ids or pinned, key=pinned.__getitem__))
+        transitional = offer.rosters[2:]
         approvals += [
-            Approval("roster", name, dataset.unit, roster, previous_roster=previous)
+            Approval("roster", name, dataset.unit, roster, (), previous, 0, roster in transitional)
             for roster in rosters
             if get_roster_id(roster) not in pinned
         ]
