@@ -7,7 +7,6 @@ release succeeds. Work is capped in CPU time, which does not depend on the machi
 import gzip
 import itertools
 import json
-import os
 import random
 import socket
 import ssl
@@ -19,6 +18,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from benchmarks.usage import read_cpu_seconds
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.connection import WIRE_VERSION, Hello, create_tls_context
 from tests.support.api import build_count, check_problem, create_analyst
@@ -73,9 +73,9 @@ def list_coordinator_pids(network):
     return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
 
 
-def get_cpu_s(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def get_coordinator_cpu_s(network):
+    nodes = [{"group": "coordinator", "pid": network.get_pid(COORDINATOR)}]
+    return read_cpu_seconds(nodes)["coordinator"]
 
 
 def connect_to(address):
@@ -213,9 +213,9 @@ HOSTILE_BODIES = {
 
 @pytest.mark.parametrize("name", HOSTILE_BODIES)
 def test_hostile_body_is_refused_within_the_cpu_cap(network, name):
-    start_cpu_s = {pid: get_cpu_s(pid) for pid in list_coordinator_pids(network)}
+    start_cpu_s = get_coordinator_cpu_s(network)
     assert send_raw_request(network, encode_post(network.token, HOSTILE_BODIES[name])) in (400, 413)
-    assert sum(get_cpu_s(pid) - cpu_s for pid, cpu_s in start_cpu_s.items()) < REFUSAL_CPU_CAP_S
+    assert get_coordinator_cpu_s(network) - start_cpu_s < REFUSAL_CPU_CAP_S
 
 
 def test_oversized_and_compressed_bodies_are_refused_unread(network):

@@ -1,11 +1,15 @@
 """The smallest reproductions of what runs under load and on separate machines have found."""
 
+import os
 import threading
 from contextlib import ExitStack, suppress
 
 import pytest
 
 from stickystats.cluster import ports
+from stickystats.cluster.layout import init_cluster
+from stickystats.cluster.status import list_nodes
+from stickystats.privacy.amounts import parse_cost
 from tests.faults.relay import route_through_relays
 from tests.support import ages
 from tests.support.network import wait_until
@@ -78,3 +82,17 @@ def test_ephemeral_ports_are_excluded_if_that_leaves_room(tmp_path, monkeypatch)
     assert ports.get_excluded_ports() == range(16384, 32768)
     path.write_text("1024\t65535\n")
     assert not ports.get_excluded_ports()
+
+
+def test_nodes_are_listed_while_a_publication_deletes_its_directory(tmp_path, monkeypatch):
+    init_cluster(tmp_path / "cluster", 1, ages.write_schema(tmp_path), parse_cost("rho=1"))
+    site_directory, scan_directory = tmp_path / "cluster" / "site-01", os.scandir
+    (build_directory := site_directory / ".publish-1").mkdir()
+
+    def delete_and_scan_directory(path):
+        if path == build_directory:
+            build_directory.rmdir()
+        return scan_directory(path)
+
+    monkeypatch.setattr(os, "scandir", delete_and_scan_directory)
+    assert len(list_nodes(site_directory)) == 3

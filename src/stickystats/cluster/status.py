@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Sequence
+from glob import glob
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
 
 import msgspec
 import uvloop
 
-from stickystats.cluster.node import get_node_pid, raise_open_file_limit
+from stickystats.cluster.node import LOG_NAME, get_node_pid, raise_open_file_limit
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
     NODE_CONFIG_NAME,
@@ -37,7 +38,7 @@ class Node(NamedTuple):
 
     @property
     def log_path(self) -> Path:
-        return self.config_path.with_name("node.log")
+        return self.config_path.with_name(LOG_NAME)
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -56,7 +57,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
 def list_nodes(directory: Path) -> list[Node]:
     """Return the replicas of a cluster's or of one group's `directory`, coordinators first."""
     directory = Path(directory).resolve()
-    paths = [*directory.glob(f"*/{NODE_CONFIG_NAME}"), *directory.glob(f"*/*/{NODE_CONFIG_NAME}")]
+    # Unlike `Path.glob`, this skips hidden directories, which a publication creates and deletes.
+    patterns = (f"*/{NODE_CONFIG_NAME}", f"*/*/{NODE_CONFIG_NAME}")
+    paths = [directory / name for item in patterns for name in glob(item, root_dir=directory)]
     if not paths:
         raise ConfigError(f"{directory} contains no replica; create it with `cluster init`")
     nodes = [Node(path, load_node_config(path)) for path in paths]

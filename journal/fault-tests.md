@@ -1,0 +1,73 @@
+# Fault tests on real processes
+
+The problem: the simulator cannot show that the event loop, the HTTP API, SQLite, `fsync` and the
+commands keep the promises. `python -m tests.faults.run` records clients, stewards and ledgers while
+real replicas fail, and checks the record.
+
+## Design
+
+| Option | Outcome |
+|---|---|
+| Assert inside the load loop | Not built. It cannot judge a refusal or a snapshot without knowing what else was in progress, and it cannot run beside faults injected from outside. |
+| Record, then check offline | Chosen. Steward actions are intervals, so a check asks which values can have been in force during a call. A record can be checked again, and doctored to test the checker. |
+| The benchmark's cohorts alone | Many match a few of 3,000 rows, less than the noise bound, so a wrong snapshot would pass. Most requests therefore also carry one count of nearly all rows, and consecutive snapshots differ by 1,000 rows or more. |
+| Stop the 40th site with SIGSTOP | Not built: a paused site's ledger cannot be read, so the state before the kill would be a guess. Relays in front of two sites hold back the coordinator's messages instead. |
+
+## Bugs found
+
+None gave a wrong value, lost a saved release or charged twice.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A coordinator that met a damaged record answered 500, which clients do not retry. | Runs A and B | 503 |
+| A coordinator answered 500 between closing its database and closing its API, after damage or a full disk. | Run B, twice | 503 |
+| A damaged record stayed unnoticed until someone read it, in run A some 30 s later, so damage could accumulate on every replica. | Run A's log | `runtime/scrub.py` reads every record at start and daily. |
+| When only a leader was cut off from the other group, almost nothing was published for the whole partition or longer (18 s and 10 s), although a follower had a path. | Run D's timeline | `runtime/reachability.py`. In run F, under 16 s partitions, the stalls were 8 to 10 s, of which 5 s is the TCP timeout. |
+| A replica could not restart, because an outgoing connection had its port: that machine's ephemeral range began at 16384. | Run B | Allocation excludes the machine's ephemeral range. |
+| `cluster status` failed if a publication deleted its temporary directory during the listing. | Run H | Hidden directories are not listed. |
+| A deeply nested hello raised `RecursionError` in the event loop. It closed only that connection. | Fuzzed frames | Refused like any other invalid hello |
+| One analyst could occupy every heavy worker and the whole 32 MiB parse queue, and a 1 KiB body had the full step limit on the event loop. | Reading the code | One job at a time per analyst, held across a disconnect; 2,000 steps on the loop |
+
+Open: one coordinator logged "does not serve; after a rollback" about a healthy site, during the
+first start of run F's network. Connections without a token are not limited in number.
+
+### Refusing a costly body
+
+Worker CPU for 1 MiB of each shape, one run each, on a busy machine:
+
+| Body | Steps per byte | Limit of 4 million | Also 1 million + 3 per byte read |
+|---|---|---|---|
+| 40 alternating levels | 16 | refused in 2.1 s | 0.9 s |
+| Balanced trees | 9 | refused in 2.7 s | 1.2 s |
+| Nested `IS NOT TRUE` | 11 | refused in 2.8 s | 1.4 s |
+| Seven plain shapes | 0.1 to 2.3 | accepted in 1.2 to 2.5 s | accepted in 1.7 to 2.5 s |
+
+A lower fixed limit would refuse plain bodies that are within the stated limits. So a body that is
+padded, or invalid only at its end, still costs about as much as an accepted one, and the queue per
+analyst is what protects others.
+
+## Runs
+
+Three sites of three replicas and three coordinators (four sites in H), with 0.5% of site calls failing. Calls and
+documents are totals of the runs that reached the checker. "Separate" is one replica on each of 12
+virtual machines, with the recorder on a 13th; it has no drift, since the replicas do not see the sources.
+
+| | Commit | Setup | Faults | Calls | Documents | Result |
+|---|---|---|---|---|---|---|
+| A | 1cb49c5 | 8 runs of 90 s, seeds 13 to 20, 20 or 40 sessions a second | 248, of 14 kinds | 42,478 | 9,048 | 7 held. One stopped on a 500. |
+| B | 1cb49c5 | 8 runs of 100 s, seeds 113 to 120, 30 a second | 229, of the 7 disk kinds | 51,891 | 11,072 | 4 held, 3 had one 500 each. One stopped on the port collision. |
+| C | 1cb49c5 | Separate, 190 s, seed 101 | 14 power losses: all coordinators 5 times, a whole site 7 times, one replica twice; 8 also lost the witness | 7,804 | 1,806 | Held |
+| D | 1cb49c5 | Separate, 200 s, seed 102; round trips of 40, 90 and 160 ms, 0.5 to 2% loss | 17 partitions, 5 of them one-way | 8,239 | 2,001 | Held, with the two stalls above |
+| E | 4319f94 | 8 runs of 100 s, seeds 213 to 220, 30 a second | Half with all 15 kinds, half with mostly group faults; 25 site rollbacks in the 7 runs tallied | 97,366 | 9,768 | All 8 held |
+| F | 4319f94 | Separate, 170 s, seed 103, the same delays | 6 partitions of one replica from the other group; 3 power losses of a whole group, on disks of 200 or 300 operations a second | 5,310 | 1,890 | Held |
+| G | 4319f94 | Separate, 50 s, seed 104, **`fdatasync` disabled** on the coordinators | One power loss of all coordinators | 1,625 | 598 | **8 checks failed**, P2 170 times, as they should |
+| H | 7520a89 | 8 runs of 120 s, seeds 313 to 320, 12 a second | 306, with 11 site rollbacks | 25,244 | 5,379 | 7 held. Seed 317 stopped on the listing bug. |
+| I | 7520a89 | Separate, 110 s, seed 105, the same delays | Clocks stepped by 2 hours and 2 days, and back; 5 power losses of a whole group, one behind a partition | 3,724 | 1,016 | Held |
+
+Run G is the control: it shows that a power loss really drops unsynced writes, and that the checker sees it.
+
+A wrong guess: parts of run E seemed stalled, with 25 s of no charge. In the one run examined, sites were
+failing back to back while reservations fell, which fits a backlog whose snapshots had been retired. It drained
+after the faults. A seed fixes the traffic and the order of faults, not their timing.
+
+`pytest tests/faults` took 50 s on 4 of 32 busy cores, and 155 s pinned to 2 cores.
