@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
 
 LOCK_NAME = "node.lock"
+LOG_NAME = "node.log"
 MAX_OPEN_FILES = 65536
 RESTART_DELAY_S = 0.5
 RESPONSE_DELAY_S = 0.01  # Lets the response to a restart call leave first.
