@@ -133,4 +133,4 @@ def _print_instructions(directory: Path) -> None:
     ):
         print(f"   {line}")
     url = tomllib.loads((directory / CLIENT_CONFIG_NAME).read_text())["urls"][0]
-    print(f"\n   Or open the console at {url} and sign in with the token in {CLIENT_CONFIG_NAME}.")
+    print(f"\n   # Or open the console at {url}, with the token in {CLIENT_CONFIG_NAME}.")

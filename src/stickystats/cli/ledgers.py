@@ -42,6 +42,7 @@ def restore_ledger(
     print(f"Restored {client.site_name}.")
     for dataset in unbound_datasets:
         print(f"The rows of {dataset} were lost: publish its current snapshot again, or a new one.")
+    print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")
 
 
 @cluster_app.command("reconcile")
@@ -59,7 +60,10 @@ def reconcile_ledgers(
     paths = [*directory.glob(GROUP_CONFIG_NAME), *directory.glob(f"*/{GROUP_CONFIG_NAME}")]
     sites = sorted(path.parent for path in paths if load_group_config(path.parent).role == "site")
     if not sites:
-        raise ValueError(f"{directory} is neither a site's directory nor contains one")
+        raise ValueError(
+            f"{directory} is neither a site's directory nor contains one; only a site can read "
+            "both ledgers, so each steward runs this command"
+        )
     failure_count = 0
     for site_directory in sites:
         try:

@@ -17,6 +17,13 @@ from stickystats.store.options import LoadOptions, Progress
 _DEFAULTS = LoadOptions()
 _STAGE_LABELS = {"read": "Validating", "fingerprint": "Fingerprinting", "write": "Building"}
 
+SourcePaths = Annotated[
+    list[Path] | None,
+    typer.Argument(
+        metavar="PATH", help="Parquet or CSV files, or directories. Optional with --sql."
+    ),
+]
+
 
 class InvalidAction(StrEnum):
     ERROR = "error"
@@ -38,7 +45,7 @@ def _create_load_options(
     ] = InvalidAction.ERROR,
     sql_file: Annotated[
         Path | None,
-        _create_option("--sql", "FILE", "A DuckDB query over the PATHs that yields the rows."),
+        _create_option("--sql", "FILE", "A DuckDB query over the PATHs, or files that it names."),
     ] = None,
     delimiter: Annotated[
         str | None, _create_option("--delimiter", "CHARACTER", "CSV field separator, or 'tab'.")
@@ -75,6 +82,31 @@ def _create_load_options(
     )
 
 
+@contextmanager
+def _unwind_on_signal() -> Iterator[None]:
+    """Raise KeyboardInterrupt once, so that the temporary patient rows are erased.
+
+    SIGHUP is a closed terminal. A second signal would interrupt the erasure, so it is ignored.
+    """
+    is_interrupted = False
+
+    def raise_interrupt(*_: object) -> None:
+        nonlocal is_interrupted
+        if not is_interrupted:
+            is_interrupted = True
+            raise KeyboardInterrupt
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) != signal.SIG_IGN:  # As under nohup.
+            signal.signal(signal_number, raise_interrupt)
+    try:
+        yield
+    except Exception:
+        if is_interrupted:  # DuckDB replaces the KeyboardInterrupt with an error of its own.
+            raise KeyboardInterrupt from None
+        raise
+
+
 def add_load_options(command: Callable[..., None]) -> Callable[..., None]:
     """Replace the `options: LoadOptions` parameter of a command by one flag per field."""
     flags = inspect.signature(_create_load_options).parameters
@@ -88,9 +120,8 @@ def add_load_options(command: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         options = _create_load_options(**{name: arguments.pop(name) for name in flags})
-        # Unwinding on SIGTERM erases the temporary directories, which hold patient rows.
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
-        command(options=options, **arguments)
+        with _unwind_on_signal():
+            command(options=options, **arguments)
 
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}

@@ -1,12 +1,11 @@
 """`stickystats schema`: proposing a schema from source files."""
 
 import sys
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from stickystats.cli.load_options import add_load_options
+from stickystats.cli.load_options import SourcePaths, add_load_options
 from stickystats.store.options import LoadOptions
 
 app = typer.Typer(help="Draft a dataset's schema.", no_args_is_help=True)
@@ -15,10 +14,8 @@ app = typer.Typer(help="Draft a dataset's schema.", no_args_is_help=True)
 @app.command("draft")
 @add_load_options
 def draft_schema(
-    sources: Annotated[
-        list[Path], typer.Argument(metavar="PATH", help="Parquet or CSV files, or directories.")
-    ],
     options: LoadOptions,
+    sources: SourcePaths = None,
     dataset: Annotated[str, typer.Option(metavar="NAME", help="The dataset's name.")] = "patients",
     key: Annotated[
         str | None, typer.Option(metavar="COLUMN", help="The column that identifies a person.")
@@ -27,7 +24,7 @@ def draft_schema(
     """Print a schema to edit. Its bounds and category values become public."""
     from stickystats.store import draft
 
-    print(draft.draft_schema(sources, options, dataset=dataset, key=key), end="")
+    print(draft.draft_schema(sources or [], options, dataset=dataset, key=key), end="")
     print(
         "note: a schema is public. Its bounds and category values come from your rows; "
         "review them before you share it.",

@@ -8,7 +8,7 @@ import typer
 
 from stickystats.cli import ledgers, site_audit, site_control, site_joining
 from stickystats.cli.client_options import JsonOption, print_json
-from stickystats.cli.load_options import add_load_options, show_progress
+from stickystats.cli.load_options import SourcePaths, add_load_options, show_progress
 from stickystats.cli.output import print_table
 from stickystats.cli.site_options import (
     DatasetOption,
@@ -39,12 +39,10 @@ SnapshotOption = Annotated[str, typer.Option(metavar="ID", help="A snapshot id, 
 @add_load_options
 def publish_snapshot(
     site_directory: SiteDirectory,
-    sources: Annotated[
-        list[Path], typer.Argument(metavar="PATH", help="Parquet or CSV files, or directories.")
-    ],
     dataset: DatasetOption,
     snapshot: SnapshotOption,
     options: LoadOptions,
+    sources: SourcePaths = None,
     as_of: Annotated[
         str | None, typer.Option(metavar="YYYY-MM-DD", help="The date of the data; public.")
     ] = None,
@@ -60,7 +58,7 @@ def publish_snapshot(
             site_directory,
             dataset,
             snapshot,
-            sources,
+            sources or [],
             as_of,
             options,
             retire_previous=retire_previous,
@@ -85,11 +83,11 @@ def publish_snapshot(
 @app.command("validate")
 @add_load_options
 def validate_sources(
-    paths: Annotated[
-        list[Path],
-        typer.Argument(metavar="[SITE_DIRECTORY] PATH", help="Parquet or CSV files."),
-    ],
     options: LoadOptions,
+    paths: Annotated[
+        list[Path] | None,
+        typer.Argument(metavar="[SITE_DIRECTORY] PATH", help="Parquet or CSV files."),
+    ] = None,
     dataset: Annotated[
         str | None,
         typer.Option(metavar="NAME", help="Use this dataset's schema, from SITE_DIRECTORY."),
@@ -106,8 +104,13 @@ def validate_sources(
     with show_progress() as progress:
         if schema_file is not None and dataset is None:
             schema = load_schema(schema_file)
-            report = ingest.validate_sources(schema, paths, options, progress.update_load)
-        elif schema_file is None and dataset is not None and len(paths) > 1:
+            report = ingest.validate_sources(schema, paths or [], options, progress.update_load)
+        elif (
+            schema_file is None
+            and dataset is not None
+            and paths
+            and (paths[1:] or options.sql_file)
+        ):
             report = steward.validate_snapshot(
                 paths[0], dataset, paths[1:], options, timeout_s, progress.update_load
             )

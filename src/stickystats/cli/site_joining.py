@@ -1,4 +1,4 @@
-"""`site init`, `site fingerprint`, `site offers` and `site approve`."""
+"""`site init`, `site fingerprint`, `site offers`, `site approve` and `site roster`."""
 
 from pathlib import Path
 from typing import Annotated, Any

@@ -188,4 +188,7 @@ def _get_retry_after_s(response: Response) -> float:
 
 
 def _describe_failures(failures: Sequence[tuple[str, Exception]]) -> str:
-    return "; ".join(f"{url}: {error}" for url, error in failures)
+    urls_by_error: dict[str, list[str]] = {}
+    for url, error in failures:
+        urls_by_error.setdefault(str(error), []).append(url)
+    return "; ".join(f"{', '.join(urls)}: {error}" for error, urls in urls_by_error.items())

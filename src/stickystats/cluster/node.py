@@ -75,7 +75,7 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     raise_open_file_limit()
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
-    configure_logging(config.name, config.log_level)
+    configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
     try:
         next_override = uvloop.run(_run_service(config_path, config, overrides_quorum))
     except DamagedState as error:

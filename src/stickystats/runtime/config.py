@@ -123,7 +123,15 @@ def load_node_config(path: Path | str) -> NodeConfig:
 
 def load_group_config(directory: Path | str) -> GroupConfig:
     """Load `group.toml` from a site's or the coordinator's `directory`."""
-    return _load_config(Path(directory) / GROUP_CONFIG_NAME, GroupConfig)
+    path = Path(directory) / GROUP_CONFIG_NAME
+    if not path.exists():
+        nearby = [*path.parent.glob(f"*/{path.name}"), *path.parent.glob(f"../{path.name}")]
+        examples = ", ".join(os.path.normpath(other.parent) for other in sorted(nearby)[:3])
+        raise ConfigError(
+            f"{directory} is not a site's or the coordinator's directory: {path} does not exist"
+            + (f"; did you mean {examples}?" if examples else "")
+        )
+    return _load_config(path, GroupConfig)
 
 
 def encode_config(config: NodeConfig | GroupConfig, directory: Path) -> str:

@@ -195,7 +195,7 @@ class RpcClient:
             await asyncio.sleep(LEADER_RETRY_S)
         raise RpcUnavailable(
             f"group {self._group} has no reachable leader after {timeout_s:g} s "
-            f"({'; '.join(failures.values())})"
+            f"({'; '.join(failures.values())}); check `stickystats cluster status`"
         )
 
     def close(self) -> None:

@@ -54,7 +54,8 @@ class Administration:
     def get_dataset(self, name: str) -> Dataset:
         if name not in self._state.datasets:
             known = ", ".join(self._state.datasets) or "none"
-            raise ValueError(f"this site has no dataset {name!r}; its datasets: {known}")
+            remedy = "; `site offers` lists those that await approval"
+            raise ValueError(f"this site has no dataset {name!r}; its datasets: {known}{remedy}")
         return self._state.datasets[name]
 
     def apply(self, command: commands.StewardCommand) -> None:

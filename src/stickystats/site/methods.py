@@ -6,6 +6,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar, get_args
 import msgspec
 
 from stickystats.protocol.messages import Policy, encode
+from stickystats.protocol.roster import Roster
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport
 from stickystats.site.commands import StewardCommand
@@ -40,6 +41,7 @@ class DatasetStatus(msgspec.Struct):
     policy: Policy
     period_spending: str  # Charged or reserved in the policy's period, up to now.
     erasure_count: int
+    rosters: list[Roster]  # Those that are pinned, oldest first.
 
 
 class LedgerEntry(msgspec.Struct, gc=False):

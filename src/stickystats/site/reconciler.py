@@ -73,6 +73,12 @@ class StoreReconciler:
     def request_reconciliation(self) -> None:
         self._wake_event.set()
 
+    def get_unavailable_duration_s(self, key: StoreKey) -> float:
+        """Return how long the store has been missing or damaged, or 0 while it is being fetched."""
+        if key in self._fetching_keys or key not in self._unavailable_since_s:
+            return 0.0
+        return time.monotonic() - self._unavailable_since_s[key]
+
     async def recover_store(self, key: StoreKey) -> RepairOutcome:
         """Repair a store that a job could not scan; transfer leadership if that takes a while."""
         if key not in self._get_keys(is_retired=False):

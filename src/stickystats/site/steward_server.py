@@ -43,7 +43,9 @@ class StewardServer:
         return await self._replica.read_machine()
 
     async def _get_dataset(self, request: methods.GetDataset) -> DatasetStatus:
-        dataset = (await self._read_machine()).administration.get_dataset(request.dataset)
+        machine = await self._read_machine()
+        dataset = machine.administration.get_dataset(request.dataset)
+        rosters = map(machine.get_roster, dataset.roster_versions)
         return DatasetStatus(
             dataset.get_budget(),
             dataset.schemas,
@@ -55,6 +57,7 @@ class StewardServer:
                 get_period_spending(dataset, int(time.time() * 1000) // MILLISECONDS_PER_DAY)
             ),
             dataset.erasure_count,
+            sorted(rosters, key=lambda roster: roster.version),
         )
 
     async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:

@@ -11,10 +11,12 @@ import pyarrow.parquet as pq
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import map_in_order
 from stickystats.store.source import (
+    TEXT_BYTES_PER_CODE,
+    BatchLimits,
     Source,
     SourceBatch,
     fold_name,
-    get_batch_row_count,
+    get_batch_limits,
     group_batches,
 )
 
@@ -54,10 +56,11 @@ class ParquetSource(Source):
         ]
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
-        batch_row_count = get_batch_row_count(self._options, len(column_names))
+        limits = get_batch_limits(self._options, len(column_names))
 
         def decode_row_group(index: int) -> Iterable[pa.RecordBatch]:
             """Decode a small row group on this thread, and leave a large one to be streamed."""
+            batch_row_count = self._get_batch_row_count(index, limits)
             batches = self._iterate_row_group(index, column_names, batch_row_count)
             is_small = self._metadata.row_group(index).num_rows <= 4 * batch_row_count
             return list(batches) if is_small else batches
@@ -67,9 +70,22 @@ class ParquetSource(Source):
             decode_row_group, range(self._metadata.num_row_groups), min(2, self._options.threads)
         )
         try:
-            yield from group_batches(itertools.chain.from_iterable(row_groups), batch_row_count)
+            yield from group_batches(itertools.chain.from_iterable(row_groups), limits)
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{self.name} is not a readable Parquet file: {error}") from None
+
+    def _get_batch_row_count(self, index: int, limits: BatchLimits) -> int:
+        """Return how many average rows of the row group at `index` stay within `limits`."""
+        row_group = self._metadata.row_group(index)
+        code_count = 0
+        for column in map(row_group.column, range(row_group.num_columns)):
+            is_text = column.physical_type == "BYTE_ARRAY"
+            text_code_count = (
+                column.total_uncompressed_size // TEXT_BYTES_PER_CODE if is_text else 0
+            )
+            code_count += max(column.num_values, text_code_count) - row_group.num_rows
+        row_count: int = limits.code_count * row_group.num_rows // max(1, code_count)
+        return max(1, min(limits.row_count, row_count))
 
     def _iterate_row_group(
         self, index: int, column_names: list[str], batch_row_count: int

@@ -25,6 +25,8 @@ from stickystats.store.values import Conventions
 
 MAX_BATCH_ROWS = 1 << 18
 MAX_INFERENCE_VALUES = 5_000
+WORKING_BYTES_PER_CODE = 48
+TEXT_BYTES_PER_CODE = 8
 
 
 @dataclass(frozen=True)
@@ -49,25 +51,61 @@ class Source(abc.ABC):
         return f"{self.name}, row {record_index + 1}"
 
 
-def get_batch_row_count(options: LoadOptions, column_count: int) -> int:
+@dataclass(frozen=True)
+class BatchLimits:
+    row_count: int
+    code_count: int  # One row can hold thousands of codes, so `row_count` does not bound memory.
+
+
+def get_batch_limits(options: LoadOptions, column_count: int) -> BatchLimits:
     """Size batches so that one per thread, and two that wait, fit in half the memory limit."""
     working_bytes_per_row = 400 + 20 * column_count
     batch_bytes = options.memory_limit_bytes // 2 // (options.threads + 2)
-    return max(1_000, min(MAX_BATCH_ROWS, batch_bytes // working_bytes_per_row))
+    row_count = max(1_000, min(MAX_BATCH_ROWS, batch_bytes // working_bytes_per_row))
+    return BatchLimits(row_count, batch_bytes // WORKING_BYTES_PER_CODE)
 
 
-def group_batches(batches: Iterable[pa.RecordBatch], row_count: int) -> Iterator[SourceBatch]:
-    """Merge consecutive small batches until they hold at least half of `row_count` rows."""
+def group_batches(batches: Iterable[pa.RecordBatch], limits: BatchLimits) -> Iterator[SourceBatch]:
+    """Split batches with too many codes, and merge small ones until they reach half a limit."""
     pending: list[pa.RecordBatch] = []
-    start = stop = 0
+    start = stop = pending_code_count = 0
     for batch in batches:
-        pending.append(batch)
-        stop += batch.num_rows
-        if stop - start >= row_count // 2:
-            yield SourceBatch(pa.Table.from_batches(pending), np.arange(start, stop))
-            pending, start = [], stop
+        for part, code_count in _split_batch(batch, limits.code_count):
+            pending.append(part)
+            stop += part.num_rows
+            pending_code_count += code_count
+            if (
+                max((stop - start) / limits.row_count, pending_code_count / limits.code_count)
+                >= 0.5
+            ):
+                yield SourceBatch(pa.Table.from_batches(pending), np.arange(start, stop))
+                pending, start, pending_code_count = [], stop, 0
     if pending:
         yield SourceBatch(pa.Table.from_batches(pending), np.arange(start, stop))
+
+
+def _split_batch(
+    batch: pa.RecordBatch, max_code_count: int
+) -> Iterator[tuple[pa.RecordBatch, int]]:
+    """Yield consecutive slices with their code counts. A single row may exceed the limit."""
+    code_count = sum(map(_estimate_code_count, batch.columns))
+    if code_count <= max_code_count or batch.num_rows <= 1:
+        yield batch, code_count
+    else:
+        yield from _split_batch(batch[: batch.num_rows // 2], max_code_count)
+        yield from _split_batch(batch[batch.num_rows // 2 :], max_code_count)
+
+
+def _estimate_code_count(array: pa.Array) -> int:
+    """Count a list's elements. Any text may hold separated codes, so it counts by its size."""
+    if is_list_type(array.type):
+        return int(pc.sum(pc.list_value_length(array), min_count=0).as_py())
+    if not _holds_text(array.type):
+        return 0
+    size_bytes: int = array.nbytes
+    if pa.types.is_dictionary(array.type):
+        size_bytes = array.dictionary.nbytes * len(array) // max(1, len(array.dictionary))
+    return max(0, size_bytes // TEXT_BYTES_PER_CODE - len(array))
 
 
 def fold_name(name: str) -> str:

@@ -9,8 +9,11 @@ import duckdb
 import pyarrow as pa
 
 from stickystats.store.options import LoadError, LoadOptions
-from stickystats.store.source import Source, SourceBatch, get_batch_row_count, group_batches
+from stickystats.store.source import Source, SourceBatch, get_batch_limits, group_batches
 from stickystats.store.sources import list_data_files
+
+# DuckDB's own vector size. A fetch is outside its memory limit, and the rows' size is not known.
+FETCH_ROW_COUNT = 2048
 
 _QUOTED_PATTERN = re.compile(r"'((?:[^']|'')*)'|\"((?:[^\"]|\"\")*)\"")
 
@@ -62,7 +65,7 @@ class SqlSource(Source):
             for statement in statements[:-1]:
                 connection.execute(statement)
             result = connection.sql(statements[-1])
-            self._reader: pa.RecordBatchReader = result.to_arrow_reader(50_000)
+            self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
         except duckdb.PermissionException as error:
             raise LoadError(
                 f"--sql {self._sql_file}: {error}\nThe query may read only existing local files "
@@ -76,7 +79,7 @@ class SqlSource(Source):
         try:
             yield from group_batches(
                 (batch.select(column_names) for batch in self._reader),
-                get_batch_row_count(self._options, len(column_names)),
+                get_batch_limits(self._options, len(column_names)),
             )
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             raise LoadError(f"--sql {self._sql_file}: {error}") from None
