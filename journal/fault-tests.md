@@ -48,7 +48,7 @@ analyst is what protects others.
 
 ## Runs
 
-Three sites of three replicas and three coordinators (four sites in H), with 0.5% of site calls failing. Calls and
+Three sites of three replicas and three coordinators (four sites in H and J), with 0.5% of site calls failing. Calls and
 documents are totals of the runs that reached the checker. "Separate" is one replica on each of 12
 virtual machines, with the recorder on a 13th; it has no drift, since the replicas do not see the sources.
 
@@ -63,6 +63,10 @@ virtual machines, with the recorder on a 13th; it has no drift, since the replic
 | G | 4319f94 | Separate, 50 s, seed 104, **`fdatasync` disabled** on the coordinators | One power loss of all coordinators | 1,625 | 598 | **8 checks failed**, P2 170 times, as they should |
 | H | 7520a89 | 8 runs of 120 s, seeds 313 to 320, 12 a second | 306, with 11 site rollbacks | 25,244 | 5,379 | 7 held. Seed 317 stopped on the listing bug. |
 | I | 7520a89 | Separate, 110 s, seed 105, the same delays | Clocks stepped by 2 hours and 2 days, and back; 5 power losses of a whole group, one behind a partition | 3,724 | 1,016 | Held |
+| J | e5723de | Seed 317 again, after the fix, with the bitmap store | 59, of 9 kinds | 2,751 | 687 | Held |
+
+One more run, of seed 317, was discarded: it ran from the working tree while the store format was
+replaced. Run long tests from an installed commit. The simulator's findings are in [simulator.md](simulator.md).
 
 Run G is the control: it shows that a power loss really drops unsynced writes, and that the checker sees it.
 
