@@ -42,7 +42,8 @@ class Api:
         config = tomllib.loads(client_config_path.read_text())
         self.urls: list[str] = config["urls"]
         self.tokens = {ADMINISTRATOR: config["token"]}
-        context = ssl.create_default_context(cafile=config.get("ca_file"))
+        ca_file = client_config_path.parent / config["ca_file"] if "ca_file" in config else None
+        context = ssl.create_default_context(cafile=ca_file)
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
 
     async def send_request(

@@ -13,6 +13,7 @@ from stickystats.cluster.joining import JoinError, init_site, load_invitation, r
 from stickystats.cluster.network import OperatorClient, init_network
 from stickystats.cluster.status import list_nodes
 from stickystats.protocol.joining import encode_invitation
+from stickystats.protocol.keys import get_member
 from stickystats.protocol.roster import get_key_fingerprint
 from stickystats.runtime.certificates import create_authority
 from stickystats.runtime.rpc import RpcError
@@ -59,6 +60,18 @@ def test_invitation_admits_one_set_of_keys_and_repeats_are_harmless(operator, tm
         operator.invite_site("single", tmp_path / "second.json")
     assert not (tmp_path / "second.json").exists()
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
+
+
+def test_join_with_a_low_order_exchange_key_is_refused(operator, tmp_path, monkeypatch):
+    invitation = operator.invite_site("low-order", tmp_path / "invitation.json")
+    monkeypatch.setattr(
+        "stickystats.cluster.joining.get_member",
+        lambda *arguments: replace(get_member(*arguments), exchange_key=bytes(32)),
+    )
+    with pytest.raises(JoinError, match="exchange_key of low-order"):
+        init_site(tmp_path / "site", invitation, replica_count=1)
+    monkeypatch.undo()
+    assert init_site(tmp_path / "site", invitation).name == "low-order"
 
 
 def test_coordinator_stores_no_part_of_the_credential(operator, coordinator_directory, tmp_path):
@@ -144,11 +157,13 @@ def test_removed_site_is_disconnected_until_it_is_invited_again(operator, tmp_pa
     log_path = list_nodes(directory)[0].log_path
     wait_until(lambda: log_path.read_text().count("is not certified by the authority") >= 3)
     assert get_site(operator, "removed").state == "removed"
+    wait_until(lambda: "no connection" in run_command("cluster", "status", directory).stdout)
     with pytest.raises(JoinError, match="revoked or replaced"):
         init_site(directory, invitation, timeout_s=1)
 
     init_site(directory, operator.invite_site("removed", tmp_path / "2.json"))
     wait_until(lambda: get_site(operator, "removed").state == "connected")
+    wait_until(lambda: "no connection" not in run_command("cluster", "status", directory).stdout)
 
 
 @pytest.mark.parametrize(

@@ -120,7 +120,9 @@ def check_site_backup(runbook, network):
     assert re.search(r'stickystats_is_rolled_back\{group="site-01".*\} 1.0', health)
     wait_until(lambda: "was rolled back" in "".join(network.read_log("site-01-r1")))
     runbook.run("Restore a site's ledger")
+    wait_until(lambda: "no intact store of people s1" in runbook.run("Check health"))
     ages.publish_rows(network, "site-01", "s1", 10)
+    wait_until(lambda: "no intact store" not in runbook.run("Check health"))
     assert ages.get_settled_budgets(network) == budgets
     assert ages.request_new_counts(network) == {"site-01": ("s1", 10), "site-02": ("s1", 20)}
     runbook.run("Reconcile the ledgers", block=0)

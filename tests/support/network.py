@@ -100,7 +100,7 @@ class Network:
         client_config = tomllib.loads(self.client_config_path.read_text())
         self.token = client_config["token"]
         self.urls = dict(zip(self.get_names("coordinator"), client_config["urls"], strict=True))
-        ca_file = client_config.get("ca_file")
+        ca_file = directory / client_config["ca_file"] if "ca_file" in client_config else None
         self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
     # Processes

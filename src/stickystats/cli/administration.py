@@ -1,5 +1,6 @@
 """`stickystats analyst`: analysts, quotas and tokens."""
 
+import sys
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -39,7 +40,7 @@ def _print_analysts(analysts: Sequence[Analyst]) -> None:
         role = "administrator" if analyst.is_administrator else "analyst"
         identity = [analyst.name, role, "revoked" if analyst.is_revoked else "active"]
         for dataset, quota in analyst.quota.items():
-            total = "none" if quota.total is None else f"{quota.total:f}"
+            total = "unlimited" if quota.total is None else f"{quota.total:f}"
             rows.append([*identity, dataset, total, f"{quota.charged:f}", f"{quota.reserved:f}"])
     header = ["name", "role", "token", "dataset", "quota", "charged", "reserved"]
     print_table(header, rows, text_count=4)
@@ -69,7 +70,14 @@ def create_analyst(
     amounts = _parse_quota(quota or ())
     with open_client(config) as client:
         credentials = client.create_analyst(name, amounts, is_administrator=is_administrator)
-    _print_credentials(credentials, as_json)
+        _print_credentials(credentials, as_json)
+        quotas = {} if is_administrator else client.get_analyst(name).quota
+    if unlimited := [dataset for dataset, it in quotas.items() if it.total is None]:
+        print(
+            f"warning: {name} has no quota for {', '.join(unlimited)}, and can spend the sites' "
+            "whole budgets there; set one with `stickystats analyst quota`",
+            file=sys.stderr,
+        )
 
 
 @app.command("list")

@@ -22,7 +22,7 @@ def print_ascii_json(value: object) -> None:
 def print_release(release: Release, include_sites: bool = False) -> None:
     for result in release.statistics:
         print(result.to_table(include_sites), end="\n\n")
-    print(f"Pooled over {len(release.sites)} sites.")
+    print(f"Pooled over {len(release.sites)} site{'' if len(release.sites) == 1 else 's'}.")
     print(f"release   {release.id}\nsnapshot  {release.snapshot}")
 
 

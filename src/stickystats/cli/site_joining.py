@@ -10,6 +10,7 @@ from stickystats.cli.client_options import JsonOption
 from stickystats.cli.output import print_ascii_json, print_table
 from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
 from stickystats.cli.site_options import (
+    DatasetOption,
     SiteDirectory,
     TimeoutOption,
     print_warning,
@@ -109,6 +110,28 @@ def approve_offer(
         approval = steward.approve_offer(site_directory, digest, total, timeout_s)
         subject = "dataset" if approval.kind == "dataset" else f"the {approval.kind} of"
         print(f"Approved {subject} {approval.dataset}.")
+        if approval.kind != "roster":
+            options = f"--dataset {approval.dataset} --snapshot ID"
+            print(f"Next: stickystats site publish {site_directory} {options} PATH...")
+
+
+@app.command("roster")
+def show_rosters(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show the roster that this site serves, with the id that `verify --roster-id` takes."""
+    pinned = steward.get_dataset_status(site_directory, dataset, timeout_s).rosters
+    rosters = [_describe_roster(pinned[0], roster) for roster in pinned]
+    if as_json:
+        return print_ascii_json({"rosters": rosters})
+    print(f"This site serves {dataset} under:")
+    for roster in rosters:
+        _print_roster(roster)
+    if len(rosters) > 1:
+        print("\nA change is in progress, so a release may name any of these approved rosters.")
 
 
 def describe_approval(approval: Approval) -> dict[str, Any]:
@@ -120,12 +143,8 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         "unit": approval.unit,
     }
     if (roster := approval.roster) is not None:
-        offer["roster"] = {
-            "id": get_roster_id(roster).hex(),
-            "version": roster.version,
-            "is_transitional": approval.is_transitional,
-            "sites": _compare_rosters(approval.previous_roster, roster),
-        }
+        offer["roster"] = _describe_roster(approval.previous_roster, roster)
+        offer["roster"]["is_transitional"] = approval.is_transitional
     if approval.schemas:
         schemas = [msgspec.json.decode(encode_schema(decode_schema(it))) for it in approval.schemas]
         count = approval.previous_schema_count
@@ -138,7 +157,7 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
     return offer
 
 
-def _compare_rosters(previous: Roster | None, roster: Roster) -> list[dict[str, str]]:
+def _describe_roster(previous: Roster | None, roster: Roster) -> dict[str, Any]:
     old = {member.name: member for member in (previous or roster).members}
     new = {member.name: member for member in roster.members}
     sites = []
@@ -152,7 +171,7 @@ def _compare_rosters(previous: Roster | None, roster: Roster) -> list[dict[str, 
                 "change": change if name in new else "dropped",
             }
         )
-    return sites
+    return {"id": get_roster_id(roster).hex(), "version": roster.version, "sites": sites}
 
 
 def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[dict[str, Any]]:
@@ -170,15 +189,19 @@ def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[
     ]
 
 
+def _print_roster(roster: dict[str, Any]) -> None:
+    print(f"\nRoster version {roster['version']}, id {roster['id']}")
+    if roster.get("is_transitional"):
+        print("Transitional: offered to finish the releases in progress at the roster change.")
+    rows = [list(site.values()) for site in roster["sites"]]
+    print_table(["site", "key fingerprint", "change"], rows, text_count=3)
+
+
 def _print_offer(offer: dict[str, Any]) -> None:
     title = "New dataset" if offer["kind"] == "dataset" else f"New {offer['kind']} of"
     print(format_value(f"{title} {offer['dataset']}, with budgets in {offer['unit']}"))
     if roster := offer.get("roster"):
-        print(f"\nRoster version {roster['version']}, id {roster['id']}")
-        if roster["is_transitional"]:
-            print("Transitional: offered to finish the releases in progress at the roster change.")
-        rows = [list(site.values()) for site in roster["sites"]]
-        print_table(["site", "key fingerprint", "change"], rows, text_count=3)
+        _print_roster(roster)
     if schema := offer.get("schema"):
         print("\n" + format_value(f"Schema version {schema['version']}, key {schema['key']}"))
         for column in schema["columns"]:
