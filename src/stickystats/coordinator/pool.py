@@ -7,6 +7,7 @@ standard error, and it exits when that socket closes.
 """
 
 import asyncio
+import gc
 import logging
 import os
 import signal
@@ -15,7 +16,7 @@ import struct
 import subprocess
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 logger = logging.getLogger(__name__)
@@ -27,6 +28,12 @@ MAX_JOB_ATTEMPTS = 2
 IDLE_TIMEOUT_S = 300.0
 RESTART_DELAY_S = 1.0
 _STREAM_BUFFER_BYTES = 4 << 20
+_WORKER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    # glibc then reuses a large job's memory, instead of mapping and faulting it in again.
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(48 << 20),
+}
 _LENGTH = struct.Struct("<Q")
 
 
@@ -36,15 +43,14 @@ class WorkerError(Exception):
 
 @dataclass(slots=True)
 class _Job:
-    payload: bytes
+    buffers: Sequence[bytes]
     is_heavy: bool
     result: asyncio.Future[bytes]
     attempt_count: int = 0
 
 
-def get_default_worker_count() -> int:
-    cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-    return max(MIN_WORKER_COUNT, min(cores, MAX_WORKER_COUNT))
+def _get_core_count() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 class WorkerPool:
@@ -52,7 +58,10 @@ class WorkerPool:
 
     def __init__(self, module_name: str, max_worker_count: int | None = None) -> None:
         self._module_name = module_name
-        self._max_worker_count = max_worker_count or get_default_worker_count()
+        self.core_count = _get_core_count()
+        self._max_worker_count = max_worker_count or max(
+            MIN_WORKER_COUNT, min(self.core_count, MAX_WORKER_COUNT)
+        )
         self._small_jobs: deque[_Job] = deque()
         self._heavy_jobs: deque[_Job] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -63,10 +72,16 @@ class WorkerPool:
         self._running_heavy_count = 0
         self._is_closed = False
 
-    async def run_job(self, payload: bytes, *, is_heavy: bool) -> bytes:
+    def get_job_count(self) -> int:
+        """Return the number of running and queued jobs."""
+        running_count = self._ready_count - len(self._idle_workers)
+        return running_count + len(self._small_jobs) + len(self._heavy_jobs)
+
+    async def run_job(self, *buffers: bytes, is_heavy: bool) -> bytes:
+        """The worker gets the concatenation of `buffers`, which this process never builds."""
         if len(self._small_jobs) + len(self._heavy_jobs) >= MAX_QUEUED_JOBS:
             raise WorkerError(f"{MAX_QUEUED_JOBS} jobs are already queued")
-        job = _Job(payload, is_heavy, asyncio.get_running_loop().create_future())
+        job = _Job(buffers, is_heavy, asyncio.get_running_loop().create_future())
         (self._heavy_jobs if is_heavy else self._small_jobs).append(job)
         self.start_workers()
         self._dispatch_jobs()
@@ -152,7 +167,7 @@ class WorkerPool:
                 return True
             if not worker.has_exited():
                 job.attempt_count += 1
-            reply = await worker.exchange_frames(job.payload)
+            reply = await worker.exchange_frames(job.buffers)
         except (OSError, EOFError) as error:
             logger.warning("a worker process died: %r", error)
             if job.attempt_count < MAX_JOB_ATTEMPTS:
@@ -175,6 +190,8 @@ class _Worker:
 
     async def start(self, module_name: str) -> None:
         parent_socket, child_socket = socket.socketpair()
+        for stream in (parent_socket, child_socket):
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _STREAM_BUFFER_BYTES)
         with child_socket:
             self._reader, self._writer = await asyncio.open_unix_connection(
                 sock=parent_socket, limit=_STREAM_BUFFER_BYTES
@@ -183,17 +200,17 @@ class _Worker:
                 [sys.executable, "-P", "-m", module_name],
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+                env={**os.environ, **_WORKER_ENVIRONMENT},
             )
         await self._read_frame()
 
     def has_exited(self) -> bool:
         return self._reader.at_eof()
 
-    async def exchange_frames(self, payload: bytes) -> bytes:
+    async def exchange_frames(self, buffers: Sequence[bytes]) -> bytes:
         if self._writer is None or self._writer.is_closing() or self.has_exited():
             raise EOFError("the worker exited while it was idle")
-        self._writer.writelines([_LENGTH.pack(len(payload)), payload])
+        self._writer.writelines([_LENGTH.pack(sum(map(len, buffers))), *buffers])
         return await self._read_frame()
 
     def stop(self) -> None:
@@ -211,6 +228,7 @@ class _Worker:
 def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
     """The main loop of a worker process. Returns when the parent exits."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
+    gc.freeze()
     with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:
         reply = b""  # The first frame tells the parent that the imports have finished.
         try:

@@ -1,7 +1,9 @@
 """The jobs that a coordinator runs in worker processes, and those processes' entry point."""
 
+import struct
 import traceback
 from functools import lru_cache
+from itertools import accumulate, pairwise
 
 import msgspec
 
@@ -16,7 +18,8 @@ from stickystats.coordinator.summaries import (
 )
 from stickystats.privacy.amounts import format_cost
 from stickystats.protocol.document import AssemblyJob, assemble_document
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.parallel import MAX_THREAD_COUNT
+from stickystats.protocol.seal import InvalidReply, get_reply_size
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
@@ -37,6 +40,8 @@ HEAVY_BODY_BYTES = 16 << 10
 HEAVY_ASSEMBLY_BYTES = 1 << 20
 # A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
 DEFINITION_BYTE_WEIGHT = 16
+# A payload is this length, an encoded job of that length, and the job's attachments.
+_JOB_LENGTH = struct.Struct("<I")
 
 
 class CanonicalRequest(msgspec.Struct, frozen=True, tag=True):
@@ -92,7 +97,9 @@ class _Summaries(msgspec.Struct, tag=True):
 
 
 class _Assemble(msgspec.Struct, tag=True):
-    job: AssemblyJob
+    job: AssemblyJob  # Without its replies, which are the attachments.
+    reply_sizes: list[int]
+    thread_count: int
 
 
 class _Document(msgspec.Struct, tag=True):
@@ -141,12 +148,19 @@ def _forecast_request(request: CanonicalRequest, site_count: int) -> list[Foreca
     ]
 
 
+def _assemble_job(job: _Assemble, attachments: memoryview) -> bytes:
+    offsets = accumulate(job.reply_sizes, initial=0)
+    replies = [attachments[start:end] for start, end in pairwise(offsets)]
+    return assemble_document(msgspec.structs.replace(job.job, replies=replies), job.thread_count)
+
+
 def _handle_job(payload: bytes) -> bytes:
-    job = _decode_job(payload)
+    job_end = _JOB_LENGTH.size + _JOB_LENGTH.unpack_from(payload)[0]
+    job = _decode_job(memoryview(payload)[_JOB_LENGTH.size : job_end])
     result: _Result
     try:
         if isinstance(job, _Assemble):
-            result = _Document(assemble_document(job.job))
+            result = _Document(_assemble_job(job, memoryview(payload)[job_end:]))
         elif isinstance(job, _Forecast):
             result = _Forecasts(_forecast_request(job.request, job.site_count))
         elif isinstance(job, _Index):
@@ -165,8 +179,10 @@ def _handle_job(payload: bytes) -> bytes:
     return msgspec.msgpack.encode(result)
 
 
-async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool) -> object:
-    result = _decode_result(await pool.run_job(msgspec.msgpack.encode(job), is_heavy=is_heavy))
+async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool, *attachments: bytes) -> object:
+    encoded = msgspec.msgpack.encode(job)
+    buffers = (_JOB_LENGTH.pack(len(encoded)), encoded, *attachments)
+    result = _decode_result(await pool.run_job(*buffers, is_heavy=is_heavy))
     if isinstance(result, _Failure):
         raise _ERROR_CLASSES.get(result.error_name, WorkerError)(result.message)
     return result
@@ -231,8 +247,17 @@ async def run_summary(
 
 async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     """Return the stored form of the document. Raises `WorkerError`."""
-    weight = sum(map(len, job.replies)) + DEFINITION_BYTE_WEIGHT * sum(map(len, job.definitions))
-    result = await _run_job(pool, _Assemble(job), weight > HEAVY_ASSEMBLY_BYTES)
+    reply_sizes = list(map(len, job.replies))
+    # The shares are not counted: with 300 sites they alone would make every job heavy.
+    value_bytes = sum(reply_sizes) - len(reply_sizes) * get_reply_size(len(reply_sizes), 0)
+    weight = value_bytes + DEFINITION_BYTE_WEIGHT * sum(map(len, job.definitions))
+    is_heavy = weight > HEAVY_ASSEMBLY_BYTES
+    # Threads shorten a job at some cost in CPU time, so a busy pool leaves them to heavy jobs.
+    job_count, thread_count = pool.get_job_count(), 1
+    if is_heavy or job_count <= 1:
+        thread_count = max(min(pool.core_count - job_count, MAX_THREAD_COUNT), 1)
+    header = _Assemble(msgspec.structs.replace(job, replies=[]), reply_sizes, thread_count)
+    result = await _run_job(pool, header, is_heavy, *job.replies)
     assert isinstance(result, _Document)
     return result.stored
 

@@ -8,6 +8,7 @@
 #define MAX_COLUMNS 16
 #define MAX_PLACES 64
 #define WORD_SIZE_BYTES 8
+#define MIN_GIL_RELEASE_BYTES 8192
 
 typedef struct {
     const char *text;
@@ -120,7 +121,9 @@ static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
     if (row_count > PY_SSIZE_T_MAX / 2 / format->max_row_size_bytes) return PyErr_NoMemory();
     char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2 + WORD_SIZE_BYTES);
     if (buffer == NULL) return PyErr_NoMemory();
+    PyThreadState *thread = table->len >= MIN_GIL_RELEASE_BYTES ? PyEval_SaveThread() : NULL;
     char *end = write_rows(buffer, table->buf, row_count, format);
+    if (thread != NULL) PyEval_RestoreThread(thread);
     PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);
     PyMem_Free(buffer);
     return result;

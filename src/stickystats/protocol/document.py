@@ -12,9 +12,11 @@ import msgspec
 import numpy as np
 import zstandard
 
+from stickystats.protocol.parallel import map_in_threads
 from stickystats.protocol.results import IntArray, decode_integers, get_value_limit, render_result
-from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.protocol.seal import (
+    Buffer,
     InvalidReply,
     get_signed_message,
     is_signature_valid,
@@ -28,6 +30,10 @@ DOCUMENT_FORMAT = 1
 # Noisy digits have few useful matches: a small hash table halves the time for 3% more bytes.
 _COMPRESSION_LEVEL = 1
 _COMPRESSION_HASH_LOG = 10
+_COMPRESSION_JOB_BYTES = 512 * 2**10
+# With fewer values per site, only the signature checks gain from threads.
+_MIN_THREADED_VALUES = 1024
+_MIN_SIGNATURES_PER_THREAD = 10
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -87,7 +93,7 @@ class _Identifiers(NamedTuple):
     release_id: bytes
 
 
-def assemble_document(job: AssemblyJob) -> bytes:
+def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     """Open and verify the replies, and return the document in its stored (compressed) form.
 
     Raises InvalidReply, which names the sites to ask again.
@@ -99,20 +105,25 @@ def assemble_document(job: AssemblyJob) -> bytes:
             f"release_id {job.release_id.hex()} or network_snapshot_id does not follow from the "
             "job's roster, snapshots and definitions"
         )
-    opened = open_replies(roster, job.release_id, job.replies)
+    statistics = [decode_statistic(definition) for definition in job.definitions]
+    value_threads = _select_thread_count(sum(item.value_count for item in statistics), thread_count)
+    opened = open_replies(roster, job.release_id, job.replies, value_threads)
     sites = [
         _Site(member.name, snapshot, as_of, signature.hex())
         for member, snapshot, as_of, (signature, _) in zip(
             roster.members, job.snapshots, job.as_of, opened, strict=True
         )
     ]
-    statistics = [decode_statistic(definition) for definition in job.definitions]
     site_values = [values for _, values in opened]
     document = _render_document(
-        roster, identifiers, sites, job.definitions, statistics, site_values
+        roster, identifiers, sites, job.definitions, statistics, site_values, thread_count
     )
     parameters = zstandard.ZstdCompressionParameters.from_level(
-        _COMPRESSION_LEVEL, hash_log=_COMPRESSION_HASH_LOG, write_checksum=1
+        _COMPRESSION_LEVEL,
+        hash_log=_COMPRESSION_HASH_LOG,
+        write_checksum=1,
+        threads=0 if value_threads == 1 else value_threads,
+        job_size=_COMPRESSION_JOB_BYTES,
     )
     return zstandard.ZstdCompressor(compression_params=parameters).compress(document)
 
@@ -148,6 +159,10 @@ def verify_document(document: bytes, roster: Roster) -> None:
         raise InvalidDocument(_describe_difference(document, expected))
 
 
+def _select_thread_count(value_count: int, max_thread_count: int) -> int:
+    return max_thread_count if value_count >= _MIN_THREADED_VALUES else 1
+
+
 def _derive_identifiers(
     roster: Roster, snapshots: Sequence[str], definitions: Sequence[bytes]
 ) -> _Identifiers:
@@ -163,10 +178,11 @@ def _render_document(
     sites: list[_Site],
     definitions: Sequence[bytes],
     statistics: Sequence[Statistic],
-    site_values: Sequence[bytes],
+    site_values: Sequence[Buffer],
+    thread_count: int = 1,
 ) -> bytes:
     """Check the sites' signatures and values, raising InvalidReply, and return the JSON."""
-    _check_signatures(roster, identifiers.release_id, sites, site_values)
+    _check_signatures(roster, identifiers.release_id, sites, site_values, thread_count)
     tables = _split_values(roster, statistics, site_values)
     header = _Header(
         DOCUMENT_FORMAT,
@@ -181,22 +197,32 @@ def _render_document(
     for index, (definition, statistic) in enumerate(zip(definitions, statistics, strict=True)):
         if index:
             fragments.append(b",")
-        fragments += render_result(definition, statistic, site_keys, tables[index])
+        value_threads = _select_thread_count(statistic.value_count, thread_count)
+        fragments += render_result(definition, statistic, site_keys, tables[index], value_threads)
     fragments.append(b"]}")
     return b"".join(fragments)
 
 
 def _check_signatures(
-    roster: Roster, release_id: bytes, sites: Sequence[_Site], site_values: Sequence[bytes]
+    roster: Roster,
+    release_id: bytes,
+    sites: Sequence[_Site],
+    site_values: Sequence[Buffer],
+    thread_count: int,
 ) -> None:
-    is_invalid = [
-        not is_signature_valid(
-            member,
-            bytes.fromhex(site.signature),
-            get_signed_message(release_id, member.name, site.snapshot, site.as_of, values),
-        )
-        for member, site, values in zip(roster.members, sites, site_values, strict=True)
-    ]
+    def get_arguments(index: int) -> tuple[Member, bytes, bytes]:
+        member, site, values = roster.members[index], sites[index], site_values[index]
+        message = get_signed_message(release_id, member.name, site.snapshot, site.as_of, values)
+        return member, bytes.fromhex(site.signature), message
+
+    # Two passes, because the threads of the second would contend for the GIL with the first.
+    value_threads = _select_thread_count(len(site_values[0]) // _VALUE_TYPE.itemsize, thread_count)
+    arguments = map_in_threads(get_arguments, range(len(roster.members)), value_threads)
+    is_invalid = map_in_threads(
+        lambda item: not is_signature_valid(*item),
+        arguments,
+        min(thread_count, len(arguments) // _MIN_SIGNATURES_PER_THREAD or 1),
+    )
     _reject_sites(roster, is_invalid, "the signature does not match the snapshot, as_of and values")
     # The document's text of a signature is copied to the rendering, so only one spelling may pass.
     is_invalid = [site.signature != bytes.fromhex(site.signature).hex() for site in sites]
@@ -204,7 +230,7 @@ def _check_signatures(
 
 
 def _split_values(
-    roster: Roster, statistics: Sequence[Statistic], site_values: Sequence[bytes]
+    roster: Roster, statistics: Sequence[Statistic], site_values: Sequence[Buffer]
 ) -> list[IntArray]:
     """Return one array of shape (sites, value_count) per statistic."""
     value_counts = [statistic.value_count for statistic in statistics]

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from stickystats.privacy import intervals
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol._numbers import format_rows
+from stickystats.protocol.parallel import map_in_threads
 from stickystats.query.statistic import Measure, Statistic, get_axis_labels
 
 IntArray = NDArray[np.int64]
@@ -71,18 +72,22 @@ def get_value_limit(statistic: Statistic, site_count: int) -> int:
 
 
 def render_result(
-    definition: bytes, statistic: Statistic, site_keys: Sequence[bytes], values: IntArray
+    definition: bytes,
+    statistic: Statistic,
+    site_keys: Sequence[bytes],
+    values: IntArray,
+    thread_count: int = 1,
 ) -> list[bytes]:
     """Return the JSON object in fragments.
 
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """
     if statistic.measure is None:
-        site_fields, pooled = _render_counts(statistic, values)
+        site_fields, pooled = _render_counts(statistic, values, thread_count)
     else:
         sums = values.reshape(len(site_keys), -1, statistic.values_per_cell)
         render = _render_variances if statistic.kind == "variance" else _render_means
-        site_fields, pooled = render(statistic, statistic.measure, sums)
+        site_fields, pooled = render(statistic, statistic.measure, sums, thread_count)
     axes = msgspec.json.encode(get_axis_labels(statistic))
     fragments = [b'{"definition":', definition, b',"axes":', axes, b',"sites":{']
     for site_key, fields in zip(site_keys, site_fields, strict=True):
@@ -101,28 +106,31 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
     return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
 
 
-def _render_counts(statistic: Statistic, counts: IntArray) -> tuple[list[bytes], bytes]:
+def _render_counts(
+    statistic: Statistic, counts: IntArray, thread_count: int
+) -> tuple[list[bytes], bytes]:
     margin = intervals.get_count_margin(statistic.cost, len(counts))
     table = counts.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
-    site_fields = [format_rows(site_counts, b"%", b"\0") for site_counts in counts]
-    return site_fields, format_rows(table, _POOLED_TEMPLATE, bytes(3))
+    tables = [(table, _POOLED_TEMPLATE, bytes(3)), *((row, b"%", b"\0") for row in counts)]
+    pooled, *site_fields = map_in_threads(lambda item: format_rows(*item), tables, thread_count)
+    return site_fields, pooled
 
 
 def _render_means(
-    statistic: Statistic, measure: Measure, sums: IntArray
+    statistic: Statistic, measure: Measure, sums: IntArray, thread_count: int
 ) -> tuple[list[bytes], bytes]:
     width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
     site_means = mean_format.quantize(intervals.get_mean_fractions(sums) * width)
     pooled = intervals.estimate_means(_pool_sums(sums), statistic.cost, width, len(sums))
     table = np.stack(mean_format.quantize_interval(pooled), axis=1)
     return (
-        _render_site_fields(site_means, mean_format, sums),
+        _render_site_fields(site_means, mean_format, sums, thread_count),
         format_rows(table, _POOLED_TEMPLATE, mean_format.places * 3),
     )
 
 
 def _render_variances(
-    statistic: Statistic, measure: Measure, sums: IntArray
+    statistic: Statistic, measure: Measure, sums: IntArray, thread_count: int
 ) -> tuple[list[bytes], bytes]:
     width, variance_format = measure.upper - measure.lower, _FixedPoint(0, 2 * measure.scale)
     site_variances = variance_format.quantize(intervals.get_variance_fractions(sums) * width**2)
@@ -136,24 +144,24 @@ def _render_variances(
         columns += number_format.quantize_interval(estimates)
         places += number_format.places * 3
     return (
-        _render_site_fields(site_variances, variance_format, sums),
+        _render_site_fields(site_variances, variance_format, sums, thread_count),
         format_rows(np.stack(columns, axis=1), _POOLED_VARIANCE_TEMPLATE, places),
     )
 
 
 def _render_site_fields(
-    estimates: IntArray, number_format: _FixedPoint, sums: IntArray
+    estimates: IntArray, number_format: _FixedPoint, sums: IntArray, thread_count: int
 ) -> list[bytes]:
     sum_count, places = sums.shape[-1], number_format.places
     sums_template = b"[" + b",".join([b"%"] * sum_count) + b"]"
-    return [
-        b'%b,"sums":%b'
-        % (
-            format_rows(site_estimates, b"%", places),
-            format_rows(site_sums, sums_template, bytes(sum_count)),
+
+    def render_site(index: int) -> bytes:
+        return b'%b,"sums":%b' % (
+            format_rows(estimates[index], b"%", places),
+            format_rows(sums[index], sums_template, bytes(sum_count)),
         )
-        for site_estimates, site_sums in zip(estimates, sums, strict=True)
-    ]
+
+    return map_in_threads(render_site, range(len(sums)), thread_count)
 
 
 def _get_mean_format(measure: Measure) -> _FixedPoint:

@@ -13,13 +13,16 @@ from collections.abc import Sequence
 from hashlib import blake2s, sha256
 
 import numpy as np
-from cryptography.exceptions import InvalidSignature, InvalidTag
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from nacl.bindings import crypto_sign_open
+from nacl.exceptions import BadSignatureError
 
 from stickystats.protocol.keys import SiteKeys, get_member
-from stickystats.protocol.roster import Member, Roster, get_roster_id
+from stickystats.protocol.parallel import map_in_threads
+from stickystats.protocol.roster import PUBLIC_KEY_SIZE_BYTES, Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
 SEAL_FORMAT = 1
@@ -27,6 +30,8 @@ SHARE_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
 _TAG_SIZE_BYTES = 16
 _HEADER = bytes([SEAL_FORMAT])
+
+Buffer = bytes | memoryview
 
 
 class InvalidReply(ValueError):
@@ -77,7 +82,7 @@ class Sealer:
 
 
 def get_signed_message(
-    release_id: bytes, site_name: str, snapshot: str, as_of: str | None, values: bytes
+    release_id: bytes, site_name: str, snapshot: str, as_of: str | None, values: Buffer
 ) -> bytes:
     """Return the message that a site signs for its `values` (little-endian int64) in a release."""
     return hash_fields(
@@ -92,9 +97,12 @@ def get_signed_message(
 
 def is_signature_valid(member: Member, signature: bytes, message: bytes) -> bool:
     """Return whether `member` signed `message`, a result of `get_signed_message`."""
+    # libsodium takes the two concatenated, and reads the key without checking its length.
+    if len(signature) != SIGNATURE_SIZE_BYTES or len(member.signing_key) != PUBLIC_KEY_SIZE_BYTES:
+        return False
     try:
-        Ed25519PublicKey.from_public_bytes(member.signing_key).verify(signature, message)
-    except InvalidSignature:
+        crypto_sign_open(signature + message, member.signing_key)
+    except BadSignatureError:
         return False
     return True
 
@@ -106,8 +114,8 @@ def get_reply_size(site_count: int, value_count: int) -> int:
 
 
 def open_replies(
-    roster: Roster, release_id: bytes, replies: Sequence[bytes]
-) -> list[tuple[bytes, bytes]]:
+    roster: Roster, release_id: bytes, replies: Sequence[Buffer], thread_count: int = 1
+) -> list[tuple[bytes, memoryview]]:
     """Return each site's (signature, values), given one reply per member in roster order.
 
     The caller verifies the signatures and the length of the values.
@@ -132,9 +140,10 @@ def open_replies(
     share_bytes = b"".join([reply[len(_HEADER) : ciphertext_offset] for reply in replies])
     shares = np.frombuffer(share_bytes, np.uint64).reshape(site_count, site_count, 2)
     combined_shares = np.bitwise_xor.reduce(shares)
-    opened = []
-    for name, reply, combined_share in zip(site_names, replies, combined_shares, strict=True):
-        cipher = _create_cipher(release_id, name, combined_share.tobytes())
+
+    def open_reply(index: int) -> tuple[bytes, memoryview]:
+        name, reply = site_names[index], replies[index]
+        cipher = _create_cipher(release_id, name, combined_shares[index].tobytes())
         try:
             plaintext = cipher.decrypt(memoryview(reply)[ciphertext_offset:], [_HEADER])
         except InvalidTag:
@@ -144,8 +153,9 @@ def open_replies(
                 "is invalid",
                 site_names,
             ) from None
-        opened.append((plaintext[:SIGNATURE_SIZE_BYTES], plaintext[SIGNATURE_SIZE_BYTES:]))
-    return opened
+        return plaintext[:SIGNATURE_SIZE_BYTES], memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
+
+    return map_in_threads(open_reply, range(site_count), thread_count)
 
 
 def _derive_pair_key(

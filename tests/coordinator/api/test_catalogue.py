@@ -30,8 +30,8 @@ class GeneratedArchive:
 
 
 class InlinePool:
-    async def run_job(self, payload, is_heavy):
-        return worker._handle_job(payload)
+    async def run_job(self, *buffers, is_heavy):
+        return worker._handle_job(b"".join(buffers))
 
 
 def create_index(archive, directory=Path(), indexed_count=0):
