@@ -103,6 +103,7 @@ class ObservedCoordinator(Coordinator):
 class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
+        self._document_parts = {}
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -145,6 +146,10 @@ class CoordinatorGroup(Group):
             not request.attempt for request in state.requests.values()
         )
         if isinstance(entry, commands.Publish):
-            model.check_publish(entry.attempt, entry.document)
+            parts = [self._document_parts[key] for key in entry.part_keys]
+            model.check_publish(entry.attempt, b"".join([*parts, entry.document]))
+        elif isinstance(entry, commands.SaveDocumentPart):
+            self.world.counters["document part"] += 1
+            self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.Refuse):
             model.check_refuse(entry.attempt, entry.charged_sites)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.coordinator import driver, outbox, scheduler
+from stickystats.coordinator import driver, outbox, publisher, scheduler
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
@@ -70,7 +70,9 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch):
     monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
     monkeypatch.setattr(scheduler, "MAX_LIGHT_STATISTICS", 1)
     monkeypatch.setattr(scheduler, "MAX_OVERTAKING_ATTEMPTS", 4)
-    assert run_passing_seeds(range(60))["reply: NotInProgress"]
+    monkeypatch.setattr(publisher, "PART_BYTES", 150)
+    monkeypatch.setattr(publisher, "MAX_PUBLISHED_BYTES", 300)
+    assert {"reply: NotInProgress", "document part"} <= run_passing_seeds(range(60)).keys()
 
 
 @pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])

@@ -13,7 +13,14 @@ from stickystats.coordinator.archive import (
     Saved,
     get_idempotency_id,
 )
-from stickystats.coordinator.commands import Admit, CloseAttempt, Publish, RecordSiteCharges, Refuse
+from stickystats.coordinator.commands import (
+    Admit,
+    CloseAttempt,
+    Publish,
+    RecordSiteCharges,
+    Refuse,
+    SaveDocumentPart,
+)
 from stickystats.coordinator.ledger import Demand, Ledger
 from stickystats.coordinator.registry import Registry
 from stickystats.coordinator.state import CoordinatorState, Refused, Request, Requester
@@ -136,7 +143,10 @@ class Admission:
             self.ledger.publish(request)
             number = self._add_to_catalogue(request, entry.release_id, request.network_snapshot_id)
             self._archive.put_document(number, entry.document)
-            self._archive.put_release(entry.release_id, Saved(number))
+            self._archive.put_release(entry.release_id, Saved(number, entry.part_keys))
+            request.document_part_keys = [
+                key for key in request.document_part_keys if key not in entry.part_keys
+            ]
             self._remove(request)
         elif isinstance(entry, Refuse):
             if entry.charged_sites:
@@ -144,6 +154,12 @@ class Admission:
             self.ledger.refund(request)
             self._refuse(request, entry.refusal)
         self.retry_waiting()
+
+    def save_document_part(self, entry: SaveDocumentPart) -> None:
+        request = self._state.requests.get(entry.release_id)
+        if request is not None and request.attempt == entry.attempt:
+            request.document_part_keys.append(entry.key)
+            self._archive.put_document_part(entry.key, entry.content)
 
     def record_site_charges(self, entry: RecordSiteCharges) -> None:
         """Like the charges of a refused release, they cost no analyst any quota."""
@@ -385,6 +401,8 @@ class Admission:
 
     def _remove(self, request: Request) -> None:
         del self._state.requests[request.release_id]
+        for key in request.document_part_keys:
+            self._archive.put_document_part(key, b"")  # Left by a leader that did not publish.
         self._unindex_request(request)
         self._observer.on_closed(request)
 

@@ -16,7 +16,7 @@ ID_SIZE_BYTES = 32
 # Documents and catalogue entries are keyed by their number in order of publication, so the bulk of
 # the history is appended, and only small records have random keys.
 _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
-_NETWORK, _RELEASE, _ROSTER = b"n", b"i", b"r"
+_NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -39,6 +39,7 @@ class Network:
 
 class Saved(Message, frozen=True, tag=1):
     number: int
+    part_keys: tuple[bytes, ...] = ()  # The parts that precede the document's own record.
 
 
 class Redirect(Message, frozen=True, tag=2):
@@ -107,7 +108,14 @@ class Archive:
 
     def get_document(self, saved: Saved) -> bytes:
         """Return the document in its stored form."""
-        return self._read(_DOCUMENT + saved.number.to_bytes(8))
+        keys = [
+            *(_DOCUMENT_PART + key for key in saved.part_keys),
+            _DOCUMENT + saved.number.to_bytes(8),
+        ]
+        return b"".join(map(self._read, keys))
+
+    def put_document_part(self, key: bytes, content: bytes) -> None:
+        self._records.put(_DOCUMENT_PART + key, content)
 
     def put_document(self, number: int, document: bytes) -> None:
         self._records.put(_DOCUMENT + number.to_bytes(8), document)

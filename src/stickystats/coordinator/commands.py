@@ -163,7 +163,17 @@ class CloseAttempt(Message, frozen=True):
 
 
 class Publish(CloseAttempt, frozen=True, tag=4):
-    document: bytes  # In its stored form.
+    document: bytes  # In its stored form, without the parts that precede it.
+    part_keys: tuple[bytes, ...] = ()
+
+
+class SaveDocumentPart(Message, frozen=True, tag=6):
+    """Part of a large document. No client can read it until a `Publish` lists its `key`."""
+
+    release_id: bytes
+    attempt: int
+    key: bytes
+    content: bytes
 
 
 class Refuse(CloseAttempt, frozen=True, tag=5):
@@ -173,7 +183,7 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     charged_sites: tuple[str, ...]
 
 
-AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | Refuse
+AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | SaveDocumentPart | Refuse
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
 # A genesis file is `messages.encode` of a list of commands.

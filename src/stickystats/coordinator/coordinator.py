@@ -16,6 +16,7 @@ from stickystats.coordinator.history import (
 from stickystats.coordinator.links import Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.outbox import Outbox
+from stickystats.coordinator.publisher import Publisher
 from stickystats.coordinator.state import Outcome, Request
 from stickystats.protocol import messages
 from stickystats.protocol.document import AssemblyJob
@@ -156,6 +157,8 @@ class Coordinator:
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
             link = self.get_link(entry.site)
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
+        elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
+            self.driver.publisher.on_part_applied(entry)
         is_own = isinstance(entry, commands.Submission) and entry.origin == self._origin
         self._notify([entry.sequence] if isinstance(entry, commands.Submission) and is_own else [])
 
@@ -171,6 +174,7 @@ class Coordinator:
         self.driver = Driver(
             machine,
             Outbox(self._get_position),
+            Publisher(self._group.term, self._propose),
             self.get_link,
             self._propose,
             self._start_assembly,

@@ -23,6 +23,7 @@ from stickystats.coordinator.commands import AnyEntry, Publish, Refuse
 from stickystats.coordinator.links import MAX_RESEND_TIMEOUT_MS, Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.outbox import Outbox
+from stickystats.coordinator.publisher import Publisher
 from stickystats.coordinator.rounds import Round
 from stickystats.coordinator.scheduler import Scheduler
 from stickystats.coordinator.state import Request
@@ -80,6 +81,7 @@ class Driver:
         self,
         machine: CoordinatorMachine,
         outbox: Outbox,
+        publisher: Publisher,
         get_link: Callable[[str], Link],
         propose: Callable[[AnyEntry], None],
         start_assembly: Callable[[int, AssemblyJob], None],
@@ -97,6 +99,7 @@ class Driver:
         self._last_inherited_attempt = machine.state.last_attempt
         self._may_start = False
         self.outbox = outbox
+        self.publisher = publisher
         self.now_ms = now_ms
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
@@ -179,7 +182,7 @@ class Driver:
         if attempt is not None and attempt.phase == "assembling":
             attempt.phase = "closing"
             positions = self._get_new_positions(attempt)
-            self._propose(Publish(attempt.request.release_id, number, positions, document))
+            self.publisher.publish(Publish(attempt.request.release_id, number, positions, document))
 
     def fail_assembly(self, number: int) -> None:
         """Ask every site for its reply again, after a pause."""

@@ -45,6 +45,8 @@ class CoordinatorMachine:
                 for site, position in entry.positions.items():
                     self.registry.record_position(site, position)
                 self.admission.close(entry)
+            case commands.SaveDocumentPart():
+                self.admission.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
                 self._refresh_datasets()

@@ -91,6 +91,7 @@ class Request(msgspec.Struct):
     supersedes: list[int] = []
     attempt_index: int = 0  # Counts the attempts of the dataset; `attempt` follows the clock.
     value_count: int = 0  # Per site. Used for scheduling only.
+    document_part_keys: list[bytes] = []  # Saved, but not yet published.
 
     @property
     def analyst(self) -> str:
