@@ -89,3 +89,18 @@ sums the selected rows. Caching the cohort's gathered columns cut 50 means of on
 cohort from 8.9 s to 0.7 s. At 20 million rows, a count takes 0.25 s, a histogram with codes 0.6 s,
 a mean by sex 0.9 s, 20,000 cells 0.6 to 0.8 s, and 2,000 codes 0.6 to 1.0 s. The process peaks at
 336 MB.
+
+## Rows with thousands of codes
+
+The OMOP sample (2,694 rows, 37 million codes) took 2.6 GiB under a limit of 2 GiB. Batches were sized
+by rows alone, so the whole table was one batch, at about 40 working bytes per code, on top of DuckDB's
+half of the limit. Peak resident memory, one run each on a busy machine:
+
+| Change | Peak | Note |
+|---|---|---|
+| None | 2,640 MiB | 1,161 MiB of it before the first batch, in the query |
+| Fetch 128 rows from DuckDB, not 50,000 (query alone) | 1,112 against 1,109 MiB | Wrong guess: the fetch was not the cause here, though it is unbounded for more rows |
+| Split batches by codes, and fetch 2,048 rows | 1,545 MiB | Kept; the fingerprint is the same |
+
+Ctrl-C during a query could hang: DuckDB turns the signal into an error, then waits for its worker
+threads without interrupting them. The query now runs on a thread, and the caller interrupts it.

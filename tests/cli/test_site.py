@@ -1,13 +1,18 @@
 """The steward's commands, run as a steward runs them."""
 
 import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
 from stickystats.query.schema import parse_schema
 from stickystats.site import methods
 from tests.support import ages
-from tests.support.network import run_command, start_network
+from tests.support.network import run_command, start_network, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -23,6 +28,10 @@ def network(tmp_path_factory):
 def run_site_command(network, verb, *arguments, **options):
     site_directory = network.directory / "site-01"
     return run_command("site", verb, site_directory, "--dataset", "people", *arguments, **options)
+
+
+def get_cpu_ticks(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11])
 
 
 def assert_error(result, *fragments):
@@ -94,6 +103,8 @@ def test_invalid_argument_is_named(network, arguments, message):
 
 def test_directory_of_no_site_is_named(network, tmp_path):
     assert_error(run_command("site", "ledger", tmp_path, check=False), "group.toml")
+    result = run_command("site", "ledger", network.directory / "site-01/site-01-r1", check=False)
+    assert_error(result, f"did you mean {network.directory / 'site-01'}?")
     result = run_command("site", "ledger", network.directory / "coordinator", check=False)
     assert_error(result, "not a site's")
 
@@ -106,3 +117,36 @@ def test_drafted_schema_validates_its_source_without_a_site(tmp_path):
     (tmp_path / "draft.toml").write_text(result.stdout)
     result = run_command("site", "validate", "--schema", tmp_path / "draft.toml", source)
     assert "Valid: 200 rows." in result.stdout
+
+
+def test_query_that_names_its_files_needs_no_path(network, tmp_path):
+    source = ages.write_rows(tmp_path / "export.csv", 30)
+    sql_file = tmp_path / "query.sql"
+    sql_file.write_text(f"FROM '{source}'")
+    assert "Valid: 30 rows" in run_site_command(network, "validate", "--sql", sql_file).stdout
+    assert "[columns]" in run_command("schema", "draft", "--sql", sql_file).stdout
+    run_site_command(network, "publish", "--snapshot", "named", "--sql", sql_file)
+    assert ages.request_new_counts(network) == {"site-01": ("named", 30)}
+    assert_error(run_site_command(network, "publish", "--snapshot", "x", check=False), "no source")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_signal_during_a_query_leaves_no_traceback_and_no_rows(tmp_path, signal_number):
+    sql_file = tmp_path / "query.sql"
+    sql_file.write_text("SELECT max(hash(range)) AS id, 1 AS age FROM range(1_000_000_000_000)")
+    with subprocess.Popen(
+        [sys.executable, "-m", "stickystats", "schema", "draft", "--sql", sql_file],
+        env=os.environ | {"TMPDIR": str(tmp_path)},
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal_number, signal.SIG_DFL),
+    ) as process:
+        try:
+            wait_until(lambda: list(tmp_path.glob(".load-*")))
+            start_ticks = get_cpu_ticks(process.pid)
+            wait_until(lambda: get_cpu_ticks(process.pid) > start_ticks + 50)
+            process.send_signal(signal_number)
+            assert b"Traceback" not in process.communicate(timeout=60)[1]
+        finally:
+            process.kill()
+    assert process.returncode == 130
+    assert not list(tmp_path.glob(".load-*"))

@@ -129,6 +129,7 @@ def test_guides_from_scratch(organisations):
             "south",
         ]
 
+        check_analyst(organisations, first_release.id)
         check_limits(organisations, client)
         check_schema_extension(organisations, client)
 
@@ -151,6 +152,23 @@ def test_guides_from_scratch(organisations):
     assert organisations.steward_guide.get_unexecuted_blocks() == []
     secret = json.loads((north / "site/site.keys").read_text())["keys"]["noise_key"].encode()
     assert not any(secret in path.read_bytes() for path in operator.rglob("*") if path.is_file())
+
+
+def check_analyst(organisations, release_id):
+    """The analyst gets a token and the authority from the operator, and a roster id from a site."""
+    output = organisations.run_operator_section("Add an analyst", ANALYST="ana")
+    assert "no quota" not in output
+    coordinator, directory = (organisations.operator / name for name in ("coordinator", "../ana"))
+    directory.mkdir()
+    shutil.copy(coordinator / "authority.pem", directory)
+    config_path = directory / "client.toml"
+    config_text = (coordinator / "client.toml").read_text()
+    config_path.write_text(re.sub("token = .*", f'token = "{output.split()[-1]}"', config_text))
+    roster = organisations.steward_guide.run_section("Confirm a roster", organisations.north)
+    roster_id = find_value(r"id ([0-9a-f]{64})", roster)
+    run_command("verify", release_id, "--roster-id", roster_id, "--config", config_path)
+    result = run_command("analyst", "create", "bob", "--config", coordinator / "client.toml")
+    assert "bob has no quota for patients" in result.stderr
 
 
 def check_limits(organisations, client):

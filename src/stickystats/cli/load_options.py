@@ -84,16 +84,16 @@ def _create_load_options(
 
 @contextmanager
 def _unwind_on_signal() -> Iterator[None]:
-    """Raise KeyboardInterrupt once, so that the temporary patient rows are erased.
+    """Raise KeyboardInterrupt, so that the temporary patient rows are erased.
 
-    SIGHUP is a closed terminal. A second signal would interrupt the erasure, so it is ignored.
+    SIGHUP is a closed terminal. A signal during the erasure would interrupt it, and is ignored.
     """
     is_interrupted = False
 
     def raise_interrupt(*_: object) -> None:
         nonlocal is_interrupted
-        if not is_interrupted:
-            is_interrupted = True
+        is_interrupted = True
+        if not isinstance(sys.exception(), KeyboardInterrupt):
             raise KeyboardInterrupt
 
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):

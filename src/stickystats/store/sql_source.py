@@ -2,8 +2,10 @@
 
 import glob
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from typing import TypeVar
 
 import duckdb
 import pyarrow as pa
@@ -14,6 +16,9 @@ from stickystats.store.sources import list_data_files
 
 # DuckDB's own vector size. A fetch is outside its memory limit, and the rows' size is not known.
 FETCH_ROW_COUNT = 2048
+INTERRUPT_INTERVAL_S = 0.05
+
+Result = TypeVar("Result")
 
 _QUOTED_PATTERN = re.compile(r"'((?:[^']|'')*)'|\"((?:[^\"]|\"\")*)\"")
 
@@ -53,6 +58,9 @@ class SqlSource(Source):
 
     def execute_query(self) -> None:
         """Start the query, which sets `column_names`."""
+        self._call_interruptibly(self._execute_statements)
+
+    def _execute_statements(self) -> None:
         connection = self._connection
         try:
             connection.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
@@ -76,16 +84,29 @@ class SqlSource(Source):
         self.column_names = self._reader.schema.names
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
+        batches = group_batches(
+            (batch.select(column_names) for batch in self._reader),
+            get_batch_limits(self._options, len(column_names)),
+        )
         try:
-            yield from group_batches(
-                (batch.select(column_names) for batch in self._reader),
-                get_batch_limits(self._options, len(column_names)),
-            )
+            while batch := self._call_interruptibly(lambda: next(batches, None)):
+                yield batch
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             raise LoadError(f"--sql {self._sql_file}: {error}") from None
 
     def close(self) -> None:
         self._connection.close()
+
+    def _call_interruptibly(self, function: Callable[[], Result]) -> Result:
+        """Run `function` on a thread: on Ctrl-C, DuckDB itself waits for its running tasks."""
+        with ThreadPoolExecutor(1, thread_name_prefix="query") as executor:
+            future = executor.submit(function)
+            try:
+                return future.result()
+            finally:
+                while not future.done():  # An interrupt between two statements has no effect.
+                    self._connection.interrupt()
+                    wait([future], timeout=INTERRUPT_INTERVAL_S)
 
     def _create_views(self) -> None:
         """Expose `person.csv` as the view `person`, if the query mentions that name."""
