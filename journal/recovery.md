@@ -33,7 +33,10 @@ First guess: it needs nothing, since sites enforce their budgets. Wrong. Its his
 restored from, so a gap there becomes a silent budget rollback at the site's next accident. Each status
 now carries the site's charged totals, a leader whose ledger is lower says so, and `reconcile --repair`
 sends the definitions from the site's audit trail. The first version of the repair forgot the ledger
-position: the coordinator then had the charges, but could not notice that a site had lost them.
+position: the coordinator then had the charges, but could not notice that a site had lost them. A run of the
+runbook then restored a site and later the coordinator, and the repair did nothing: a restored charge
+had only its statistic's id, and no definition to report. A restore now writes the definitions to the
+audit trail.
 
 ## Backups
 

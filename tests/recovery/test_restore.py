@@ -155,6 +155,21 @@ def test_repaired_coordinator_notices_a_later_rollback_of_the_site(network):
     assert ages.get_settled_budgets(network) == budgets
 
 
+def test_restored_charges_can_repair_the_coordinator(network):
+    coordinator_disks = save_group(network, "coordinator")
+    site_disks = save_group(network, "site-01")
+    ages.request_new_counts(network)
+    budgets = ages.get_settled_budgets(network)
+    roll_back_group(network, site_disks)
+    wait_until_stopped(network, "site-01")
+    run_command("site", "restore", network.directory / "site-01", "--yes")
+    assert "count" in run_command("site", "audit", network.directory / "site-01").stdout
+    run_command("site", "audit", network.directory / "site-01", "--verify")
+    roll_back_group(network, coordinator_disks)
+    run_command("cluster", "reconcile", network.directory, "--repair")
+    assert ages.get_settled_budgets(network) == budgets
+
+
 def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
     disks = save_group(network, "coordinator")
     statistic = ages.create_new_count()

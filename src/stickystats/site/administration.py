@@ -8,7 +8,7 @@ from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.keys import check_exchange_key
 from stickystats.protocol.messages import DatasetView, encode
 from stickystats.protocol.roster import Member, Roster, check_roster, get_roster_id
-from stickystats.query.identity import get_draw_id, hash_fields
+from stickystats.query.identity import get_draw_id, get_statistic_id, hash_fields
 from stickystats.query.schema import check_schema_extension, decode_schema
 from stickystats.site import commands
 from stickystats.site.audit import AuditTrail
@@ -82,7 +82,7 @@ class Administration:
             case commands.RetireSnapshot():
                 kind, detail = "retire", self._retire(dataset, command.snapshot)
             case commands.RestoreCharges():
-                kind, detail = "restore_charges", self._restore_charges(dataset, command)
+                return self._restore_charges(dataset, command)
         self._audit.append_steward_event(kind, command.dataset, detail)
 
     def unpin_rosters(self, dataset: Dataset, entry: commands.UnpinRosters) -> None:
@@ -210,16 +210,22 @@ class Administration:
         dataset.snapshots[name].is_retired = True
         return f"snapshot {name}"
 
-    def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> str:
+    def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> None:
         for charge in command.charges:
             parse_amount(charge.cost)
         restored = 0
         for charge in command.charges:
-            draw_id = get_draw_id(dataset.lineage, charge.snapshot, charge.statistic_id)
-            restored += self._ledger.restore_charge(
-                command.dataset, draw_id, charge.snapshot, charge.cost
+            draw_id = get_draw_id(
+                dataset.lineage, command.snapshot, get_statistic_id(charge.definition)
             )
-        return f"{dataset.unit}={format_amount(restored)}"
+            restored += self._ledger.restore_charge(
+                command.dataset, draw_id, command.snapshot, charge.cost
+            )
+        detail = f"{dataset.unit}={format_amount(restored)}"
+        definitions = tuple(charge.definition for charge in command.charges)
+        self._audit.append_steward_event(
+            "restore_charges", command.dataset, detail, command.snapshot, definitions
+        )
 
     def _resume(self, command: commands.Resume) -> None:
         state = self._state

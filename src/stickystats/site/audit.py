@@ -51,9 +51,25 @@ class AuditTrail:
         state.chain_hash = get_chain_hash(state.chain_hash, state.sequence, encoded)
         self._records.put(AUDIT_PREFIX + state.sequence.to_bytes(8), state.chain_hash + encoded)
 
-    def append_steward_event(self, kind: str, dataset: str, detail: str) -> None:
+    def append_steward_event(
+        self,
+        kind: str,
+        dataset: str,
+        detail: str,
+        snapshot: str = "",
+        definitions: tuple[bytes, ...] = (),
+    ) -> None:
         """Append an event that changes the site's view, and so must reach the coordinator."""
-        self.append(AuditEvent(kind, self._state.time_ms, dataset, detail))
+        self.append(
+            AuditEvent(
+                kind,
+                self._state.time_ms,
+                dataset,
+                detail,
+                snapshot=snapshot,
+                definitions=definitions,
+            )
+        )
         self._state.event_number = self._state.sequence
 
     def scan(self, start_sequence: int = 0) -> Iterator[tuple[int, bytes, bytes]]:

@@ -57,14 +57,14 @@ class RetireSnapshot(DatasetCommand, frozen=True, tag=7):
 
 
 class RestoredCharge(Message, frozen=True):
-    snapshot: str
-    statistic_id: bytes
+    definition: bytes  # Kept in the audit trail, from which a coordinator's ledger is repaired.
     cost: str
 
 
 class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     """Record charges that a rollback lost. Those already in the ledger are skipped."""
 
+    snapshot: str
     charges: tuple[RestoredCharge, ...]
 
 

@@ -17,13 +17,13 @@ Source = Literal["coordinator", "open", "site"]
 
 
 class Difference(NamedTuple):
-    """A draw that only `source` has charged. The site's ledger does not know `statistic_id`."""
+    """A draw that only `source` has charged. The site's ledger does not know `definition`."""
 
     draw_id: bytes
     source: Source
     dataset: str
     snapshot: str
-    statistic_id: bytes
+    definition: bytes
     cost: str
 
 
@@ -39,8 +39,7 @@ class Comparison:
         self.remote: HistoryPage = client.call_leader(ReadHistory("view"))
         self.local: LocalState = client.call_leader(GetLocalState(self.remote.position))
         database.execute(
-            "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, statistic_id, "
-            "cost) WITHOUT ROWID"
+            "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost)"
         )
 
     def compare_ledgers(self) -> None:
@@ -65,7 +64,7 @@ class Comparison:
 
     def iterate_differences(self, *sources: Source) -> Iterator[Difference]:
         for source in sources:
-            query = "SELECT * FROM draws WHERE source = ? ORDER BY dataset"
+            query = "SELECT * FROM draws WHERE source = ? ORDER BY dataset, snapshot, draw_id"
             yield from map(Difference._make, self._database.execute(query, (source,)))
 
     def sum_differences(self, *sources: Source) -> dict[str, tuple[int, int]]:
@@ -118,9 +117,8 @@ class Comparison:
             raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
         for definition in entry.definitions:
             cost = get_definition_cost(definition, self.get_unit(entry.dataset))
-            statistic_id = get_statistic_id(definition)
-            draw_id = get_draw_id(view.lineage, entry.snapshot, statistic_id)
-            yield Difference(draw_id, source, entry.dataset, entry.snapshot, statistic_id, cost)
+            draw_id = get_draw_id(view.lineage, entry.snapshot, get_statistic_id(definition))
+            yield Difference(draw_id, source, entry.dataset, entry.snapshot, definition, cost)
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 """Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
 from collections.abc import Iterator
-from itertools import groupby, islice
+from itertools import groupby
 
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy
@@ -15,7 +15,9 @@ from stickystats.site.history_server import GetLocalState, ReadHistory
 from stickystats.site.reconciliation import Comparison
 from stickystats.site.steward import StewardClient
 
-CHARGES_PER_COMMAND = 1000
+# A command's definitions become one audit event, and in a repair one report, as a request's do.
+CHARGES_PER_COMMAND = 50
+COMMAND_SIZE_BYTES = 1 << 20  # A command ends with the definition that reaches this size.
 
 
 def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
@@ -23,7 +25,7 @@ def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
     last_sequence = client.call_leader(GetAuditHead()).sequence
     for _, _, encoded in iterate_events(client.call_leader, last_sequence):
         event = decode_audit_event(encoded)
-        if event.kind != "prepare":
+        if event.kind not in ("prepare", "restore_charges"):
             continue
         lineage = comparison.local.views[event.dataset].lineage
         definitions = tuple(
@@ -85,13 +87,16 @@ class RestorePlan:
         draws = self._comparison.iterate_differences(
             "coordinator", *(() if self._position is None else ("open",))
         )
-        for dataset, group in groupby(draws, key=lambda draw: draw.dataset):
-            charges = (
-                commands.RestoredCharge(draw.snapshot, draw.statistic_id, draw.cost)
-                for draw in group
-            )
-            while batch := tuple(islice(charges, CHARGES_PER_COMMAND)):
-                yield commands.RestoreCharges(dataset, batch)
+        for key, group in groupby(draws, key=lambda draw: (draw.dataset, draw.snapshot)):
+            charges, size_bytes = [], 0
+            for draw in group:
+                charges.append(commands.RestoredCharge(draw.definition, draw.cost))
+                size_bytes += len(draw.definition)
+                if len(charges) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
+                    yield commands.RestoreCharges(*key, tuple(charges))
+                    charges, size_bytes = [], 0
+            if charges:
+                yield commands.RestoreCharges(*key, tuple(charges))
 
     def _describe_charges(self, totals: dict[str, tuple[int, int]], origin: str) -> None:
         for name, (draw_count, cost) in totals.items():
