@@ -97,6 +97,13 @@ class Deployment:
             pids[node["group"]].append(node["pid"])
         return pids
 
+    def read_term_total(self) -> int:
+        """Return the sum of the groups' terms, which every election raises; 0 if not local."""
+        terms: dict[str, int] = {}
+        for node in self.get_local_nodes() if self.is_local else ():
+            terms[node["group"]] = max(terms.get(node["group"], 0), node["details"].get("term", 0))
+        return sum(terms.values())
+
     def publish_source(self, site_name: str, source: Source, path: Path) -> None:
         self.run_site_command(
             "publish", site_name, "--dataset", DATASET, "--snapshot", source.snapshot, path

@@ -15,6 +15,7 @@ import signal
 import sys
 import tempfile
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -139,8 +140,13 @@ def run_phases(session: Session) -> None:
         requests = session.generate_requests(options.warmup_requests)
         session.run_load("warmup", requests, [0.0] * len(requests), max_in_flight=4)
     modules = load_scenarios()
+    term_totals = [deployment.read_term_total()]
     for phase in options.phases:
         modules[phase].run_scenario(session)
+        term_totals.append(deployment.read_term_total())
+    if deployment.is_local:
+        counts = [after - before for before, after in pairwise(term_totals)]
+        session.report.add_line("elections", **dict(zip(options.phases, counts, strict=True)))
     check_ledgers(session, initial_budgets, check_answers(session))
 
 
