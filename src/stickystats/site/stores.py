@@ -33,6 +33,8 @@ from stickystats.store.snapshot import Store, open_store
 SCRUB_INTERVAL_S = 24 * 3600
 # Stores leave this much, or 5% of a smaller disk, for the log: a failed append stops a replica.
 RESERVED_SPACE_BYTES = 256 << 20
+WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the time.
+MAX_WRITE_PAUSE_S = 0.05
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
 
@@ -78,6 +80,7 @@ class StoreDirectory:
         self._stores_directory = data_directory / "stores"
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
+        self._write_lock = threading.Lock()
 
     @contextmanager
     def acquire(self, key: StoreKey) -> Iterator[Store]:
@@ -155,14 +158,19 @@ class StoreDirectory:
             )
 
     def write_chunk(self, upload_id: bytes, file_name: str, offset: int, content: bytes) -> None:
+        """Sync each chunk, then pause: a log sync waits for every write queued before it."""
         self.check_free_space(len(content))
         upload_directory = self._uploads_directory / upload_id.hex()
         self._uploads_directory.mkdir(mode=0o700, exist_ok=True)
         upload_directory.mkdir(mode=0o700, exist_ok=True)
         descriptor = os.open(upload_directory / file_name, os.O_WRONLY | os.O_CREAT, 0o600)
-        with open(descriptor, "wb") as file:
+        with open(descriptor, "wb") as file, self._write_lock:
+            start_s = time.monotonic()
             file.seek(offset)
             file.write(content)
+            file.flush()
+            os.fdatasync(descriptor)
+            time.sleep(min((time.monotonic() - start_s) * WRITE_PAUSE_RATIO, MAX_WRITE_PAUSE_S))
         os.utime(upload_directory)
 
     def install(self, upload_id: bytes, key: StoreKey) -> None:

@@ -9,7 +9,7 @@ import msgspec
 
 from stickystats.query.schema import Schema
 from stickystats.store.fingerprint import compute_fingerprint
-from stickystats.store.manifest import Manifest, sync_path, write_manifest
+from stickystats.store.manifest import Manifest, write_manifest
 from stickystats.store.options import (
     LoadError,
     LoadOptions,
@@ -82,7 +82,6 @@ def load_snapshot(
         write_store(table, store_directory, work_directory, options, on_progress)
         manifest = write_manifest(store_directory, schema, table.row_count, report.fingerprint)
         store_directory.rename(output_directory)
-        sync_path(output_directory.parent)
     return manifest, report
 
 

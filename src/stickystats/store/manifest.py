@@ -86,7 +86,10 @@ def read_manifest(directory: Path) -> Manifest:
 
 
 def write_manifest(directory: Path, schema: Schema, row_count: int, fingerprint: bytes) -> Manifest:
-    """Checksum the files in `directory`, add the manifest, and sync all of them."""
+    """Checksum the files in `directory` and add the manifest.
+
+    Nothing is synced: each replica syncs its own copy, and a sync of this one would stall its log.
+    """
     files = {
         path.name: StoreFile(path.stat().st_size, hash_file(path))
         for path in sorted(directory.iterdir())
@@ -95,8 +98,6 @@ def write_manifest(directory: Path, schema: Schema, row_count: int, fingerprint:
     (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
     for path in directory.iterdir():
         path.chmod(0o600)
-        sync_path(path)
-    sync_path(directory)
     return manifest
 
 
