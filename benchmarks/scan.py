@@ -9,6 +9,7 @@ larger than the caches is read, as other sites' scans would do on a shared host.
 import argparse
 import json
 import random
+import shutil
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -21,6 +22,8 @@ from benchmarks.traffic import Traffic
 from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
+from stickystats.query.statistic import decode_statistic, encode_statistic
+from stickystats.site.methods import CHUNK_SIZE_BYTES
 from stickystats.store import snapshot
 from stickystats.store.ingest import build_store
 from tests.support.oracle import Oracle
@@ -111,9 +114,15 @@ def prepare_store(
             write_site(source, 3, row_count, seed=1)
     if not store_directory.exists():
         started_s, started_cpu_s = time.perf_counter(), time.process_time()
-        build_store(parse_schema(schema_text), [source], store_directory)
+        build_store(parse_schema(schema_text), [source], directory / "built")
         elapsed_s, cpu_s = time.perf_counter() - started_s, time.process_time() - started_cpu_s
         print(f"built in {elapsed_s:.1f} s ({cpu_s:.1f} CPU s)")
+        # A replica writes its copy in chunks, whose size decides the page size of the mapping.
+        store_directory.mkdir()
+        for path in (directory / "built").iterdir():
+            with path.open("rb") as file, (store_directory / path.name).open("wb") as copy:
+                shutil.copyfileobj(file, copy, CHUNK_SIZE_BYTES)
+        shutil.rmtree(directory / "built")
     return snapshot.open_store(store_directory)
 
 
@@ -161,11 +170,12 @@ def main() -> None:
     values = []
     for start in range(0, len(releases), arguments.batch):
         batch = releases[start : start + arguments.batch]
-        statistics = [statistic for release in batch for statistic in release]
+        definitions = [encode_statistic(statistic) for release in batch for statistic in release]
         eviction_buffer.max()
-        started_ns = time.process_time_ns()
+        statistics = [decode_statistic(definition) for definition in definitions]  # As a site does.
+        started_ns = time.thread_time_ns()
         values += store.evaluate(statistics)
-        time_ms = (time.process_time_ns() - started_ns) / 1e6 / len(batch)
+        time_ms = (time.thread_time_ns() - started_ns) / 1e6 / len(batch)
         times_ms[requests[start][0] if arguments.batch == 1 else "batched"].append(time_ms)
 
     if arguments.check:

@@ -15,7 +15,8 @@ from stickystats.site.state import Snapshot
 from stickystats.site.stores import FileName, StoreKey
 from stickystats.store.sources import SourceFile
 
-CHUNK_SIZE_BYTES = 1 << 20
+# Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
+CHUNK_SIZE_BYTES = 2 << 20
 LEDGER_PAGE_SIZE = 1000
 
 ResponseT = TypeVar("ResponseT")

@@ -18,6 +18,7 @@ from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, rea
 from stickystats.store.planner import compile_program
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
+_MADV_HUGEPAGE = 14
 _MADV_POPULATE_READ = 22  # Linux 5.14 and later.
 _POPULATE_CHUNK_BYTES = 4 << 20  # mmap.madvise holds the GIL.
 
@@ -103,6 +104,7 @@ class Store:
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
+                _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
                 self._file = _MappedFile(mapping, layout, version)
             return self._file
