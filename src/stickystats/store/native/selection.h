@@ -3,6 +3,7 @@
 /* With more ranges, postings are prefetched within the block and not for the next block. */
 #define MAX_PREFETCHED_RANGES 64
 #define PREFETCH_RANGES 16
+#define POSTING_GROUP_LENGTH 8
 #define SHORT_POSTINGS 64
 #define POSTING_BUFFER_LENGTH 2048
 
@@ -82,17 +83,26 @@ INLINE void prefetch_postings(const Index *index, size_t block_index, Range rang
     if (index->shift) prefetch(index->low_ids, start * 2);
 }
 
+INLINE void apply_row(uint64_t *bitmap, uint32_t row, bool is_xor) {
+    typedef uint32_t __attribute__((may_alias)) Word;
+    Word *word = (Word *)bitmap + (row >> 5), bit = UINT32_C(1) << (row & 31);
+    *word = is_xor ? *word ^ bit : *word | bit;
+}
+
 INLINE void apply_postings(const uint16_t *postings, size_t count, uint64_t *output, bool is_xor) {
-    uint32_t __attribute__((may_alias)) *words = (void *)output;
-    for (size_t first = 0; first < count; first += LINE_BYTES / 2) {
-        prefetch(postings + first, 8 * LINE_BYTES);
-#pragma GCC unroll 4
-        for (size_t index = first; index < MIN(first + LINE_BYTES / 2, count); index++) {
-            uint32_t row = postings[index];
-            if (is_xor) words[row >> 5] ^= UINT32_C(1) << (row & 31);
-            else words[row >> 5] |= UINT32_C(1) << (row & 31);
+    size_t first = 0;
+    while (first + POSTING_GROUP_LENGTH <= count) {
+        /* Loading a group of postings before its first store is a fifth faster. */
+        uint32_t rows[POSTING_GROUP_LENGTH];
+        prefetch(postings + first, 16 * LINE_BYTES);
+        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++) {
+            rows[index] = postings[first++];
+            __asm__("" : "+r"(rows[index]));
         }
+        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++)
+            apply_row(output, rows[index], is_xor);
     }
+    for (; first < count; first++) apply_row(output, postings[first], is_xor);
 }
 
 /* Short lists are first concatenated by fixed-size copies: a loop per list would mispredict. */
