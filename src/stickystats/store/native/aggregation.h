@@ -30,10 +30,9 @@ INLINE void add_measure(const Aggregation *aggregation, size_t cell, uint64_t va
 }
 
 /* Returns the sum of the stored values of the rows of `mask` in [start, stop). */
-static uint64_t sum_planes(const Block *block, const Axis *axis, const uint64_t *mask, size_t start,
-                           size_t stop) {
+INLINE uint64_t sum_lines(const Block *block, const Axis *axis, size_t plane_count,
+                          const uint64_t *mask, size_t start, size_t stop) {
     Vector total = {0};
-    size_t plane_count = axis->plane_count;
     for (size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS; word * 64 < stop;
          word += VECTOR_WORDS) {
         Vector rows = VECTOR_AT(mask + word), sum = {0};
@@ -41,11 +40,17 @@ static uint64_t sum_planes(const Block *block, const Axis *axis, const uint64_t 
         if ((word + VECTOR_WORDS) * 64 > stop) rows &= get_rows_below(word, stop);
         if (!has_any_bit(rows)) continue;
         const uint64_t *bits = get_planes(block, axis, word / LINE_WORDS) + word % LINE_WORDS;
-        for (size_t plane = plane_count; plane--;)
-            sum += sum + count_lane_bits(rows & VECTOR_AT(bits + plane * LINE_WORDS));
+#pragma GCC unroll 16
+        for (size_t plane = 0; plane < plane_count; plane++)
+            sum += count_lane_bits(rows & VECTOR_AT(bits + plane * LINE_WORDS)) << plane;
         total += sum;
     }
     return sum_lanes(total);
+}
+
+static uint64_t sum_planes(const Block *block, const Axis *axis, const uint64_t *mask, size_t start,
+                           size_t stop) {
+    SPECIALIZE_PLANES(axis->plane_count, return sum_lines(block, axis, planes, mask, start, stop))
 }
 
 /* Adds rows that share their cell on every plane axis, and their side of the measure's clamp. */
@@ -74,6 +79,18 @@ static void reduce_runs(const Reduction *reduction, const uint64_t *mask, size_t
     }
 }
 
+/* Counts on the last axis of a block with one run, without writing a bitmap per interval. */
+static void count_intervals(const Reduction *reduction, const Axis *axis, const uint64_t *mask,
+                            size_t cell, uint64_t *scratch) {
+    compare_planes(reduction->block, axis, mask, scratch, COMPARE_COUNT);
+    uint64_t above_count = 0;
+    for (size_t interval = axis->interval_count; interval--;) {
+        uint64_t count = sum_lanes(VECTOR_AT(scratch + interval * VECTOR_WORDS));
+        *get_cell_values(reduction->aggregation, cell + axis->cells[interval]) += count - above_count;
+        above_count = count;
+    }
+}
+
 static void split_axes(const Reduction *reduction, size_t axis_index, const uint64_t *mask,
                        size_t cell, uint32_t clamp_side, uint64_t *scratch) {
     if (axis_index >= MIN(reduction->aggregation->axis_count, MAX_AXES)) {
@@ -81,7 +98,12 @@ static void split_axes(const Reduction *reduction, size_t axis_index, const uint
         return;
     }
     const Axis *axis = &reduction->aggregation->axes[axis_index];
-    compare_planes(reduction->block, axis, mask, scratch, false);
+    if (axis_index + 1 == reduction->aggregation->axis_count && reduction->run_count == 1 &&
+        reduction->aggregation->measure_source == MEASURE_NONE) {
+        count_intervals(reduction, axis, mask, cell + reduction->block->program->runs->cell, scratch);
+        return;
+    }
+    compare_planes(reduction->block, axis, mask, scratch, COMPARE_SPLIT);
     for (size_t interval = 0; interval < axis->interval_count; interval++)
         if (axis->cells[interval] != NO_CELL)
             split_axes(reduction, axis_index + 1, scratch + interval * BLOCK_WORDS,
@@ -96,7 +118,7 @@ static void aggregate_bitmaps(const Reduction *reduction, const uint64_t *mask, 
         return;
     }
     const Axis *measure = &reduction->aggregation->measure;
-    compare_planes(reduction->block, measure, mask, scratch, false);
+    compare_planes(reduction->block, measure, mask, scratch, COMPARE_SPLIT);
     for (size_t interval = 0; interval < measure->interval_count; interval++)
         if (measure->cells[interval] != NO_CELL)
             split_axes(reduction, 0, scratch + interval * BLOCK_WORDS, cell,

@@ -89,9 +89,15 @@ static size_t list_runs(const Block *block, const Grouping *grouping, const uint
     return count;
 }
 
+typedef enum {
+    COMPARE_SELECT, /* The intervals alternate with NO_CELL; write the rows that have a cell. */
+    COMPARE_SPLIT,  /* Write one register per interval. */
+    COMPARE_COUNT,  /* Write one vector per interval, whose lanes sum to the rows from its start. */
+} CompareMode;
+
 INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_count,
                           const uint64_t *mask, const LineList *list, uint64_t *restrict output,
-                          bool is_selection) {
+                          CompareMode mode) {
     const uint64_t *planes = get_planes(block, axis, 0), *thresholds = axis->thresholds;
     size_t interval_count = axis->interval_count;
     size_t distance = (PREFETCH_LINES + plane_count - 1) / plane_count;
@@ -102,6 +108,7 @@ INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_cou
         FOR_EACH_VECTOR(word, line, 1) {
             const uint64_t *bits = planes + line * (plane_count - 1) * LINE_WORDS + word;
             Vector rows = VECTOR_AT(mask + word), previous = rows, selected = rows & includes_zero;
+            if (mode == COMPARE_COUNT) VECTOR_AT(output) += count_lane_bits(rows);
             for (size_t interval = 1; interval < interval_count; interval++) {
                 /* From the lowest plane up: at least the start in the planes so far. */
                 Vector at_least = ~(Vector){0};
@@ -110,36 +117,56 @@ INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_cou
                     at_least = get_majority(at_least, VECTOR_AT(bits + plane * LINE_WORDS),
                                             thresholds[interval * plane_count + plane]);
                 at_least &= rows;
-                if (is_selection) selected ^= at_least;
+                if (mode == COMPARE_SELECT) selected ^= at_least;
+                else if (mode == COMPARE_COUNT)
+                    VECTOR_AT(output + interval * VECTOR_WORDS) += count_lane_bits(at_least);
                 else VECTOR_AT(output + (interval - 1) * BLOCK_WORDS + word) = previous ^ at_least;
                 previous = at_least;
             }
-            if (is_selection) VECTOR_AT(output + word) = selected;
-            else VECTOR_AT(output + (interval_count - 1) * BLOCK_WORDS + word) = previous;
+            if (mode == COMPARE_SELECT) VECTOR_AT(output + word) = selected;
+            if (mode == COMPARE_SPLIT)
+                VECTOR_AT(output + (interval_count - 1) * BLOCK_WORDS + word) = previous;
         }
     }
 }
 
-/* Splits `mask` into one register per interval. For a selection, whose intervals alternate with
- * NO_CELL, writes one register with the selected rows instead. */
+/* Expands `statement` with a constant `planes` for the usual plane counts, so that loops over the
+ * planes are unrolled and the planes stay in registers. */
+#define PLANES_CASE(count, statement)  \
+    case count: {                      \
+        const size_t planes = count;   \
+        statement;                     \
+        break;                         \
+    }
+#define PLANES_CASES(first, statement)                                   \
+    PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)      \
+    PLANES_CASE(first + 2, statement) PLANES_CASE(first + 3, statement)
+#define SPECIALIZE_PLANES(plane_count, statement)                   \
+    switch (plane_count) {                                          \
+        PLANES_CASES(1, statement) PLANES_CASES(5, statement)       \
+        PLANES_CASES(9, statement) PLANES_CASES(13, statement)      \
+    default: {                                                      \
+        const size_t planes = plane_count;                          \
+        statement;                                                  \
+    }                                                               \
+    }
+
+/* Compares the rows of `mask` with the start of each interval. */
 static void compare_planes(const Block *block, const Axis *axis, const uint64_t *mask,
-                           uint64_t *output, bool is_selection) {
+                           uint64_t *output, CompareMode mode) {
     LineList list;
     list_lines(block, mask, &list);
-    if (list.count < block->line_count)
-        memset(output, 0, BLOCK_BYTES * (is_selection ? 1 : axis->interval_count));
-    /* With a constant plane count, the planes stay in registers across the intervals. */
-    switch (axis->plane_count) {
-#define CASE(count)                                                                  \
-    case count:                                                                      \
-        if (is_selection) compare_lines(block, axis, count, mask, &list, output, true); \
-        else compare_lines(block, axis, count, mask, &list, output, false);          \
-        return;
-        CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8)
-        CASE(9) CASE(10) CASE(11) CASE(12) CASE(13) CASE(14) CASE(15) CASE(16)
-#undef CASE
-    }
-    compare_lines(block, axis, axis->plane_count, mask, &list, output, is_selection);
+    if (mode == COMPARE_COUNT) memset(output, 0, VECTOR_BYTES * axis->interval_count);
+    else if (list.count < block->line_count)
+        memset(output, 0, BLOCK_BYTES * (mode == COMPARE_SELECT ? 1 : axis->interval_count));
+#define COMPARE(constant_mode)                  \
+    if (mode == constant_mode)                  \
+    SPECIALIZE_PLANES(axis->plane_count,        \
+                      compare_lines(block, axis, planes, mask, &list, output, constant_mode))
+    COMPARE(COMPARE_SELECT)
+    COMPARE(COMPARE_SPLIT)
+    COMPARE(COMPARE_COUNT)
+#undef COMPARE
 }
 
 /* The stored values of a chunk's selected rows, as one array per byte of the value. */
