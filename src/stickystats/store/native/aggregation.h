@@ -2,6 +2,9 @@
  * splitting the bitmap into one bitmap per cell and counting bits, or decoding the rows.
  * Sums are unsigned and may wrap on the way; every final value fits an int64. */
 
+#define TALLY_COPIES 4
+#define TALLY_VALUES 2048
+
 typedef struct {
     const Block *block;
     const Aggregation *aggregation;
@@ -143,6 +146,38 @@ static void count_table_rows(const Aggregation *aggregation, const Values *value
     }
 }
 
+/* Row counts by stored value, for a run that is long enough to pay for adding them to the cells.
+ * Consecutive rows use different copies, so that equal values do not wait for each other. */
+typedef struct {
+    uint16_t counts[TALLY_COPIES][TALLY_VALUES + 24]; /* Padded against 4 KiB aliasing. */
+} Tally;
+
+static void tally_values(Tally *restrict tally, const Values *values, size_t plane_count,
+                         size_t start, size_t stop) {
+    uint16_t wide[CHUNK_ROWS];
+    size_t count = stop - start, row = 0;
+    const uint8_t *low = values->bytes[0] + start, *high = values->bytes[1] + start;
+    for (size_t index = 0; index < count; index++)
+        wide[index] = (uint16_t)(plane_count > 8 ? low[index] | high[index] << 8 : low[index]);
+#pragma GCC unroll 2
+    for (; row + TALLY_COPIES <= count; row += TALLY_COPIES) {
+        uint64_t group;
+        memcpy(&group, wide + row, sizeof group);
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++)
+            tally->counts[copy][(uint16_t)(group >> 16 * copy)]++;
+    }
+    for (; row < count; row++) tally->counts[0][wide[row]]++;
+}
+
+static void flush_tally(const Aggregation *aggregation, const Tally *tally, size_t cell) {
+    const Axis *axis = aggregation->axes;
+    for (size_t value = 0; value < (size_t)1 << axis->plane_count; value++) {
+        uint64_t count = 0;
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++) count += tally->counts[copy][value];
+        if (count) aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
+    }
+}
+
 static void aggregate_rows(const Reduction *reduction, const uint64_t *mask, const LineList *list,
                            size_t first_cell) {
     const Block *block = reduction->block;
@@ -153,8 +188,11 @@ static void aggregate_rows(const Reduction *reduction, const uint64_t *mask, con
     Values values;
     uint32_t cells[CHUNK_ROWS];
     uint64_t measures[CHUNK_ROWS];
-    const Run *run = block->program->runs;
-    size_t run_row_count = count_rows(mask, 0, run->stop); /* Selected, and not yet added. */
+    Tally tally;
+    size_t plane_count = aggregation->axes[0].plane_count, value_count = (size_t)1 << plane_count;
+    bool is_tallied = false;
+    const Run *run = NULL;
+    size_t run_row_count = 0; /* Selected, and not yet added. */
     for (size_t first = 0; first < list->count; first += CHUNK_LINES) {
         size_t count = 0;
         if (!is_fused) memset(cells, 0, sizeof cells);
@@ -167,11 +205,22 @@ static void aggregate_rows(const Reduction *reduction, const uint64_t *mask, con
             widen_values(&values, aggregation->measure.plane_count, count, measures);
         }
         for (size_t start = 0, stop; start < count; start = stop) {
-            for (; run_row_count == 0; run++) run_row_count = count_rows(mask, run->stop, run[1].stop);
+            while (run_row_count == 0) {
+                size_t run_start = run ? run->stop : 0;
+                run = run ? run + 1 : block->program->runs;
+                run_row_count = count_rows(mask, run_start, run->stop);
+                is_tallied = is_fused && value_count <= TALLY_VALUES && run->cell < NO_CELL &&
+                             run_row_count >= 6 * value_count;
+                for (size_t copy = 0; is_tallied && copy < TALLY_COPIES; copy++)
+                    memset(tally.counts[copy], 0, value_count * sizeof **tally.counts);
+            }
             stop = MIN(start + run_row_count, count);
             run_row_count -= stop - start;
             size_t cell = first_cell + run->cell;
-            if (is_fused) {
+            if (is_tallied) {
+                tally_values(&tally, &values, plane_count, start, stop);
+                if (run_row_count == 0) flush_tally(aggregation, &tally, cell);
+            } else if (is_fused) {
                 count_table_rows(aggregation, &values, start, stop, cell);
             } else if (source == MEASURE_NONE) {
                 for (size_t row = start; row < stop; row++)
