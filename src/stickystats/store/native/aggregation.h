@@ -252,7 +252,11 @@ static bool is_splitting_cheaper(const Reduction *reduction, size_t line_count, 
         decode_cycles += line_count * (axis->plane_count * 6 + 16);
         row_cycles += axis->table ? 1 : 4;
     }
-    split_cycles += bitmap_count * (2 * BLOCK_LINES + 25 * reduction->run_count);
+    if (reduction->run_count > 1 || aggregation->measure_source != MEASURE_NONE)
+        split_cycles += bitmap_count * (8 * BLOCK_LINES + 40 * reduction->run_count);
+    else if (aggregation->axis_count > 1)
+        split_cycles += bitmap_count / aggregation->axes[aggregation->axis_count - 1].interval_count *
+                        (8 * BLOCK_LINES);
     return split_cycles * vectors_per_line <=
            decode_cycles * vectors_per_line + row_cycles * row_count;
 }

@@ -24,7 +24,7 @@ typedef struct {
 
 /* The address may lie outside the mapping. */
 INLINE void prefetch(const void *base, size_t offset_bytes) {
-    __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes), 0, 2);
+    __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes));
 }
 
 static void list_lines(const Block *block, const uint64_t *mask, LineList *list) {
