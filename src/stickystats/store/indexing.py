@@ -16,9 +16,11 @@ from stickystats.store.output import Array, StoreOutput, pack_bitmap
 POSTING_BITS = 16
 MAX_DIRECTORY_BITS = 15
 # Applying a posting takes about as long as reading this many rows of a bitmap from memory.
-ROWS_PER_POSTING = 48
+ROWS_PER_POSTING = 90
 # What a codes column's bitmaps may add to its size, net of the postings that they replace.
 CODE_BITMAP_BITS_PER_ROW = 12
+# Cohorts name codes and small families far more often than whole chapters of a vocabulary.
+FAMILY_CODE_COUNT = 32
 BIN_COUNT = 16
 
 
@@ -74,15 +76,22 @@ def _list_prefix_nodes(codes: list[str], counts: Array, min_count: float) -> lis
 
 
 def _select_bitmap_nodes(
-    nodes: list[_PrefixNode], row_count: int, max_cost: float
+    nodes: list[_PrefixNode], row_count: int, min_gain: float
 ) -> list[_PrefixNode]:
-    """From the leaves up, select each node that would cost more than `max_cost` bitmap reads."""
+    """From the leaves up, select each node whose bitmap saves `min_gain` bitmap reads per bit.
+
+    The gain of a prefix with more than FAMILY_CODE_COUNT codes is discounted.
+    """
     bitmap_cost = row_count / ROWS_PER_POSTING
     savings = [0.0] * (len(nodes) + 1)  # The last entry is the root's parent.
     selected = []
     for index, node in reversed(list(enumerate(nodes))):
-        is_smaller = node.stop - node.start == 1 and node.posting_count * POSTING_BITS >= row_count
-        if is_smaller or node.posting_count - savings[index] > max_cost * bitmap_cost:
+        code_count = node.stop - node.start
+        if code_count == 1:
+            weight = 1 - node.posting_count * POSTING_BITS / row_count  # It replaces its postings.
+        else:
+            weight = max(1, code_count / FAMILY_CODE_COUNT) ** 0.5
+        if (node.posting_count - savings[index]) / bitmap_cost - 1 > min_gain * weight:
             selected.append(node)
             savings[index] = node.posting_count - bitmap_cost
         savings[node.parent_index] += savings[index]
@@ -90,18 +99,18 @@ def _select_bitmap_nodes(
 
 
 def plan_code_index(codes: list[str], counts: Array, row_count: int) -> IndexPlan:
-    """Minimize the cost of the most expensive code or prefix, within CODE_BITMAP_BITS_PER_ROW."""
+    """Give bitmaps to the codes and prefixes that gain most, within CODE_BITMAP_BITS_PER_ROW."""
     nodes = _list_prefix_nodes(codes, counts, row_count / ROWS_PER_POSTING)
-    max_cost = 1.25
+    min_gain = 0.25
     while True:
-        selected = _select_bitmap_nodes(nodes, row_count, max_cost)
+        selected = _select_bitmap_nodes(nodes, row_count, min_gain)
         dense_ids = [node.start for node in selected if node.stop - node.start == 1]
         added_bits = len(selected) * row_count - int(counts[dense_ids].sum()) * POSTING_BITS
         if added_bits <= CODE_BITMAP_BITS_PER_ROW * row_count:
             posting_counts = counts.copy()
             posting_counts[dense_ids] = 0
             return IndexPlan([(node.start, node.stop) for node in selected], posting_counts)
-        max_cost *= 1.1
+        min_gain *= 1.05
 
 
 def plan_range_index(counts: Array) -> tuple[IndexPlan, list[int], list[int]]:

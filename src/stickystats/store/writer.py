@@ -28,7 +28,7 @@ from stickystats.store.table import NormalizedTable, Run
 
 # A bound costs about two bitmap reads with a range index, and one per plane without. The widest
 # columns get one first, while their indexes fit this budget.
-RANGE_INDEX_BYTES_PER_ROW = 5.5
+RANGE_INDEX_BYTES_PER_ROW = 4.75
 MIN_INDEXED_PLANES = 5
 MAX_INDEXED_PLANES = 20
 

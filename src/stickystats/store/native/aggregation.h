@@ -237,20 +237,20 @@ static void aggregate_rows(const Reduction *reduction, const uint64_t *mask, con
 /* Compares estimates of the two methods in cycles. */
 static bool is_splitting_cheaper(const Reduction *reduction, size_t line_count, size_t row_count) {
     const Aggregation *aggregation = reduction->aggregation;
-    size_t bitmap_count = 1, split_cycles = 0, decode_cycles = 0, row_cycles = 1;
+    size_t bitmap_count = 1, split_cycles = 0, decode_cycles = 0, row_cycles = 0;
     size_t vectors_per_line = LINE_BYTES / VECTOR_BYTES;
     if (aggregation->measure_source == MEASURE_PLANES) {
         bitmap_count = aggregation->measure.interval_count;
         split_cycles = line_count * aggregation->measure.plane_count * bitmap_count;
         decode_cycles = line_count * aggregation->measure.plane_count * 6;
-        row_cycles += 4;
+        row_cycles += 5;
     }
     for (size_t index = 0; index < aggregation->axis_count; index++) {
         const Axis *axis = &aggregation->axes[index];
         bitmap_count *= axis->interval_count;
         split_cycles += bitmap_count * line_count * (axis->plane_count / 2 + 2);
         decode_cycles += line_count * (axis->plane_count * 6 + 16);
-        row_cycles += axis->table ? 1 : 4;
+        row_cycles += !axis->table ? 5 : aggregation->axis_count == 1 ? 1 : 2;
     }
     if (reduction->run_count > 1 || aggregation->measure_source != MEASURE_NONE)
         split_cycles += bitmap_count * (8 * BLOCK_LINES + 40 * reduction->run_count);
