@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 # An editable install compiles the C extensions, so a change to one of these repeats it.
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 
-.PHONY: install demo test lint format wheel clean
+.PHONY: install demo test sanitize lint format wheel clean
 
 install: $(VENV)/.installed
 
@@ -43,3 +43,13 @@ $(VENV)/.installed-dev: $(BUILD_INPUTS) | $(BIN)/pip
 	@echo "Installing stickystats and its development tools into $(VENV)"
 	@$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
 	@touch $@ $(VENV)/.installed
+
+# Runs the scan's tests with AddressSanitizer and UndefinedBehaviorSanitizer (needs GCC's runtimes).
+SANITIZE := -fsanitize=address,undefined -fno-sanitize-recover=all
+sanitize: $(VENV)/.installed-dev
+	rm -rf build/sanitize
+	CC=gcc CFLAGS="-g $(SANITIZE)" $(BIN)/python setup.py --quiet build --build-base build/sanitize \
+		--build-lib build/sanitize/lib
+	PYTHONPATH=build/sanitize/lib PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
+		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
+		$(BIN)/pytest tests/store/test_scan.py tests/store/test_snapshot.py $(ARGS)

@@ -29,6 +29,7 @@ from stickystats.store.ingest import build_store
 from tests.support.oracle import Oracle
 
 EVICTION_BYTES = 96 << 20
+TYPICAL_SITE_INDEX = 4  # With seed 1, its 8.4 codes per row are the mean of 40 sites.
 FLAG_COUNT = 40
 PROCEDURE_COUNT = 300_000
 # Unlike the patients: a wide first column, a 40-bit column, many columns and a huge vocabulary.
@@ -111,7 +112,7 @@ def prepare_store(
         if dataset == "claims":
             write_claims(source, row_count)
         else:
-            write_site(source, 3, row_count, seed=1)
+            write_site(source, TYPICAL_SITE_INDEX, row_count, seed=1)
     if not store_directory.exists():
         started_s, started_cpu_s = time.perf_counter(), time.process_time()
         build_store(parse_schema(schema_text), [source], directory / "built")

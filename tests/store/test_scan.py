@@ -29,11 +29,14 @@ ROW_COUNTS = [LINE_ROWS, LINE_ROWS + 1, 5000, BLOCK_ROWS - 1, BLOCK_ROWS, 2 * BL
 EXAMPLE_COUNT = int(os.environ.get("STICKYSTATS_SCAN_EXAMPLES", "60"))
 ENCODINGS = {
     "default": [],
-    "planes": [(clustering, "MAX_CLUSTER_VALUES", 0), (writer, "RANGE_INDEX_BYTES_PER_ROW", 0)],
+    "planes": [
+        (clustering, "MAX_CLUSTER_VALUES", 0),
+        (writer, "RANGE_INDEX_STORE_BYTES_PER_ROW", 0),
+    ],
     "segments": [(clustering, "MIN_ROWS_PER_SEGMENT", 1), (indexing, "ROWS_PER_POSTING", 2)],
     "postings": [
         (clustering, "MAX_CLUSTER_VALUES", 0),
-        (writer, "RANGE_INDEX_BYTES_PER_ROW", 10**6),
+        (writer, "RANGE_INDEX_STORE_BYTES_PER_ROW", 10**6),
         (writer, "MIN_INDEXED_PLANES", 1),
         (indexing, "BIN_COUNT", 3),
         (indexing, "MAX_DIRECTORY_BITS", 3),

@@ -8,8 +8,8 @@ from stickystats.store.layout import ScalarColumn, SegmentTable
 from stickystats.store.output import Array, StoreOutput
 
 MAX_CLUSTER_VALUES = 256
-# A scan spends about as long on a segment as on this many rows of one bit plane.
-MIN_ROWS_PER_SEGMENT = 1024
+# Each segment costs a scan a branch, and about one line of the sort column's planes per bound.
+MIN_ROWS_PER_SEGMENT = 4096
 MAX_SEGMENTS = 1 << 16
 
 
@@ -43,6 +43,24 @@ def sort_keys(output: StoreOutput, run_keys: list[Array], radixes: list[int]) ->
         )
         cursors += counts
     return totals
+
+
+def sort_segments(output: StoreOutput, key_counts: Array, values: Array) -> Array:
+    """Return each row's position after each segment of each block is sorted by `values`.
+
+    Directions alternate, so that a line across two segments still has a narrow range of values.
+    """
+    segment_ends = np.cumsum(key_counts[key_counts > 0])
+    positions = output.create_temporary_array(output.row_count, np.uint32)
+
+    def sort_block(block: slice) -> None:
+        rows = np.arange(block.start, block.stop)
+        segments = segment_ends.searchsorted(rows, "right")
+        keys = np.where(segments & 1, ~values[block], values[block])
+        positions[block][np.lexsort([keys, segments.astype(np.uint16)])] = rows
+
+    output.process_items(sort_block, output.blocks)
+    return positions
 
 
 def write_segment_tables(

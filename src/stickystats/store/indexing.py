@@ -17,8 +17,6 @@ POSTING_BITS = 16
 MAX_DIRECTORY_BITS = 15
 # Applying a posting takes about as long as reading this many rows of a bitmap from memory.
 ROWS_PER_POSTING = 90
-# What a codes column's bitmaps may add to its size, net of the postings that they replace.
-CODE_BITMAP_BITS_PER_ROW = 12
 # Cohorts name codes and small families far more often than whole chapters of a vocabulary.
 FAMILY_CODE_COUNT = 32
 BIN_COUNT = 16
@@ -98,15 +96,20 @@ def _select_bitmap_nodes(
     return selected[::-1]
 
 
-def plan_code_index(codes: list[str], counts: Array, row_count: int) -> IndexPlan:
-    """Give bitmaps to the codes and prefixes that gain most, within CODE_BITMAP_BITS_PER_ROW."""
+def plan_code_index(
+    codes: list[str], counts: Array, row_count: int, budget_bytes: int
+) -> IndexPlan:
+    """Give bitmaps to the codes and prefixes that gain most.
+
+    `budget_bytes` limits the size of the bitmaps, net of the postings that they replace.
+    """
     nodes = _list_prefix_nodes(codes, counts, row_count / ROWS_PER_POSTING)
     min_gain = 0.25
     while True:
         selected = _select_bitmap_nodes(nodes, row_count, min_gain)
         dense_ids = [node.start for node in selected if node.stop - node.start == 1]
         added_bits = len(selected) * row_count - int(counts[dense_ids].sum()) * POSTING_BITS
-        if added_bits <= CODE_BITMAP_BITS_PER_ROW * row_count:
+        if added_bits <= 8 * budget_bytes:
             posting_counts = counts.copy()
             posting_counts[dense_ids] = 0
             return IndexPlan([(node.start, node.stop) for node in selected], posting_counts)

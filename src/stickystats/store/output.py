@@ -27,15 +27,15 @@ class StoreOutput:
             for start in range(0, row_count, BLOCK_ROWS)
         ]
         self.bitmap_size_bytes = get_bitmap_size_bytes(row_count)
+        self.size_bytes = 0  # Reserved so far.
         self._file = file
-        self._size_bytes = 0
         self._work_directory = work_directory
         self._options = options
 
     def reserve_bytes(self, size_bytes: int) -> int:
         """Return the aligned offset of `size_bytes` more bytes of the file."""
-        offset = self._size_bytes
-        self._size_bytes += size_bytes + -size_bytes % ALIGNMENT_BYTES
+        offset = self.size_bytes
+        self.size_bytes += size_bytes + -size_bytes % ALIGNMENT_BYTES
         return offset
 
     def write_array(self, offset: int, array: Array) -> None:
@@ -65,6 +65,10 @@ class StoreOutput:
         if len(self.blocks) <= 1:
             return map(function, items)
         return map_in_order(function, items, self._options.threads)
+
+    def process_items(self, function: Callable[[Item], None], items: Iterable[Item]) -> None:
+        for _ in self.map_items(function, items):
+            pass
 
 
 def get_bitmap_size_bytes(row_count: int) -> int:

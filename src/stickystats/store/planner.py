@@ -123,23 +123,32 @@ class _Planner:
     def _encode_axis(self, steps: _Steps, level: int = 0) -> Operand:
         column, starts, cells, stride = steps
         if column.cluster_level is None:
-            return column.planes_offset, column.plane_count, starts, cells, stride
+            return (
+                column.planes_offset,
+                column.plane_count,
+                column.zones_offset,
+                starts,
+                cells,
+                stride,
+            )
         offset = self._layout.segment_tables[level].value_offsets[column.cluster_level]
-        return offset, 8, starts, cells, stride
+        return offset, 8, 0, starts, cells, stride
 
     def _encode_grouping(self, axes: Iterable[_Steps], level: int) -> Operand:
         encoded_axes = tuple([self._encode_axis(steps, level) for steps in axes])
         return *self._layout.segment_tables[level][:3], encoded_axes
 
     def _get_cost_rank(self, predicate: Predicate) -> int:
-        """Order conjuncts: cluster columns empty whole blocks, and codes are often selective."""
+        """Order conjuncts: sorted columns empty whole blocks or lines, and codes are selective."""
         if isinstance(predicate, HasCode):
-            return 3 if predicate.negated else 1
+            return 4 if predicate.negated else 2
         if isinstance(predicate, RangeSet | CategorySet):
             column = self._layout.scalar_columns[predicate.column]
             if column.cluster_level is not None:
                 return 0
-            return 2 if column.range_index else 3 + column.plane_count
+            if column.zones_offset:
+                return 1
+            return 3 if column.range_index else 4 + column.plane_count
         return 0 if isinstance(predicate, Constant) else 100
 
     def _select_shared(self, predicate: Predicate, mask: int) -> int:

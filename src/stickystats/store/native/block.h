@@ -27,6 +27,14 @@ INLINE void prefetch(const void *base, size_t offset_bytes) {
     __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes));
 }
 
+INLINE void end_list(LineList *list, size_t count) {
+    list->count = count;
+    /* If this block is sparse, the next is likely to be: repeat line 0 instead of guessing. */
+    size_t step = count >= BLOCK_LINES / 2;
+    for (size_t index = 0; index < PREFETCH_LINES; index++)
+        list->lines[count + index] = (uint8_t)((BLOCK_LINES + index) * step);
+}
+
 static void list_lines(const Block *block, const uint64_t *mask, LineList *list) {
     size_t count = 0;
     for (size_t line = 0; line < block->line_count; line++) {
@@ -35,11 +43,7 @@ static void list_lines(const Block *block, const uint64_t *mask, LineList *list)
         list->lines[count] = (uint8_t)line;
         count += has_any_bit(rows);
     }
-    list->count = count;
-    /* If this block is sparse, the next is likely to be: repeat line 0 instead of guessing. */
-    size_t step = count >= BLOCK_LINES / 2;
-    for (size_t index = 0; index < PREFETCH_LINES; index++)
-        list->lines[count + index] = (uint8_t)((BLOCK_LINES + index) * step);
+    end_list(list, count);
 }
 
 INLINE const uint64_t *get_planes(const Block *block, const Axis *axis, size_t line) {
@@ -130,6 +134,37 @@ INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_cou
     }
 }
 
+/* Completes the lines whose zone lies within one interval, and removes them from `list`. */
+static void compare_zones(const Block *block, const Axis *axis, const uint64_t *mask, LineList *list,
+                          uint64_t *output, CompareMode mode) {
+    const uint64_t *zones = axis->zones + 2 * block->index * BLOCK_LINES;
+    uint64_t intervals[2 * BLOCK_LINES] = {0};
+    for (size_t offset = 0; offset < sizeof intervals; offset += LINE_BYTES)
+        prefetch(zones, sizeof intervals + offset);
+    for (size_t interval = 1; interval < axis->interval_count; interval++)
+        for (size_t index = 0; index < 2 * block->line_count; index++)
+            intervals[index] += zones[index] >= axis->starts[interval];
+    size_t count = 0;
+    for (size_t index = 0; index < list->count; index++) {
+        size_t line = list->lines[index], interval = intervals[2 * line];
+        if (interval != intervals[2 * line + 1]) {
+            list->lines[count++] = (uint8_t)line;
+            prefetch_planes(get_planes(block, axis, 0), axis->plane_count, line);
+            continue;
+        }
+        uint64_t has_cell = axis->cells[interval] == NO_CELL ? 0 : UINT64_MAX;
+        FOR_EACH_VECTOR(word, line, 1) {
+            Vector rows = VECTOR_AT(mask + word);
+            if (mode == COMPARE_SELECT) VECTOR_AT(output + word) = rows & has_cell;
+            else if (mode == COMPARE_SPLIT) VECTOR_AT(output + interval * BLOCK_WORDS + word) = rows;
+            else VECTOR_AT(output + interval * VECTOR_WORDS) += count_lane_bits(rows);
+        }
+    }
+    end_list(list, count);
+    for (size_t interval = axis->interval_count - 1; mode == COMPARE_COUNT && interval; interval--)
+        VECTOR_AT(output + (interval - 1) * VECTOR_WORDS) += VECTOR_AT(output + interval * VECTOR_WORDS);
+}
+
 /* Expands `statement` with a constant `planes` for the usual plane counts, so that loops over the
  * planes are unrolled and the planes stay in registers. */
 #define PLANES_CASE(count, statement)  \
@@ -157,8 +192,9 @@ static void compare_planes(const Block *block, const Axis *axis, const uint64_t 
     LineList list;
     list_lines(block, mask, &list);
     if (mode == COMPARE_COUNT) memset(output, 0, VECTOR_BYTES * axis->interval_count);
-    else if (list.count < block->line_count)
+    else if (list.count < block->line_count || (axis->zones && mode == COMPARE_SPLIT))
         memset(output, 0, BLOCK_BYTES * (mode == COMPARE_SELECT ? 1 : axis->interval_count));
+    if (axis->zones) compare_zones(block, axis, mask, &list, output, mode);
 #define COMPARE(constant_mode)                  \
     if (mode == constant_mode)                  \
     SPECIALIZE_PLANES(axis->plane_count,        \

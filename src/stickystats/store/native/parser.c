@@ -87,16 +87,17 @@ static bool build_axis_tables(Parser *parser, Axis *axis, bool is_clustered) {
 /* `segment_count` is 0 for a column of bit planes. */
 static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Axis *axis) {
     PyObject *starts, *cells;
-    size_t offset, stride;
+    size_t offset, zones_offset, stride;
     *axis = (Axis){0};
-    UNPACK(tuple, "nnO!O!n", SIZE(offset), SIZE(axis->plane_count), TUPLE(starts), TUPLE(cells),
-           SIZE(stride));
+    UNPACK(tuple, "nnnO!O!n", SIZE(offset), SIZE(axis->plane_count), SIZE(zones_offset),
+           TUPLE(starts), TUPLE(cells), SIZE(stride));
     size_t count = axis->interval_count = get_length(starts), plane_count = axis->plane_count;
     REQUIRE(segment_count ? plane_count == 8 : 1 <= plane_count && plane_count <= MAX_PLANES);
     REQUIRE(1 <= count && count < NO_CELL && get_length(cells) == count);
     REQUIRE(1 <= stride && stride < NO_CELL);
     LOCATE(axis->data, offset,
            segment_count ? segment_count : parser->program.line_count * plane_count * LINE_BYTES);
+    if (zones_offset) LOCATE(axis->zones, zones_offset, 2 * parser->program.line_count);
     ALLOCATE(axis->starts, count);
     ALLOCATE(axis->cells, count);
     int64_t start = 0, cell, max_value = (int64_t)((UINT64_C(1) << plane_count) - 1);

@@ -36,6 +36,7 @@
 typedef struct {
     const uint8_t *data; /* Bit planes, or for a cluster column one byte per segment. */
     size_t plane_count;
+    const uint64_t *zones; /* [line][2]: the minimum and maximum value; or NULL. */
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
     uint32_t *cells;
