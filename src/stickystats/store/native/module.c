@@ -12,6 +12,7 @@ typedef struct {
 
 static Kernel kernels[3]; /* Those that this CPU supports, fastest first. */
 static size_t kernel_count;
+uint64_t compress_orders[256];
 
 /* Reading a page of a truncated file or a failing disk raises SIGBUS. That ends the scan only. */
 typedef struct {
@@ -97,7 +98,9 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static void detect_kernels(void) {
+static void initialize_kernels(void) {
+    for (unsigned mask = 1; mask < 256; mask++)
+        compress_orders[mask] = compress_orders[mask & (mask - 1)] << 8 | (unsigned)__builtin_ctz(mask);
 #ifdef __x86_64__
     bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
                     __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("popcnt");
@@ -127,7 +130,7 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_scan"
                                         .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__scan(void) {
-    if (kernel_count == 0) detect_kernels();
+    if (kernel_count == 0) initialize_kernels();
     PyObject *module = PyModule_Create(&definition);
 #define EXPORT(name) PyModule_AddIntConstant(module, #name, name)
     if (module && (EXPORT(LINE_ROWS) || EXPORT(BLOCK_ROWS) || EXPORT(SELECT_SEGMENTS) ||

@@ -174,6 +174,9 @@ static inline size_t get_split_register_count(const Aggregation *aggregation) {
     return count;
 }
 
+/* Per byte of a mask, the positions of its set bits as ascending bytes. */
+extern uint64_t compress_orders[256];
+
 /* These return false if an offset in the mapping is out of range. */
 bool resolve_patterns(Lookup *lookup);
 typedef bool RunBlocks(const Program *program, size_t first_block, size_t stop_block);

@@ -88,6 +88,28 @@ INLINE void transpose_word(const uint64_t *planes, size_t plane_count, uint64_t 
         bytes = _mm512_mask_add_epi8(bytes, planes[plane * LINE_WORDS], bytes,
                                      _mm512_set1_epi8((char)(1 << plane)));
     _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(mask, bytes));
+#elif VECTOR_BYTES == 32
+    /* Each byte of the word is copied to its 8 rows, and each row tests its own bit. */
+    const __m256i bit = _mm256_set1_epi64x((long long)UINT64_C(0x8040201008040201));
+    const uint64_t ones = UINT64_C(0x0101010101010101);
+    for (uint64_t half = 0; half < 2; half++, mask >>= 32) {
+        const Vector spread = (Vector){0, ones, 2 * ones, 3 * ones} + 4 * half * ones;
+        __m256i bytes = _mm256_setzero_si256();
+        for (size_t plane = plane_count; plane--;) {
+            __m256i word = _mm256_set1_epi64x((long long)planes[plane * LINE_WORDS]);
+            __m256i bits = _mm256_and_si256(_mm256_shuffle_epi8(word, (__m256i)spread), bit);
+            bytes = _mm256_sub_epi8(_mm256_add_epi8(bytes, bytes), _mm256_cmpeq_epi8(bits, bit));
+        }
+        Vector order;
+        for (int lane = 0; lane < 4; lane++)
+            order[lane] = compress_orders[mask >> 8 * lane & 255] + (lane & 1) * 8 * ones;
+        Vector compressed = (Vector)_mm256_shuffle_epi8(bytes, (__m256i)order);
+        for (int lane = 0; lane < 4; lane++) {
+            uint64_t rows = compressed[lane];
+            memcpy(output, &rows, sizeof rows);
+            output += __builtin_popcountll(mask >> 8 * lane & 255);
+        }
+    }
 #else
     /* Lane k collects bit k of every byte, so row 8j + k ends in byte j of lane k. */
     union {
