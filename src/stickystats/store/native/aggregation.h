@@ -53,7 +53,7 @@ INLINE uint64_t sum_lines(const Block *block, const Axis *axis, size_t plane_cou
 
 static uint64_t sum_planes(const Block *block, const Axis *axis, const uint64_t *mask, size_t start,
                            size_t stop) {
-    SPECIALIZE_PLANES(axis->plane_count, return sum_lines(block, axis, planes, mask, start, stop))
+    SPECIALIZE_PLANES(axis->plane_count, return sum_lines(block, axis, planes, mask, start, stop));
 }
 
 /* Adds rows that share their cell on every plane axis, and their side of the measure's clamp. */
@@ -89,7 +89,8 @@ static void count_intervals(const Reduction *reduction, const Axis *axis, const 
     uint64_t above_count = 0;
     for (size_t interval = axis->interval_count; interval--;) {
         uint64_t count = sum_lanes(VECTOR_AT(scratch + interval * VECTOR_WORDS));
-        *get_cell_values(reduction->aggregation, cell + axis->cells[interval]) += count - above_count;
+        *get_cell_values(reduction->aggregation, cell + axis->cells[interval]) +=
+            count - above_count;
         above_count = count;
     }
 }
@@ -103,7 +104,8 @@ static void split_axes(const Reduction *reduction, size_t axis_index, const uint
     const Axis *axis = &reduction->aggregation->axes[axis_index];
     if (axis_index + 1 == reduction->aggregation->axis_count && reduction->run_count == 1 &&
         reduction->aggregation->measure_source == MEASURE_NONE) {
-        count_intervals(reduction, axis, mask, cell + reduction->block->program->runs->cell, scratch);
+        count_intervals(reduction, axis, mask, cell + reduction->block->program->runs->cell,
+                        scratch);
         return;
     }
     compare_planes(reduction->block, axis, mask, scratch, COMPARE_SPLIT);
@@ -174,7 +176,8 @@ static void flush_tally(const Aggregation *aggregation, const Tally *tally, size
     for (size_t value = 0; value < (size_t)1 << axis->plane_count; value++) {
         uint64_t count = 0;
         for (size_t copy = 0; copy < TALLY_COPIES; copy++) count += tally->counts[copy][value];
-        if (count) aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
+        if (count)
+            aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
     }
 }
 
@@ -255,7 +258,8 @@ static bool is_splitting_cheaper(const Reduction *reduction, size_t line_count, 
     if (reduction->run_count > 1 || aggregation->measure_source != MEASURE_NONE)
         split_cycles += bitmap_count * (8 * BLOCK_LINES + 40 * reduction->run_count);
     else if (aggregation->axis_count > 1)
-        split_cycles += bitmap_count / aggregation->axes[aggregation->axis_count - 1].interval_count *
+        split_cycles += bitmap_count /
+                        aggregation->axes[aggregation->axis_count - 1].interval_count *
                         (8 * BLOCK_LINES);
     return split_cycles * vectors_per_line <=
            decode_cycles * vectors_per_line + row_cycles * row_count;

@@ -18,8 +18,8 @@ typedef struct {
     uint8_t lines[BLOCK_LINES + PREFETCH_LINES];
 } LineList;
 
-#define FOR_EACH_VECTOR(word, first_line, line_count)                                          \
-    for (size_t word = (first_line) * LINE_WORDS, stop_ = word + (line_count) * LINE_WORDS;    \
+#define FOR_EACH_VECTOR(word, first_line, line_count)                                       \
+    for (size_t word = (first_line) * LINE_WORDS, stop_ = word + (line_count) * LINE_WORDS; \
          word < stop_; word += VECTOR_WORDS)
 
 /* The address may lie outside the mapping. */
@@ -135,8 +135,8 @@ INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_cou
 }
 
 /* Completes the lines whose zone lies within one interval, and removes them from `list`. */
-static void compare_zones(const Block *block, const Axis *axis, const uint64_t *mask, LineList *list,
-                          uint64_t *output, CompareMode mode) {
+static void compare_zones(const Block *block, const Axis *axis, const uint64_t *mask,
+                          LineList *list, uint64_t *output, CompareMode mode) {
     const uint64_t *zones = axis->zones + 2 * block->index * BLOCK_LINES;
     uint64_t intervals[2 * BLOCK_LINES] = {0};
     for (size_t offset = 0; offset < sizeof intervals; offset += LINE_BYTES)
@@ -156,34 +156,28 @@ static void compare_zones(const Block *block, const Axis *axis, const uint64_t *
         FOR_EACH_VECTOR(word, line, 1) {
             Vector rows = VECTOR_AT(mask + word);
             if (mode == COMPARE_SELECT) VECTOR_AT(output + word) = rows & has_cell;
-            else if (mode == COMPARE_SPLIT) VECTOR_AT(output + interval * BLOCK_WORDS + word) = rows;
+            else if (mode == COMPARE_SPLIT)
+                VECTOR_AT(output + interval * BLOCK_WORDS + word) = rows;
             else VECTOR_AT(output + interval * VECTOR_WORDS) += count_lane_bits(rows);
         }
     }
     end_list(list, count);
     for (size_t interval = axis->interval_count - 1; mode == COMPARE_COUNT && interval; interval--)
-        VECTOR_AT(output + (interval - 1) * VECTOR_WORDS) += VECTOR_AT(output + interval * VECTOR_WORDS);
+        VECTOR_AT(output + (interval - 1) * VECTOR_WORDS) +=
+            VECTOR_AT(output + interval * VECTOR_WORDS);
 }
 
 /* Expands `statement` with a constant `planes` for the usual plane counts, so that loops over the
  * planes are unrolled and the planes stay in registers. */
-#define PLANES_CASE(count, statement)  \
-    case count: {                      \
-        const size_t planes = count;   \
-        statement;                     \
-        break;                         \
-    }
-#define PLANES_CASES(first, statement)                                   \
-    PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)      \
+#define PLANES_CASE(count, statement) case count: { const size_t planes = count; statement; break; }
+#define PLANES_CASES(first, statement)                                  \
+    PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)     \
     PLANES_CASE(first + 2, statement) PLANES_CASE(first + 3, statement)
-#define SPECIALIZE_PLANES(plane_count, statement)                   \
-    switch (plane_count) {                                          \
-        PLANES_CASES(1, statement) PLANES_CASES(5, statement)       \
-        PLANES_CASES(9, statement) PLANES_CASES(13, statement)      \
-    default: {                                                      \
-        const size_t planes = plane_count;                          \
-        statement;                                                  \
-    }                                                               \
+#define SPECIALIZE_PLANES(plane_count, statement)                  \
+    switch (plane_count) {                                         \
+        PLANES_CASES(1, statement) PLANES_CASES(5, statement)      \
+        PLANES_CASES(9, statement) PLANES_CASES(13, statement)     \
+        default: { const size_t planes = plane_count; statement; } \
     }
 
 /* Compares the rows of `mask` with the start of each interval. */
@@ -195,14 +189,16 @@ static void compare_planes(const Block *block, const Axis *axis, const uint64_t 
     else if (list.count < block->line_count || (axis->zones && mode == COMPARE_SPLIT))
         memset(output, 0, BLOCK_BYTES * (mode == COMPARE_SELECT ? 1 : axis->interval_count));
     if (axis->zones) compare_zones(block, axis, mask, &list, output, mode);
-#define COMPARE(constant_mode)                  \
-    if (mode == constant_mode)                  \
-    SPECIALIZE_PLANES(axis->plane_count,        \
-                      compare_lines(block, axis, planes, mask, &list, output, constant_mode))
-    COMPARE(COMPARE_SELECT)
-    COMPARE(COMPARE_SPLIT)
-    COMPARE(COMPARE_COUNT)
-#undef COMPARE
+    if (mode == COMPARE_SELECT) {
+        SPECIALIZE_PLANES(axis->plane_count,
+                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_SELECT));
+    } else if (mode == COMPARE_SPLIT) {
+        SPECIALIZE_PLANES(axis->plane_count,
+                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_SPLIT));
+    } else {
+        SPECIALIZE_PLANES(axis->plane_count,
+                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_COUNT));
+    }
 }
 
 /* The stored values of a chunk's selected rows, as one array per byte of the value. */
@@ -220,7 +216,8 @@ INLINE size_t transpose_line(const uint64_t *planes, size_t plane_count, const u
     return count;
 }
 
-/* Decodes the rows of `mask` in the chunk that starts at list->lines[first]; returns their count. */
+/* Decodes the rows of `mask` in the chunk that starts at list->lines[first]; returns their count.
+ */
 static size_t decode_chunk(const Block *block, const Axis *axis, const uint64_t *mask,
                            const LineList *list, size_t first, Values *values) {
     size_t count = 0, plane_count = axis->plane_count;
@@ -228,16 +225,11 @@ static size_t decode_chunk(const Block *block, const Axis *axis, const uint64_t 
         size_t line = list->lines[index], line_row_count = 0;
         prefetch_planes(get_planes(block, axis, 0), plane_count, list->lines[index + CHUNK_LINES]);
         for (size_t plane = 0; plane < plane_count; plane += 8) {
-            const uint64_t *planes = get_planes(block, axis, line) + plane * LINE_WORDS;
+            const uint64_t *rows = mask + line * LINE_WORDS;
+            const uint64_t *bits = get_planes(block, axis, line) + plane * LINE_WORDS;
             uint8_t *output = values->bytes[plane / 8] + count;
-            switch (MIN(plane_count - plane, 8)) {
-#define CASE(planes_in_byte)                                                                    \
-    case planes_in_byte:                                                                        \
-        line_row_count = transpose_line(planes, planes_in_byte, mask + line * LINE_WORDS, output); \
-        break;
-                CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8)
-#undef CASE
-            }
+            SPECIALIZE_PLANES(MIN(plane_count - plane, 8),
+                              line_row_count = transpose_line(bits, planes, rows, output));
         }
         count += line_row_count;
     }

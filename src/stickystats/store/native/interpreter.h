@@ -51,16 +51,17 @@ static bool run_instruction(const Block *block, const Instruction *instruction,
     return true;
 }
 
-bool RUN_BLOCKS(const Program *program, size_t first_block, size_t stop_block) {
+bool RUN_BLOCKS(const Program *program) {
     program->bitmaps[0] = program->registers;
-    for (size_t block_index = first_block; block_index < stop_block; block_index++) {
+    for (size_t block_index = 0; block_index < program->block_count; block_index++) {
         size_t row_count = MIN(program->row_count - block_index * BLOCK_ROWS, BLOCK_ROWS);
         Block block = {program, block_index, row_count, (row_count + LINE_ROWS - 1) / LINE_ROWS};
-        if (block_index == first_block || row_count < BLOCK_ROWS)
+        if (block_index == 0 || row_count < BLOCK_ROWS)
             FOR_EACH_VECTOR(word, 0, BLOCK_LINES)
                 VECTOR_AT(program->registers + word) = get_rows_below(word, row_count);
         for (size_t index = 0; index < program->instruction_count; index++)
-            if (!run_instruction(&block, &program->instructions[index], &program->bitmaps[index + 1]))
+            if (!run_instruction(&block, &program->instructions[index],
+                                 &program->bitmaps[index + 1]))
                 return false;
     }
     return true;

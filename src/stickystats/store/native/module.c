@@ -37,7 +37,8 @@ static void handle_bus_error(int signal_number, siginfo_t *information, void *co
 static PyObject *install_fault_handler(PyObject *module, PyObject *unused) {
     (void)module, (void)unused;
     /* SA_NODEFER leaves the signal unblocked after the jump, which restores no signal mask. */
-    struct sigaction action = {.sa_sigaction = handle_bus_error, .sa_flags = SA_SIGINFO | SA_NODEFER};
+    struct sigaction action = {.sa_sigaction = handle_bus_error,
+                               .sa_flags = SA_SIGINFO | SA_NODEFER};
     struct sigaction replaced_action;
     sigemptyset(&action.sa_mask);
     if (sigaction(SIGBUS, &action, &replaced_action)) return PyErr_SetFromErrno(PyExc_OSError);
@@ -51,7 +52,7 @@ static bool run_program(const Program *program, const Kernel *kernel) {
         if (instruction->opcode == SELECT_CODES && !resolve_patterns(instruction->lookup))
             return false;
     }
-    return kernel->run_blocks(program, 0, program->block_count);
+    return kernel->run_blocks(program);
 }
 
 static bool run_guarded_program(const Parser *parser, const Kernel *kernel) {
@@ -100,7 +101,8 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
 
 static void initialize_kernels(void) {
     for (unsigned mask = 1; mask < 256; mask++)
-        compress_orders[mask] = compress_orders[mask & (mask - 1)] << 8 | (unsigned)__builtin_ctz(mask);
+        compress_orders[mask] =
+            compress_orders[mask & (mask - 1)] << 8 | (unsigned)__builtin_ctz(mask);
 #ifdef __x86_64__
     bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
                     __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("popcnt");

@@ -15,8 +15,8 @@ static bool check_condition(bool condition, const char *text) {
     return condition;
 }
 
-#define REQUIRE(condition)                                       \
-    do {                                                         \
+#define REQUIRE(condition)                                           \
+    do {                                                             \
         if (!check_condition((condition), #condition)) return false; \
     } while (0)
 #define UNPACK(tuple, ...) REQUIRE(PyTuple_Check(tuple) && PyArg_ParseTuple(tuple, __VA_ARGS__))
@@ -49,7 +49,8 @@ void free_program(Parser *parser) {
 static const void *locate_array(const Parser *parser, size_t offset, size_t count,
                                 size_t item_size_bytes) {
     size_t size_bytes = parser->mapping_size_bytes;
-    if (offset % LINE_BYTES || offset > size_bytes || count > (size_bytes - offset) / item_size_bytes)
+    if (offset % LINE_BYTES || offset > size_bytes ||
+        count > (size_bytes - offset) / item_size_bytes)
         return NULL;
     return parser->mapping + offset;
 }
@@ -140,7 +141,8 @@ static bool parse_aggregation(Parser *parser, PyObject *tuple, Aggregation *aggr
     UNPACK(tuple, "nnnOO!O", SIZE(offset), SIZE(aggregation->cell_count),
            SIZE(aggregation->values_per_cell), &grouping, TUPLE(axes), &measure);
     size_t values_per_cell = aggregation->values_per_cell;
-    REQUIRE(measure == Py_None ? values_per_cell == 1 : values_per_cell == 2 || values_per_cell == 3);
+    REQUIRE(measure == Py_None ? values_per_cell == 1
+                               : values_per_cell == 2 || values_per_cell == 3);
     REQUIRE(aggregation->cell_count < NO_CELL && offset <= parser->output_length);
     REQUIRE((aggregation->cell_count + 1) * values_per_cell <= parser->output_length - offset);
     aggregation->output = parser->output + offset;
@@ -161,9 +163,10 @@ static bool parse_aggregation(Parser *parser, PyObject *tuple, Aggregation *aggr
 
 static bool parse_index(Parser *parser, PyObject *tuple, Index *index) {
     size_t starts_offset, directory_offset, postings_offset, low_ids_offset, bitmaps_offset;
-    UNPACK(tuple, "nnnnnnnnn", SIZE(index->id_count), SIZE(index->shift), SIZE(index->posting_count),
-           SIZE(index->bitmap_count), SIZE(starts_offset), SIZE(directory_offset),
-           SIZE(postings_offset), SIZE(low_ids_offset), SIZE(bitmaps_offset));
+    UNPACK(tuple, "nnnnnnnnn", SIZE(index->id_count), SIZE(index->shift),
+           SIZE(index->posting_count), SIZE(index->bitmap_count), SIZE(starts_offset),
+           SIZE(directory_offset), SIZE(postings_offset), SIZE(low_ids_offset),
+           SIZE(bitmaps_offset));
     REQUIRE(index->id_count <= MAX_IDS && index->shift <= 16 && index->bitmap_count <= MAX_IDS);
     index->directory_length = (index->id_count >> index->shift) + 2;
     const Program *program = &parser->program;
@@ -250,8 +253,8 @@ static bool parse_instruction(Parser *parser, PyObject *tuple, Aggregation *aggr
     case SELECT_INDEXED:
         ALLOCATE(instruction->lookup, 1);
         *instruction->lookup = (Lookup){0};
-        return (opcode == SELECT_CODES ? parse_code_lookup : parse_value_lookup)(
-            parser, operand, instruction->lookup);
+        return (opcode == SELECT_CODES ? parse_code_lookup
+                                       : parse_value_lookup)(parser, operand, instruction->lookup);
     case UNITE:
     case SUBTRACT:
         instruction->other = PyLong_AsSize_t(operand);
@@ -301,7 +304,8 @@ bool parse_program(Parser *parser, size_t row_count, PyObject *instructions,
     ALLOCATE(aggregations, aggregation_count);
     for (size_t index = 0; index < aggregation_count; index++) {
         Aggregation *aggregation = &aggregations[index];
-        REQUIRE(parse_aggregation(parser, PyTuple_GET_ITEM(aggregation_tuples, index), aggregation));
+        REQUIRE(
+            parse_aggregation(parser, PyTuple_GET_ITEM(aggregation_tuples, index), aggregation));
         scratch_count = MAX(scratch_count, get_split_register_count(aggregation));
         run_count = MAX(run_count, aggregation->grouping.segment_count);
     }

@@ -14,5 +14,6 @@ typedef struct {
 } Parser;
 
 /* Returns false with a Python exception set. The program borrows the strings in `instructions`. */
-bool parse_program(Parser *parser, size_t row_count, PyObject *instructions, PyObject *aggregations);
+bool parse_program(Parser *parser, size_t row_count, PyObject *instructions,
+                   PyObject *aggregations);
 void free_program(Parser *parser);

@@ -179,7 +179,7 @@ extern uint64_t compress_orders[256];
 
 /* These return false if an offset in the mapping is out of range. */
 bool resolve_patterns(Lookup *lookup);
-typedef bool RunBlocks(const Program *program, size_t first_block, size_t stop_block);
+typedef bool RunBlocks(const Program *program);
 RunBlocks run_blocks_baseline, run_blocks_avx2, run_blocks_avx512;
 
 #endif

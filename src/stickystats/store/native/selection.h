@@ -15,7 +15,8 @@ static bool select_segments(const Block *block, const Grouping *grouping, const 
         if (run->cell < NO_CELL) {
             size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
             Vector rows = ~get_rows_below(word, start);
-            for (; (word + VECTOR_WORDS) * 64 < run->stop; word += VECTOR_WORDS, rows = ~(Vector){0})
+            for (; (word + VECTOR_WORDS) * 64 < run->stop;
+                 word += VECTOR_WORDS, rows = ~(Vector){0})
                 VECTOR_AT(output + word) |= rows & VECTOR_AT(mask + word);
             rows &= get_rows_below(word, run->stop);
             VECTOR_AT(output + word) |= rows & VECTOR_AT(mask + word);

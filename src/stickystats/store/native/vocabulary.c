@@ -18,7 +18,8 @@ static bool find_bound(const Lookup *lookup, const Pattern *pattern, bool is_upp
         if (pattern->is_prefix) size_bytes = MIN(size_bytes, pattern->size_bytes);
         int order =
             memcmp(vocabulary->text + start, pattern->text, MIN(size_bytes, pattern->size_bytes));
-        if (order == 0) order = (size_bytes > pattern->size_bytes) - (size_bytes < pattern->size_bytes);
+        if (order == 0)
+            order = (size_bytes > pattern->size_bytes) - (size_bytes < pattern->size_bytes);
         if (order < is_upper) low = middle + 1;
         else high = middle;
     }
