@@ -155,7 +155,9 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
         value = value.replace(b"epsilon=1000", b"epsilon=9000")
         update = "UPDATE contents SET value = ?, checksum = ? WHERE revision = ?"
         with database:
-            database.execute(update, [value, _compute_checksum(revision, key, value), revision])
+            database.execute(
+                update, [value, _compute_checksum(revision, key, value, False), revision]
+            )
     network.start_all()
     result = run_audit(network, "--verify", check=False)
     assert result.returncode == 1 and f"{name}: event 3 was altered" in result.stderr
