@@ -59,7 +59,7 @@ def test_hosts_spread_each_group_and_enable_api_tls(tmp_path):
         ({"site_count": 0}, "site count must be 1 to 1000, got 0"),
         ({"replica_count": 0}, "replica count"),
         ({"coordinator_count": 10}, "coordinator count"),
-        ({"fault_rate": 1.0}, "fault rate"),
+        ({"fault_rate": 1.01}, "fault rate"),
         ({"base_port": 65530}, "needs 15 ports"),
         ({"hosts": ["127.0.0.1:80"]}, "with no port"),
         ({"hosts": ["127.0.0.1", ""]}, "with no port"),
@@ -75,9 +75,20 @@ def test_invalid_argument_creates_nothing(tmp_path, options, message):
 def test_existing_cluster_is_never_overwritten(tmp_path):
     create_cluster(tmp_path)
     keys = (tmp_path / "site-01/site.keys").read_bytes()
-    with pytest.raises(FileExistsError, match="not empty"):
+    with pytest.raises(FileExistsError, match="already exists"):
         create_cluster(tmp_path)
     assert (tmp_path / "site-01/site.keys").read_bytes() == keys
+
+
+def test_directory_may_hold_unrelated_files(tmp_path):
+    (tmp_path / "site-01.csv").write_text("id")
+    create_cluster(tmp_path)
+    assert (tmp_path / "site-01.csv").read_text() == "id"
+    assert (tmp_path / "site-01/site.keys").is_file()
+
+
+def test_fault_rate_may_be_one(tmp_path):
+    assert create_cluster(tmp_path, fault_rate=1.0)[-1].config.fault_rate == 1
 
 
 @pytest.mark.parametrize(
