@@ -74,7 +74,7 @@ class Election:
     def _start_pre_vote(self) -> None:
         raft = self._raft
         self._schedule_retry()
-        if raft.log.last_index < raft.required_index:
+        if not self._has_required_entries(*raft.log.get_last_position()):
             return
         self._pre_votes = (self._pre_votes or {}) | {raft.name: raft.is_trusted}
         for name in raft.peer_names:
@@ -87,11 +87,12 @@ class Election:
             raft.outbox.append((name, PreVoteRequest(raft.term, *raft.log.get_last_position())))
 
     def _is_log_acceptable(self, request: PreVoteRequest | VoteRequest) -> bool:
-        raft = self._raft
-        return (
-            request.last_index >= raft.required_index
-            and (request.last_term, request.last_index) >= raft.log.get_last_position()
-        )
+        position = (request.last_term, request.last_index)
+        is_current = position >= self._raft.log.get_last_position()
+        return is_current and self._has_required_entries(*position)
+
+    def _has_required_entries(self, last_term: int, last_index: int) -> bool:
+        return last_index >= self._raft.required_index or last_term > self._raft.required_term
 
     def receive_pre_vote_request(self, sender: str, request: PreVoteRequest) -> None:
         raft = self._raft

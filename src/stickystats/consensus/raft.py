@@ -65,6 +65,9 @@ class Raft:
         # An index that was committed before this replica set damaged files aside. It supports no
         # shorter log, so a group whose every copy is damaged halts instead of starting empty.
         self.required_index = recovery.required_index
+        # It does support a log with an entry of a later term than this. Such a log has every
+        # earlier commit, except those that a quorum override discarded and nobody can supply.
+        self.required_term = recovery.required_term
 
         self.durable_batch = recovery.batch
         self.durable_index = self.log.last_index  # synced and recorded in the witness
@@ -249,6 +252,7 @@ class Raft:
             self.vote,
             self.commit_index,
             self.required_index,
+            self.required_term,
             *log.get_suffix(after_index),
         )
 

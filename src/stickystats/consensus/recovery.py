@@ -30,7 +30,8 @@ class Recovery:
         self.term = 0
         self.vote: Boot | None = None
         self.commit_index = 0
-        self.required_index = 0
+        self.required_index = self.required_term = 0
+        self._commit_term = 0  # `commit_index` was committed in this term or an earlier one.
         self.checkpoint: Checkpoint | None = None
         self.damage: str | None = None
         self._is_database_damaged = False
@@ -96,8 +97,9 @@ class Recovery:
 
     def _replay_batch(self, batch: Batch) -> None:
         self.term, self.vote = batch.term, batch.vote
-        self.required_index = batch.required_index
-        self.commit_index = max(self.commit_index, batch.commit_index)
+        self.required_index, self.required_term = batch.required_index, batch.required_term
+        if batch.commit_index > self.commit_index:
+            self.commit_index, self._commit_term = batch.commit_index, batch.term
         log = self.log
         if log.contains(batch.previous_index, batch.previous_term):
             log.truncate(batch.previous_index)
@@ -113,6 +115,7 @@ class Recovery:
         if self.damage:
             # The surviving entries may be ones that a lost batch replaced.
             self.required_index = max(self.required_index, self.commit_index)
+            self.required_term = max(self.required_term, self._commit_term)
             self.commit_index = 0
         if self._is_database_damaged:
             # A database that diverged after a quorum override has a log that diverged too.
@@ -151,6 +154,7 @@ class Recovery:
             self.vote,
             self.commit_index,
             self.required_index,
+            self.required_term,
             *log.get_suffix(after_index),
         )
         self.writer.write_batch(self.batch)

@@ -26,6 +26,7 @@ class Batch(Compact):
     vote: Boot | None
     commit_index: int
     required_index: int  # see `Raft.required_index`
+    required_term: int
     previous_index: int
     previous_term: int
     entries: list[Entry]
