@@ -83,7 +83,7 @@ def test_site_that_lost_every_disk_restores_a_history_of_several_pages(network):
     run_command("cluster", "reconcile", network.directory)
 
 
-def test_open_attempt_keeps_its_restored_charge_when_it_is_refused(network):
+def test_open_attempt_is_reserved_by_a_restore_and_refunded_when_it_is_refused(network):
     """After a coordinator restart, nobody knows whether an open attempt had been committed."""
     disks = save_group(network, "site-01")
     ages.request_new_counts(network)
@@ -97,10 +97,10 @@ def test_open_attempt_keeps_its_restored_charge_when_it_is_refused(network):
     roll_back_group(network, disks)
 
     restore = run_command("site", "restore", network.directory / "site-01", "--yes")
-    assert "1 draws of unfinished releases" in restore.stdout
+    assert f"reserve epsilon {statistic['epsilon']} for 1 draws of unfinished" in restore.stdout
     ages.assert_refused(network.get_release(release_id), "site_policy", ["site-02"])
     budgets = ages.get_settled_budgets(network)
-    assert budgets["site-01"]["charged"] == str(charged + int(statistic["epsilon"]))
+    assert budgets["site-01"]["charged"] == str(charged)
     assert budgets["site-02"]["charged"] == str(charged)
     run_command("cluster", "reconcile", network.directory)
 

@@ -2,9 +2,12 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from stickystats.coordinator.admission import STALE_SCHEMA
 from stickystats.coordinator.archive import Redirect, Saved
 from stickystats.coordinator.state import Request
-from tests.simulation.fixtures import WORKLOAD_QUERIES, create_admit_command
+from tests.simulation.fixtures import NEW_COLUMN_QUERIES, WORKLOAD_QUERIES, create_admit_command
 from tests.simulation.model import is_allowed
 from tests.simulation.scheduler import require
 
@@ -16,6 +19,8 @@ class Submission:
     command: object
     queries: list
     started_ms: float
+    rollback_count: int  # A rollback of the coordinator may lose the request and its release.
+    is_coordinator_behind: bool
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
     is_redirected: bool = False
     release_id: bytes | None = None  # Set once the analyst has the document.
@@ -23,9 +28,12 @@ class Submission:
 
 
 class Analysts:
-    def __init__(self, world):
-        self._world, self._random, self._model = world, world.random, world.model
+    def __init__(self, world, dataset):
+        self._world, self._random, self._model = world, world.random, dataset.model
+        self._dataset = dataset
         self._queries = WORKLOAD_QUERIES[: world.profile.query_count]
+        if world.profile.extends_schema:
+            self._queries += NEW_COLUMN_QUERIES
         self._submissions = []
         self._ids_by_key = {}
 
@@ -34,14 +42,14 @@ class Analysts:
         interval_ms = profile.duration_ms * (profile.burst_size + 1) / 2 / profile.request_count
         while world.is_faulty:
             for _ in range(random.randint(1, profile.burst_size)):
-                world.start_work(self.request_release(*self._draw_request()))
+                world.start_work(self.request_release(*self._draw_request()), self._dataset)
             yield random.expovariate(1 / interval_ms)
 
     def _draw_request(self):
         random = self._random
         analyst = random.choice(ANALYST_NAMES)
         queries = random.choices(self._queries, k=random.choice([1, 1, 1, 2, 3]))
-        key = f"key-{random.randrange(20)}" if random.random() < 0.25 else None
+        key = f"{self._dataset.name}-{random.randrange(20)}" if random.random() < 0.25 else None
         pinned_id = None
         if self._submissions and random.random() < 0.25:
             earlier = random.choice(self._submissions[-4:])
@@ -53,14 +61,20 @@ class Analysts:
         return analyst, queries, pinned_id, key
 
     def request_release(self, analyst, queries, pinned_id=None, key=None):
-        world = self._world
-        command = create_admit_command(analyst, queries, pinned_id, key)
-        submission = Submission(command, queries, world.scheduler.now_ms)
+        world, model = self._world, self._model
+        command = create_admit_command(analyst, queries, pinned_id, key, self._dataset.name)
+        submission = Submission(
+            command,
+            queries,
+            world.scheduler.now_ms,
+            model.rollback_count,
+            model.is_coordinator_behind,
+        )
         self._submissions.append(submission)
         while True:
             node = self._random.choice(world.coordinator.nodes)
             replica = node.replica
-            outcome = yield node.request(lambda app, resolve: app.submit(command, resolve))
+            outcome = yield from self._submit_command(node, submission)
             if outcome is not None:
                 break
             submission.is_ambiguous |= replica is not None
@@ -72,6 +86,8 @@ class Analysts:
         if outcome.refusal is None:
             known_replica = replica if self._random.random() < 0.8 else None
             yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
+        if self._may_be_lost(submission):
+            return submission
         if submission.refusal is not None:
             self._check_refusal(submission)
             return submission
@@ -80,15 +96,33 @@ class Analysts:
             yield self._random.uniform(0, 1000)
             release_id, submission.release_id = submission.release_id, None
             yield from self._fetch_release(submission, release_id, node, None)
-            require(submission.release_id == release_id, "P2: a saved release did not read back")
+            is_stable = submission.release_id == release_id or self._may_be_lost(submission)
+            require(is_stable, "P2: a saved release did not read back")
             world.counters["release read again"] += 1
         return submission
+
+    def _may_be_lost(self, submission):
+        return submission.rollback_count != self._model.rollback_count
+
+    def _submit_command(self, node, submission):
+        """Try each schema version that has the request's columns, as the API's retry does."""
+        first_version = max(query.schema_version for query in submission.queries)
+        for version in (first_version, 2, first_version, 2):
+            command = replace(submission.command, schema_version=version)
+            outcome = yield node.request(
+                lambda app, resolve, item=command: app.submit(item, resolve)
+            )
+            if outcome is None or outcome.refusal is None or outcome.refusal.code != STALE_SCHEMA:
+                break
+        return outcome
 
     def _fetch_release(self, submission, release_id, node, known_replica):
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
 
         def read_release(coordinator, resolve, release_id=release_id):
             release = coordinator.machine.get_release(release_id)
+            if self._may_be_lost(submission):
+                return resolve((None, None))
             require(release is not None, "P7: an accepted request is unknown")
             if isinstance(release, Request):
                 coordinator.watch_release(
@@ -116,7 +150,7 @@ class Analysts:
         submission.release_id, content = result
         if submission.release_id is None:
             submission.refusal = content
-        else:
+        elif not self._may_be_lost(submission):
             _, expected, _ = self._model.releases.get(submission.release_id, (None, None, None))
             require(content == expected, "P2: a read returned other bytes than were published")
 
@@ -124,12 +158,16 @@ class Analysts:
         model, command, release_id = self._model, submission.command, submission.release_id
         attempt, _, network_id = model.releases[release_id]
         require(attempt.call.definitions == command.definitions, "P3: got another release")
+        self._world.counters["new column released"] += any(
+            query.schema_version > 1 for query in submission.queries
+        )
+        self._world.counters[f"release of {command.dataset}"] += 1
         self._world.counters["request shared an attempt"] += (
             attempt.call.analyst != command.analyst
             and not attempt.started_ms < submission.started_ms
         )
         if command.idempotency_key is not None:
-            key = (command.analyst, command.idempotency_key)
+            key = (command.analyst, command.idempotency_key, model.rollback_count)
             first_id = self._ids_by_key.setdefault(key, release_id)
             # A refusal releases the key, and another analyst's request may then succeed.
             is_stable = first_id == release_id or {first_id, release_id} & model.refused_ids
@@ -140,7 +178,7 @@ class Analysts:
             self._world.counters["release pinned"] += 1
             is_pinned = network_id == command.network_snapshot_id or len(model.rosters) > 1
             require(is_pinned, "P8: the release is not on the pinned snapshot")
-        elif command.idempotency_key is None:
+        elif command.idempotency_key is None and not submission.is_coordinator_behind:
             for name, snapshot in attempt.snapshots.items():
                 site = model.sites[name]
                 current = site.snapshot.get_possible_values(
@@ -154,7 +192,7 @@ class Analysts:
         model, refusal, command = self._model, submission.refusal, submission.command
         self._world.counters[f"refusal: {refusal.code}"] += 1
         sites = [model.sites[name] for name in refusal.sites]
-        if any(site.is_rolled_back for site in sites):
+        if any(site.is_rolled_back for site in sites) or submission.is_coordinator_behind:
             return
         # The request may share the attempt, and so the refusal, of any equal request.
         equals = [s for s in self._submissions if s.command.definitions == command.definitions]
@@ -175,6 +213,7 @@ class Analysts:
                 has_cause = (
                     has_rollback
                     or model.conflicted_numbers
+                    or any(query.schema_version > 1 for query in submission.queries)
                     or any(
                         policy.period_cap or not is_allowed(policy, query, model.unit)
                         for site in sites
@@ -182,6 +221,8 @@ class Analysts:
                         for query in submission.queries
                     )
                 )
+            case "stale_schema":
+                has_cause = any(query.schema_version > 1 for query in submission.queries)
             case "idempotency_conflict":
                 has_cause = any(
                     other.command != command
@@ -216,7 +257,11 @@ class Analysts:
     def check_releases_were_requested(self):
         """A duplicated admission would charge for a release that no analyst waits for."""
         received_ids = {submission.release_id for submission in self._submissions}
-        ambiguous = {s.command.definitions for s in self._submissions if s.is_ambiguous}
+        ambiguous = {
+            s.command.definitions
+            for s in self._submissions
+            if s.is_ambiguous or self._may_be_lost(s)
+        }
         for release_id, (attempt, *_) in self._model.releases.items():
             is_requested = release_id in received_ids or attempt.call.definitions in ambiguous
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

@@ -144,7 +144,9 @@ class HonestCoordinator(DirectGroup):
     """A coordinator connected to honest sites, in whose name a test can send other messages."""
 
     def __init__(self):
-        genesis = fixtures.create_coordinator_genesis(SITE_NAMES, SITE_NAMES, "epsilon", {})
+        genesis = fixtures.create_coordinator_genesis(
+            SITE_NAMES, {DATASET: SITE_NAMES}, "epsilon", {}
+        )
 
         def run_assembly(attempt, job):
             try:

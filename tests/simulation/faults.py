@@ -36,6 +36,7 @@ class Faults:
             group.on_election = None
             for node in group.nodes:
                 node.disk.fail_after, node.is_disk_full = None, False
+                node.disk.on_unsynced_write = None
                 node.sync_ms, node.remaining_send_count = SYNC_MS, inf
                 if node.disk.files.corrupt_keys:  # No read has found the damage yet.
                     node.crash()
@@ -112,6 +113,11 @@ class Faults:
         for member in node.group.nodes:
             self.cut_power(member)
 
+    def cut_power_at_write(self, node):
+        """Cut the power of a replica, or of its group, between a log write and its sync."""
+        cut_power = self._random.choice([self.cut_power, self.cut_group_power])
+        node.disk.on_unsynced_write = lambda: self._scheduler.schedule(0, cut_power, node)
+
     def transfer_leadership(self, node):
         if node.replica:
             node.call(node.replica.transfer_leadership)
@@ -124,7 +130,9 @@ class Faults:
         self._damaged_nodes = [
             node
             for node in self._damaged_nodes
-            if not (node.replica and node.replica.is_trusted) or node.disk.files.corrupt_keys
+            if not (node.replica and node.replica.is_trusted)
+            or node.disk.files.corrupt_keys
+            or node.group.history.may_be_discarded(node.replica)
         ]
         return [node for node in self._damaged_nodes if node.group is group]
 
@@ -188,27 +196,44 @@ class Faults:
             group.on_election = roll_back
             leader.crash(0)
 
-    def roll_back_site(self, group):
-        """Back up every disk of a site at one instant, and later restore them all."""
+    def roll_back_group(self, group):
+        """Back up every disk of a group at one instant, and later restore them."""
         world, random = self._world, self._random
         yield random.uniform(0, world.profile.duration_ms / 2)
         yield from wait_until(lambda: not self._get_damaged_nodes(group) or not world.is_faulty)
         backups = [node.disk.copy_files() for node in group.nodes]
-        index = len(group.history.entries)
+        index, saved_models = len(group.history.entries), group.save_models()
         yield random.uniform(0, world.profile.duration_ms / 2)
         if not world.is_faulty or group.is_shut_down:
             return
-        world.counters["site rolled back"] += 1
-        world.model.sites[group.name].is_rolled_back = True
         group.shut_down()
         group.rollback_count += 1
         group.on_election = None
         group.history.roll_back(index)
+        group.roll_back_models(saved_models)
+        dead_nodes = []
+        if world.profile.overrides_quorum and not self._get_damaged_nodes(group):
+            dead_nodes = random.sample(group.nodes, len(group.nodes) // 2)
         self._damaged_nodes = [node for node in self._damaged_nodes if node.group is not group]
+        self._damaged_nodes += dead_nodes
         for node, files in zip(group.nodes, backups, strict=True):
             self._backups.pop(node, None)
-            node.disk.restore(files)
-            node.disk.lose_power()
+            node.is_held_down = node in dead_nodes
+            if not node.is_held_down:
+                node.overrides_quorum = bool(dead_nodes)
+                node.disk.restore(files)
+                node.disk.lose_power()
         yield self._draw_duration_ms()
-        if not group.is_dropped:
+        if not group.is_offline:
             group.start()
+        if dead_nodes:
+            yield from self._return_after_override(group, dead_nodes)
+
+    def _return_after_override(self, group, dead_nodes):
+        """Start `dead_nodes`, whose disks hold committed entries that the override discarded."""
+        yield from group.wait_for_leader()
+        self._world.counters["quorum overridden"] += 1
+        group.history.diverged_names = {node.name for node in dead_nodes}
+        for node in group.nodes:
+            node.overrides_quorum = node.is_held_down = False
+            node.start()

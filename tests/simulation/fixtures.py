@@ -23,12 +23,19 @@ from tests.support.strategies import canonicalize_statistic
 DATASET = "patients"
 LINEAGE = bytes(range(32))
 ADMINISTRATOR = "administrator"
-SCHEMA = parse_schema("""
-dataset = "patients"
+SECOND_DATASET = "visits"
+LINEAGES = {DATASET: LINEAGE, SECOND_DATASET: bytes(range(1, 33))}
+_FIRST_VERSION = """
 key = "id"
 columns.age = { type = "integer", min = 0, max = 120 }
 columns.smoker = { type = "boolean" }
-""")
+"""
+_SECOND_VERSION = _FIRST_VERSION + 'columns.weight = { type = "integer", min = 0, max = 255 }'
+SCHEMAS = {
+    name: [parse_schema(f'dataset = "{name}"{text}') for text in (_FIRST_VERSION, _SECOND_VERSION)]
+    for name in LINEAGES
+}
+SCHEMA = SCHEMAS[DATASET][0]
 ENCODED_SCHEMA = encode_schema(SCHEMA)
 
 
@@ -40,12 +47,15 @@ class Query(NamedTuple):
     epsilon: Decimal
     uses_smoker: bool
     evaluate: Callable
+    schema_version: int  # The first that has its columns.
 
     def get_cost(self, unit):
         return self.epsilon if unit == "epsilon" else self.epsilon**2 / 2
 
 
-def create_query(minimum_age, epsilon="0.1", kind="count"):
+def create_query(minimum_age, epsilon="0.1", kind="count", schema_version=1):
+    """Under `schema_version` 2 it filters on `weight`, which equals `age` in every row."""
+
     def evaluate(rows):
         selected = [(age, is_smoker) for age, is_smoker in rows if age >= minimum_age]
         if kind == "histogram":
@@ -54,14 +64,17 @@ def create_query(minimum_age, epsilon="0.1", kind="count"):
             return [sum(age for age, _ in selected), sum(120 - age for age, _ in selected)]
         return [len(selected)]
 
-    fields = {"kind": kind, "where": f"age >= {minimum_age}", "epsilon": epsilon} | {
+    column = "age" if schema_version == 1 else "weight"
+    fields = {"kind": kind, "where": f"{column} >= {minimum_age}", "epsilon": epsilon} | {
         "count": {},
         "histogram": {"by": [{"column": "smoker"}]},
         "mean": {"column": "age", "lower": 0, "upper": 120},
     }[kind]
-    statistic = canonicalize_statistic(fields, SCHEMA)
+    statistic = canonicalize_statistic(fields, SCHEMAS[DATASET][schema_version - 1])
     definition = encode_statistic(statistic)
-    return Query(statistic, definition, Decimal(epsilon), kind == "histogram", evaluate)
+    return Query(
+        statistic, definition, Decimal(epsilon), kind == "histogram", evaluate, schema_version
+    )
 
 
 WORKLOAD_QUERIES = [
@@ -72,7 +85,11 @@ WORKLOAD_QUERIES = [
 PROBE_QUERIES = [create_query(age) for age in range(60, 68)]
 # One count at nearly equal noise scales.
 SCALED_QUERIES = [create_query(70, f"0.00001{digit}") for digit in range(1, 10)]
-QUERIES = {query.definition: query for query in WORKLOAD_QUERIES + PROBE_QUERIES + SCALED_QUERIES}
+NEW_COLUMN_QUERIES = [create_query(weight, schema_version=2) for weight in (10, 20, 30)]
+QUERIES = {
+    query.definition: query
+    for query in WORKLOAD_QUERIES + PROBE_QUERIES + SCALED_QUERIES + NEW_COLUMN_QUERIES
+}
 _QUERIES_BY_STATISTIC = {query.statistic: query for query in QUERIES.values()}
 
 get_site_keys = cache(create_site_keys)
@@ -99,13 +116,13 @@ class Table:
 
 
 @cache
-def get_expected_values(site, snapshot, definition):
+def get_expected_values(site, snapshot, definition, dataset=DATASET):
     """Return the one draw that exists for this identity: the true values plus the keyed noise."""
     query, fingerprint = QUERIES[definition], get_fingerprint(site, snapshot)
     true_values = query.evaluate(Table(fingerprint).rows)
     noise = sample_noise(
         get_site_keys(site).noise_key,
-        get_draw_id(LINEAGE, snapshot, get_statistic_id(definition)),
+        get_draw_id(LINEAGES[dataset], snapshot, get_statistic_id(definition)),
         fingerprint,
         query.statistic.cost,
         query.statistic.sensitivity,
@@ -114,48 +131,59 @@ def get_expected_values(site, snapshot, definition):
     return (noise + true_values).astype("<i8").tobytes()
 
 
-def create_roster(site_names, version=1):
-    return Roster(DATASET, LINEAGE, version, tuple(map(get_site_member, sorted(site_names))))
+def create_roster(site_names, version=1, dataset=DATASET):
+    return Roster(
+        dataset, LINEAGES[dataset], version, tuple(map(get_site_member, sorted(site_names)))
+    )
 
 
-def create_publish_command(site, snapshot, retire_previous=False):
+def create_publish_command(
+    site, snapshot, retire_previous=False, dataset=DATASET, schema_version=1
+):
     """The path of the snapshot's one source file is the snapshot id."""
     fingerprint, sources = get_fingerprint(site, snapshot), (SourceFile(snapshot, 0, b""),)
     return site_commands.PublishSnapshot(
-        DATASET, snapshot, None, 1, fingerprint, sources, retire_previous
+        dataset, snapshot, None, schema_version, fingerprint, sources, retire_previous
     )
 
 
 def create_join_commands(site, roster, unit, total):
     return (
-        site_commands.CreateDataset(roster, (ENCODED_SCHEMA,), unit, f"{total:f}"),
-        create_publish_command(site, "s0"),
+        site_commands.CreateDataset(
+            roster, (encode_schema(SCHEMAS[roster.dataset][0]),), unit, f"{total:f}"
+        ),
+        create_publish_command(site, "s0", dataset=roster.dataset),
     )
 
 
-def create_coordinator_genesis(site_names, member_names, unit, quotas):
-    """`quotas` maps each analyst to an amount, or to `None` for no limit."""
+def create_coordinator_genesis(site_names, members_by_dataset, unit, quotas):
+    """`quotas` maps each analyst to an amount per dataset, or to `None` for no limit."""
     return (
         *(
             coordinator_commands.RegisterSite(get_site_member(name), b"authority")
             for name in site_names
         ),
-        coordinator_commands.CreateDataset(LINEAGE, ENCODED_SCHEMA, unit, tuple(member_names)),
+        *(
+            coordinator_commands.CreateDataset(
+                LINEAGES[name], encode_schema(SCHEMAS[name][0]), unit, tuple(members)
+            )
+            for name, members in members_by_dataset.items()
+        ),
         *(
             coordinator_commands.CreateAnalyst(
                 name,
                 name.encode(),
                 name == ADMINISTRATOR,
-                {} if quota is None else {DATASET: f"{quota:f}"},
+                {} if quota is None else dict.fromkeys(members_by_dataset, f"{quota:f}"),
             )
             for name, quota in ({ADMINISTRATOR: None} | quotas).items()
         ),
     )
 
 
-def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None):
+def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None, dataset=DATASET):
     definitions = tuple(query.definition for query in queries)
     costs = tuple(f"epsilon={query.epsilon}" for query in queries)
     return coordinator_commands.Admit(
-        analyst, DATASET, pinned_id, 1, definitions, costs, "", idempotency_key
+        analyst, dataset, pinned_id, 1, definitions, costs, "", idempotency_key
     )

@@ -12,6 +12,7 @@ from stickystats.site.participant import Participant
 from stickystats.site.workers import compute_noisy_values
 from tests.simulation.fixtures import DATASET, Table, get_site_keys
 from tests.simulation.hosts import Group
+from tests.simulation.scheduler import require
 
 DRIFT_CHECK_INTERVAL_MS = 300
 
@@ -23,7 +24,14 @@ class SiteGroup(Group):
         self._keys = get_site_keys(name)
         self.changed_sources = set()
         self.is_added = not genesis
-        self.is_dropped = False
+
+    def save_models(self):
+        return None
+
+    def roll_back_models(self, _):
+        self.world.counters["site rolled back"] += 1
+        for model in self.world.models.values():
+            model.sites[self.name].is_rolled_back = True
 
     def create_application(self, node, handle):
         world = self.world
@@ -51,7 +59,9 @@ class SiteGroup(Group):
 
     def _run_draw_job(self, node, job):
         world = self.world
-        is_drifted = self._check_sources(node, job.sources)
+        is_drifted = None
+        if job.entry.dataset == DATASET:
+            is_drifted = self._check_sources(node, job.sources)
         if is_drifted or world.random.random() < world.profile.failure_rate:
             values = "retry"
         else:
@@ -67,7 +77,7 @@ class SiteGroup(Group):
                 if not dataset:
                     continue
                 if dataset.drifted_hosts:
-                    self.world.model.sites[self.name].confirm_first_drift()
+                    self.world.models[DATASET].sites[self.name].confirm_first_drift()
                 is_drifted = self._check_sources(node, dataset.sources)
                 if is_drifted is not None and is_drifted != (node.name in dataset.drifted_hosts):
                     report = node.application.report_source_check
@@ -77,27 +87,32 @@ class SiteGroup(Group):
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world
         for reply in message.replies if isinstance(message, messages.Replies) else ():
-            world.model.check_reply(self.name, reply)
+            dataset = world.attempt_datasets.get(reply.attempt)
+            if dataset is None:
+                # A settlement also aborts the attempts that no leader had started.
+                require(not isinstance(reply, messages.Committed), "P6: commit without a prepare")
+                continue
+            world.models[dataset].check_reply(self.name, reply)
             is_yes = isinstance(reply, messages.Vote) and reply.refusal is None
             if is_yes and world.is_faulty and world.random.random() < world.profile.conflict_rate:
-                self._send_conflicting_calls(node, peer, reply.attempt)
+                self._send_conflicting_calls(node, peer, dataset, reply.attempt)
 
-    def _send_conflicting_calls(self, node, peer, attempt):
+    def _send_conflicting_calls(self, node, peer, dataset, attempt):
         """Act as a cheating coordinator that asks for both the values and the refund."""
-        calls = [messages.Commit(DATASET, attempt), messages.Abort(DATASET, attempt)]
+        calls = [messages.Commit(dataset, attempt), messages.Abort(dataset, attempt)]
         self.world.random.shuffle(calls)
-        self.world.model.record_conflict(attempt)
+        self.world.models[dataset].record_conflict(attempt)
         payload = messages.encode(messages.Calls(None, calls))
         node.call_later(0.1, node.application.receive, peer, payload)
 
 
 class ObservedCoordinator(Coordinator):
-    model = None
+    models = None
 
     def on_closed(self, request):
         super().on_closed(request)
         if isinstance(self.machine.archive.get_release(request.release_id), RefusedRelease):
-            self.model.refused_ids.add(request.release_id)
+            self.models[request.dataset].refused_ids.add(request.release_id)
 
 
 class CoordinatorGroup(Group):
@@ -116,7 +131,7 @@ class CoordinatorGroup(Group):
         coordinator = ObservedCoordinator(
             handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
         )
-        coordinator.model = world.model
+        coordinator.models = world.models
         return coordinator
 
     def _run_assembly(self, node, attempt, job):
@@ -130,26 +145,54 @@ class CoordinatorGroup(Group):
     def inspect_message(self, node, peer, payload):
         message = messages.decode_coordinator_message(payload)
         for call in message.calls if isinstance(message, messages.Calls) else ():
-            self.world.model.check_call(call)
+            if isinstance(call, messages.Prepare):
+                self.world.attempt_datasets[call.attempt] = call.dataset
+            self.world.models[call.dataset].check_call(peer.group, call)
+
+    def save_models(self):
+        return {name: model.save_log_state() for name, model in self.world.models.items()}
+
+    def roll_back_models(self, saved_models):
+        self.world.counters["coordinator rolled back"] += 1
+        for name, model in self.world.models.items():
+            model.roll_back_log_state(*saved_models[name])
 
     def inspect_command(self, application, command):
-        entry, model = commands.decode_entry(command), self.world.model
-        state = application.machine.state
-        if not state.is_initialized:
-            return
-        dataset = state.datasets[DATASET]
-        for roster_id in dataset.list_proposed_roster_ids():
-            model.add_roster(application.machine.archive.get_roster(roster_id))
-        model.add_roster(roster := application.machine.archive.get_roster(dataset.roster_id))
-        model.members = roster.site_names
-        self.world.counters["request waiting"] += any(
-            not request.attempt for request in state.requests.values()
+        entry, world, machine = commands.decode_entry(command), self.world, application.machine
+        for name, dataset in machine.state.datasets.items():
+            for roster_id in dataset.list_proposed_roster_ids():
+                world.models[name].add_roster(machine.archive.get_roster(roster_id))
+            world.models[name].record_active_roster(machine.archive.get_roster(dataset.roster_id))
+        world.counters["request waiting"] += any(
+            not request.attempt for request in machine.state.requests.values()
         )
+        world.counters["attempt numbers skipped"] += isinstance(entry, commands.SkipAttempts)
         if isinstance(entry, commands.Publish):
             parts = [self._document_parts[key] for key in entry.part_keys]
-            model.check_publish(entry.attempt, b"".join([*parts, entry.document]))
+            self._get_model(entry).check_publish(entry.attempt, b"".join([*parts, entry.document]))
         elif isinstance(entry, commands.SaveDocumentPart):
             self.world.counters["document part"] += 1
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.Refuse):
-            model.check_refuse(entry.attempt, entry.charged_sites)
+            self._get_model(entry).check_refuse(entry.attempt, entry.charged_sites)
+        elif isinstance(entry, commands.SettleAttempts):
+            self._record_settlement(machine.archive, entry)
+        elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
+            report = entry.command
+            self._record_draws(report.dataset, report.site, report.snapshot, report.definitions)
+            world.counters["charge repaired"] += 1
+
+    def _get_model(self, entry):
+        return self.world.models[self.world.attempt_datasets[entry.attempt]]
+
+    def _record_settlement(self, archive, entry):
+        for number in [number for number, is_charged in entry.outcomes.items() if is_charged]:
+            attempt = archive.get_unsettled_attempt(number)
+            network = archive.get_network(attempt.network_snapshot_id)
+            snapshot = network.snapshots_by_site[entry.site]
+            self._record_draws(network.record.dataset, entry.site, snapshot, attempt.definitions)
+            self.world.counters["charge of a dropped site settled"] += 1
+
+    def _record_draws(self, dataset, site, snapshot, definitions):
+        site_model = self.world.models[dataset].sites[site]
+        site_model.recorded_draws |= {(snapshot, definition) for definition in definitions}

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.consensus.witness import decode_witness
 from tests.simulation.scheduler import require
 
@@ -21,6 +22,7 @@ class History:
         self.entries = []
         self._leaders = {}
         self._retired_witnesses = {}
+        self.diverged_names = set()  # Replicas that may hold entries which an override discarded.
 
     def attach_replica(self, replica):
         """Check the state that `replica` booted with, and all that it applies or installs later."""
@@ -49,9 +51,13 @@ class History:
     def get_records(self, index):
         return {key: value for entry in self.entries[:index] for key, value in entry.writes}
 
+    def may_be_discarded(self, replica):
+        is_old = replica.machine.applied_term < OVERRIDE_TERM_INCREMENT
+        return is_old and replica.raft.name in self.diverged_names
+
     def _check_restored_state(self, replica):
         name, index = replica.raft.name, replica.machine.applied_index
-        if not index:
+        if not index or self.may_be_discarded(replica):
             return
         require(index <= len(self.entries), f"P2: {name} restored the unapplied index {index}")
         is_equal = replica.application.serialize() == self.entries[index - 1].state
@@ -62,6 +68,8 @@ class History:
 
     def _check_entry(self, replica, applied):
         name, index = replica.raft.name, replica.machine.applied_index
+        if self.may_be_discarded(replica):
+            return
         if index <= len(self.entries):
             expected = self.entries[index - 1]
             if applied != expected:

@@ -65,6 +65,8 @@ class Node:
         self.recent_messages = deque(maxlen=12)
         self.sync_ms = SYNC_MS
         self.is_disk_full = False
+        self.is_held_down = False
+        self.overrides_quorum = False
         self.remaining_send_count = inf  # The process crashes when this reaches zero.
         self.wall_clock_offset_ms = 0
         self._clock_offset_ms, self._clock_rate = world.random.uniform(0, 1e6), 1.0
@@ -89,7 +91,7 @@ class Node:
 
     def start(self):
         group, world = self.group, self._world
-        if self.replica or group.is_shut_down:
+        if self.replica or group.is_shut_down or self.is_held_down:
             return
         if self.is_disk_full:
             self.disk.fail_after, self.disk.failure = 0, OSError
@@ -102,6 +104,7 @@ class Node:
                 settings=world.profile.settings,
                 random=Random(world.random.random()),
                 now_ms=self.get_monotonic_ms(),
+                overrides_quorum=self.overrides_quorum,
             )
         except (SimulatedCrash, OSError):
             world.counters["boot interrupted"] += 1
@@ -249,7 +252,11 @@ class Node:
 
     def _handle_failure(self, error):
         if isinstance(error, DamagedState):
-            require(self.disk.files.corrupt_keys, f"P2: {self.name} diverged: {error}")
+            is_discarded = self.name in self.group.history.diverged_names
+            self._world.counters["discarded entry detected"] += is_discarded
+            require(
+                self.disk.files.corrupt_keys or is_discarded, f"P2: {self.name} diverged: {error}"
+            )
             self.disk.files.is_marked_damaged = True
         self._world.counters[f"process failure: {type(error).__name__}"] += 1
         self.crash(self._world.random.uniform(1, 400))
@@ -265,6 +272,7 @@ class Group:
         world.network.nodes.update((node.name, node) for node in self.nodes)
         self.history = History(name, self.nodes, self.inspect_command)
         self.is_shut_down = False
+        self.is_offline = False  # A dropped site that stays down until the others have finished.
         self.rollback_count = 0
         self.on_election = None  # Called once, before the next leader sends anything.
 

@@ -4,6 +4,7 @@ It sees what stewards and analysts do, every message between groups, and the ord
 coordinator's log closes attempts. It shares no budget, quota or policy logic with the product.
 """
 
+import copy
 import json
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -14,7 +15,7 @@ import numpy as np
 
 from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
-from stickystats.protocol.roster import get_roster_id
+from stickystats.protocol.roster import Roster, get_roster_id
 from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_release
 from tests.simulation.fixtures import QUERIES, get_expected_values
 from tests.simulation.scheduler import require
@@ -57,6 +58,7 @@ class SiteModel:
         self.total = Setting(total)
         self.policy = Setting(policy)
         self.snapshot = Setting("s0")
+        self.schema_versions = {"s0": 1}  # By snapshot id.
         self.is_drifted = Setting(False)
         self.is_retired = defaultdict(lambda: Setting(False))
         self.sent_draws = set()  # Their sealed values left the site.
@@ -79,16 +81,22 @@ class AttemptModel:
     call: messages.Prepare
     snapshots: dict  # By site, in roster order.
     started_ms: float  # Of the first attempt that it supersedes, if there is one.
+    roster: Roster
     votes: dict = field(default_factory=lambda: defaultdict(set))  # Vote -> sites.
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
-    is_closed: bool = False
+    in_doubt_sites: set = field(default_factory=set)
 
     def get_draws(self, site):
         return {(self.snapshots[site], definition) for definition in self.call.definitions}
 
     def get_values(self, site):
         snapshot, definitions = self.snapshots[site], self.call.definitions
-        return b"".join(get_expected_values(site, snapshot, item) for item in definitions)
+        return b"".join(
+            get_expected_values(site, snapshot, item, self.call.dataset) for item in definitions
+        )
+
+    def is_unanimous(self):
+        return self.votes[True] == self.snapshots.keys()
 
 
 def is_allowed(policy, query, unit):
@@ -100,9 +108,14 @@ def is_allowed(policy, query, unit):
 
 
 class Model:
+    """One dataset."""
+
     def __init__(self, scheduler, counters, unit, quotas):
         self._scheduler, self._counters = scheduler, counters
-        self.members = []  # The active roster, as of the last entry of the coordinator's log.
+        self.active_rosters = []  # In order, as of the last entry of the coordinator's log.
+        self.closed_numbers = set()
+        self.rollback_count = 0  # Of the coordinator.
+        self.is_coordinator_behind = False  # From its rollback until the stewards have repaired it.
         self.unit = unit
         self.quotas = quotas
         self.sites = {}
@@ -119,17 +132,48 @@ class Model:
     def add_roster(self, roster):
         self.rosters[get_roster_id(roster)] = roster
 
+    @property
+    def members(self):
+        return self.active_rosters[-1].site_names
+
+    def record_active_roster(self, roster):
+        if self.active_rosters[-1:] != [roster]:
+            self.active_rosters.append(roster)
+            self.add_roster(roster)
+
+    def save_log_state(self):
+        """Return all that follows from the coordinator's log, for `roll_back_log_state`."""
+        names = ("active_rosters", "closed_numbers", "releases", "quota_charges")
+        draws = {name: site.recorded_draws.copy() for name, site in self.sites.items()}
+        return {name: copy.copy(getattr(self, name)) for name in names}, draws
+
+    def roll_back_log_state(self, attributes, draws):
+        vars(self).update(attributes)
+        for name, site in self.sites.items():
+            site.recorded_draws = draws[name]
+        self.rollback_count += 1
+        self.is_coordinator_behind = True
+
+    def _get_dropped_sites(self, attempt):
+        later = [item for item in self.active_rosters if item.version > attempt.roster.version]
+        return {site for item in later for site in attempt.snapshots if site not in item.site_names}
+
     def record_conflict(self, number):
         self._counters["conflicting calls"] += 1
         self.conflicted_numbers.add(number)
 
-    def check_call(self, call):
+    def check_call(self, site, call):
         if isinstance(call, messages.Prepare):
             return self._record_prepare(call)
-        attempt = self.attempts[call.attempt]
+        attempt = self.attempts.get(call.attempt)
+        if isinstance(call, messages.Abort) and call.keeps_charge:
+            is_dropped = any(site not in roster.site_names for roster in self.active_rosters)
+            if is_dropped and (attempt is None or site in self._get_dropped_sites(attempt)):
+                return self._counters.update(["settlement requested"])
         if isinstance(call, messages.Commit):
-            is_unanimous = attempt.votes[True] == attempt.snapshots.keys()
-            require(is_unanimous, f"P6: commit of attempt {call.attempt} without every yes")
+            require(
+                attempt.is_unanimous(), f"P6: commit of attempt {call.attempt} without every yes"
+            )
         elif not isinstance(call, messages.Probe):
             require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
 
@@ -138,15 +182,17 @@ class Model:
             is_same = attempt.call.release_id == call.release_id
             return require(is_same, f"P3: attempt {call.attempt} names two releases")
         network = messages.decode_network_snapshot(call.network_snapshot)
-        site_names = self.rosters[network.roster_id].site_names
+        roster = self.rosters[network.roster_id]
         predecessors = [self.attempts[n] for n in call.supersedes if n in self.attempts]
         self.attempts[call.attempt] = AttemptModel(
             call,
-            dict(zip(site_names, network.snapshots, strict=True)),
+            dict(zip(roster.site_names, network.snapshots, strict=True)),
             min((other.started_ms for other in predecessors), default=self._scheduler.now_ms),
+            roster,
         )
         self.superseded_numbers.update(call.supersedes)
         self._counters["attempt superseded"] += bool(predecessors)
+        self._counters["transitional roster used"] += roster not in self.active_rosters
         self._counters["attempt superseded after a commit"] += any(
             True in other.outcomes.values() for other in predecessors
         )
@@ -163,6 +209,8 @@ class Model:
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
             self._check_sealed_reply(site, attempt, reply.sealed)
+        elif isinstance(reply, messages.Aborted) and reply.is_in_doubt:
+            attempt.in_doubt_sites.add(site)
         elif isinstance(reply, messages.Aborted) and not reply.is_charged:
             self._check_outcome(site, attempt, False)
 
@@ -177,6 +225,9 @@ class Model:
         is_retired = site.is_retired[attempt.snapshots[name]].get_possible_values(start_ms)
         require(False in is_retired, f"P8: {context}, whose snapshot is retired")
         queries = [QUERIES[definition] for definition in attempt.call.definitions]
+        version = site.schema_versions[attempt.snapshots[name]]
+        has_columns = all(query.schema_version <= version for query in queries)
+        require(has_columns, f"P8: {context}, whose snapshot lacks a column")
         is_permitted = any(
             all(is_allowed(policy, query, self.unit) for query in queries)
             for policy in site.policy.get_possible_values(start_ms)
@@ -186,7 +237,9 @@ class Model:
     def _check_outcome(self, site, attempt, is_committed):
         is_final = attempt.outcomes.setdefault(site, is_committed) == is_committed
         # A site forgets a closed attempt, and then acknowledges any late abort of it.
-        is_forgotten = attempt.is_closed or attempt.call.attempt in self.superseded_numbers
+        number = attempt.call.attempt
+        is_forgotten = number in self.closed_numbers or number in self.superseded_numbers
+        is_forgotten |= bool(self.rollback_count or self._get_dropped_sites(attempt))
         require(
             is_final or is_forgotten or self.sites[site].is_rolled_back,
             f"P4: {site} both committed and aborted attempt {attempt.call.attempt}",
@@ -225,10 +278,9 @@ class Model:
 
     def _close_attempt(self, number):
         """Return the attempt, or `None` if the log has already closed or superseded it."""
-        attempt = self.attempts[number]
-        was_closed, attempt.is_closed = attempt.is_closed, True
-        is_superseded = attempt.snapshots.keys() - self.members
-        return None if was_closed or is_superseded else attempt
+        attempt, was_closed = self.attempts[number], number in self.closed_numbers
+        self.closed_numbers.add(number)
+        return None if was_closed or self._get_dropped_sites(attempt) else attempt
 
     def check_publish(self, number, stored_document):
         if (attempt := self._close_attempt(number)) is None:
@@ -269,15 +321,28 @@ class Model:
         if (attempt := self._close_attempt(number)) is None:
             return
         self._counters["attempt aborted"] += 1
-        is_disturbed = not self.conflicted_numbers.isdisjoint(
-            (number, *attempt.call.supersedes)
-        ) or any(self.sites[site].is_rolled_back for site in attempt.snapshots)
-        if not is_disturbed:
-            require(not charged_sites, f"P4: the refused attempt {number} cost {charged_sites}")
-            is_unanimous = attempt.votes[True] == attempt.snapshots.keys()
-            require(not is_unanimous, f"P2: attempt {number} was refused after every yes")
+        self._counters["attempt in doubt refused"] += bool(attempt.in_doubt_sites)
+        numbers = (number, *attempt.call.supersedes)
+        if self.conflicted_numbers.isdisjoint(numbers) and not self.is_coordinator_behind:
+            self._check_refusal_charges(attempt, charged_sites)
         self._counters["charge kept after a refusal"] += bool(charged_sites)
         self._record_charges(attempt, charged_sites)
+
+    def _check_refusal_charges(self, attempt, charged_sites):
+        """Only a site that lost its yes vote in a rollback can make a refusal cost anything."""
+        number = attempt.call.attempt
+        rollbacks = [self.sites[site].is_rolled_back for site in attempt.snapshots]
+        attempts = filter(None, map(self.attempts.get, (number, *attempt.call.supersedes)))
+        was_saved = any(other.is_unanimous() for other in attempts)
+        # With no other site to ask, a rolled-back site must assume that its values were read.
+        is_free = not charged_sites or (was_saved and any(rollbacks)) or all(rollbacks)
+        require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
+        require(
+            any(rollbacks) or not was_saved, f"P2: attempt {number} was refused after every yes"
+        )
+        if list(attempt.outcomes.values()).count(True) == len(attempt.snapshots):
+            is_paid = attempt.in_doubt_sites <= set(charged_sites)
+            require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
 
     def _record_charges(self, attempt, sites):
         for site in sites:

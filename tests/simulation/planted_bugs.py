@@ -1,6 +1,6 @@
 """Bugs that the simulator must find, each with the preset that exposes it most often."""
 
-from collections.abc import Callable
+import math
 from hashlib import blake2s
 from typing import NamedTuple
 from unittest.mock import patch
@@ -12,10 +12,12 @@ from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.raft import Raft
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
+from stickystats.coordinator import admission, coordinator
 from stickystats.coordinator import ledger as coordinator_ledger
 from stickystats.coordinator.admission import Admission
 from stickystats.coordinator.driver import Driver
 from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.registry import Registry
 from stickystats.coordinator.state import Refused
 from stickystats.protocol import seal
 from stickystats.site.administration import Administration
@@ -31,7 +33,7 @@ class PlantedBug(NamedTuple):
     promise: str  # A pattern for the start of the violation's message.
     owner: object
     attribute: str
-    replacement: Callable
+    replacement: object
 
     def plant(self):
         return patch.object(self.owner, self.attribute, self.replacement)
@@ -71,6 +73,11 @@ def ignore_drift(self, job, result, finish_job=Participant.finish_job):
     finish_job(self, job, result)
 
 
+def charge_every_attempt_in_doubt(self, attempt, resolve_doubt=Driver._resolve_doubt):
+    attempt.in_doubt_count = len(attempt.links) - len(attempt.charged_sites)
+    resolve_doubt(self, attempt)
+
+
 def ignore_shares(release_id, site_name, combined_share, create_cipher=seal._create_cipher):
     return create_cipher(release_id, site_name, b"")
 
@@ -94,7 +101,7 @@ PLANTED_BUGS = {
         "rosters", "P7", Admission, "supersede", lambda self, dataset_name: None
     ),
     "vote_not_inherited": PlantedBug(
-        "rosters", "P[48]", Ledger, "inherits_vote", lambda self, dataset, entry: False
+        "rosters", "P[248]", Ledger, "inherits_vote", lambda self, dataset, entry: False
     ),
     "total_below_reservations": PlantedBug(
         "budgets", "P4", Administration, "_check_total", check_total_against_charges_only
@@ -105,6 +112,26 @@ PLANTED_BUGS = {
         coordinator_ledger.Ledger,
         "_get_quota_reservation",
         reserve_quota_in_first_holder_only,
+    ),
+    # The rules of roster changes and rollbacks.
+    "successor_gains_site": PlantedBug(
+        "replacements", "P4", Registry, "_create_transitional_rosters", lambda *arguments: {}
+    ),
+    "dropped_site_not_settled": PlantedBug(
+        "drops", "P[48]", admission, "add_unsettled_attempt", lambda *arguments: None
+    ),
+    "attempt_in_doubt_charged": PlantedBug(
+        "doubts", "P4", Driver, "_resolve_doubt", charge_every_attempt_in_doubt
+    ),
+    "lost_attempt_stays_reserved": PlantedBug(
+        "coordinator_rollback",
+        "P7",
+        Participant,
+        "_finish_closed_attempts",
+        lambda *arguments: None,
+    ),
+    "attempt_numbers_not_skipped": PlantedBug(
+        "coordinator_rollback", "P[47]", coordinator, "MAX_ATTEMPT_SKIP_MS", -math.inf
     ),
     # The safety rules of replication.
     "recovering_replica_counted": PlantedBug(

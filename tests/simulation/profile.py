@@ -18,6 +18,7 @@ FAULT_NAMES = (
     "slow_disk",
     "cut_power",
     "cut_group_power",
+    "cut_power_at_write",
     "damage_disk",
     "transfer_leadership",
     "revive_stale_leader",
@@ -55,8 +56,11 @@ class Profile:
     steward_interval_ms: float
     forbids_smoker: bool  # One site refuses every histogram from the start.
     hides_sources: bool  # Only one replica per site can see the source files.
-    roster_changes: tuple  # Each is "add", "drop" or "replace".
-    rolls_back_site: bool
+    roster_changes: tuple  # Each is "add", "drop", "replace" or "return".
+    rollback_target: str | None  # "site" or "coordinator".
+    overrides_quorum: bool  # The rollback spares a minority, which returns after an override.
+    has_second_dataset: bool
+    extends_schema: bool
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
 
 
@@ -90,6 +94,7 @@ def draw_profile(random, preset="swarm"):
     choice = random.choice
     replica_counts = (1, 1, 1, 3, 3, 3, 3, 5)
     roster_changes = [choice(["add", "drop", "drop", "replace"]) for _ in range(choice([1, 1, 2]))]
+    roster_changes += choice([[], ["return"]])
     profile = Profile(
         coordinator_replica_count=choice((1, 3, 3, 3, 3, 3, 5)),
         site_replica_counts=tuple(
@@ -97,7 +102,7 @@ def draw_profile(random, preset="swarm"):
         ),
         settings=_draw_settings(random),
         duration_ms=choice([1000, 2500, 5000]),
-        fault_names=_draw_weighted_names(random, FAULT_NAMES) or ("crash_process",),
+        fault_names=(*_draw_weighted_names(random, FAULT_NAMES), "cut_power_at_write"),
         fault_interval_ms=choice([80, 250, 700]),
         delay_ms=choice([1, 1, 10, 30]),
         batch_ms=choice([0, 0.5, 4]),
@@ -114,7 +119,10 @@ def draw_profile(random, preset="swarm"):
         forbids_smoker=random.random() < 0.3,
         hides_sources=random.random() < 0.3,
         roster_changes=tuple(roster_changes) if random.random() < 0.25 else (),
-        rolls_back_site=random.random() < 0.15,
+        rollback_target=choice(["site", "site", "coordinator"]) if random.random() < 0.25 else None,
+        overrides_quorum=random.random() < 0.4,
+        has_second_dataset=random.random() < 0.15,
+        extends_schema=random.random() < 0.15,
         conflict_rate=0.3 if random.random() < 0.07 else 0,
     )
     return replace(profile, **PRESETS[preset])
@@ -123,7 +131,9 @@ def draw_profile(random, preset="swarm"):
 _BASELINE = {
     "steward_action_names": (),
     "roster_changes": (),
-    "rolls_back_site": False,
+    "rollback_target": None,
+    "has_second_dataset": False,
+    "extends_schema": False,
     "conflict_rate": 0,
 }
 _CONSENSUS = _BASELINE | {
@@ -166,9 +176,29 @@ PRESETS = {
     "budgets": _PROTOCOL | {"steward_action_names": ("change_budget",), "steward_interval_ms": 50},
     "drift": _PROTOCOL | {"steward_action_names": ("toggle_drift",), "steward_interval_ms": 200},
     "conflicts": _PROTOCOL | {"conflict_rate": 0.5},
-    "restores": {"rolls_back_site": True},
-    "membership": {"roster_changes": ("replace", "drop"), "rolls_back_site": True},
-    "rollback": _PROTOCOL | {"rolls_back_site": True},
+    "restores": {"rollback_target": "site"},
+    "membership": {"roster_changes": ("replace", "drop", "return"), "rollback_target": "site"},
+    "coordinator_restores": {"rollback_target": "coordinator"},
+    "datasets": {"has_second_dataset": True, "extends_schema": True},
+    "rollback": _PROTOCOL | {"rollback_target": "site"},
+    "doubts": _PROTOCOL
+    | {
+        "rollback_target": "site",
+        "fault_names": ("crash_process",),
+        "fault_interval_ms": 250,
+        "duration_ms": 3000,
+        "forbids_smoker": True,
+    },
+    "coordinator_rollback": _PROTOCOL
+    | {
+        "rollback_target": "coordinator",
+        "fault_names": ("skew_clock",),
+        "fault_interval_ms": 30,
+        "query_count": 36,
+    },
+    "drops": _PROTOCOL
+    | {"roster_changes": ("drop", "drop"), "request_count": 40, "query_count": 36, "scan_ms": 1},
+    "replacements": _PROTOCOL | {"roster_changes": ("replace", "return"), "quota_count": 5},
     "rosters": _PROTOCOL
     | {
         "roster_changes": ("drop",),

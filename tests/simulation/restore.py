@@ -1,4 +1,4 @@
-"""Runs the steward's blocking `site restore` inside the simulator.
+"""Runs the steward's blocking `site restore` and `reconcile --repair` inside the simulator.
 
 The command is deterministic, so it is run again from its start after each remote call, with the
 recorded answers. That suspends it without a thread.
@@ -7,6 +7,7 @@ recorded answers. That suspends it without a thread.
 from types import SimpleNamespace
 
 from stickystats.protocol.messages import HistoryQuery
+from stickystats.site.audit_server import AuditServer, GetAuditHead, ReadAudit
 from stickystats.site.history_server import GetLocalState, HistoryServer, ReadHistory
 from stickystats.site.reconciliation import compare_ledgers
 from stickystats.site.restore import RestorePlan
@@ -18,16 +19,26 @@ class UnansweredCall(BaseException):
     """Carries the task that obtains the answer."""
 
 
-def get_local_state(participant, request):
+def run_handler(participant, request):
     async def read_machine():
         return participant.machine
 
-    server = HistoryServer(SimpleNamespace(read_machine=read_machine))
+    replica = SimpleNamespace(
+        read_machine=read_machine,
+        wait_for_read_index=read_machine,
+        wake_participant=lambda: participant,
+        machine=participant.machine,
+    )
+    handlers = {
+        GetLocalState: HistoryServer(replica)._get_local_state,
+        GetAuditHead: AuditServer(replica)._get_head,
+        ReadAudit: AuditServer(replica)._read_page,
+    }
     try:
-        server._get_local_state(request).send(None)
+        handlers[type(request)](request).send(None)
     except StopIteration as stop:
         return stop.value
-    raise RuntimeError("the handler of GetLocalState waited for something other than the machine")
+    raise RuntimeError(f"the handler of {request} waited for something other than the machine")
 
 
 def list_ledger_entries(participant):
@@ -43,6 +54,11 @@ def list_ledger_entries(participant):
     ]
 
 
+def restore_site(client, comparison):
+    plan = RestorePlan(comparison)
+    return plan.changes and plan.apply(client)
+
+
 class Restore:
     """Stands in for the `StewardClient` of one run of the command."""
 
@@ -51,13 +67,12 @@ class Restore:
         self._answers = []
         self._call_count = 0
 
-    def run(self):
+    def run(self, action=restore_site):
         while True:
             self._call_count = 0
             try:
                 with compare_ledgers(self) as comparison:
-                    plan = RestorePlan(comparison)
-                    return plan.changes and plan.apply(self)
+                    return action(self, comparison)
             except UnansweredCall as call:
                 task = call.args[0]
             answer = yield from task
@@ -79,7 +94,10 @@ class Restore:
     def _query_history(self, request):
         def send_query(site, resolve):
             query_id = self._world.random.getrandbits(62)
-            query = HistoryQuery(query_id, request.section, request.cursor, request.missing)
+            position = request.missing and site.machine.audit.get_position()
+            query = HistoryQuery(
+                query_id, request.section, request.cursor, request.missing, position
+            )
             site.query_history(query, resolve)
             self._world.scheduler.schedule(QUERY_TIMEOUT_MS, resolve, None)
 
@@ -88,8 +106,7 @@ class Restore:
     def call_leader(self, request):
         if isinstance(request, ReadHistory):
             return self._get_answer(self._query_history(request))
-        assert isinstance(request, GetLocalState)
-        return self._get_answer(self._read_site(lambda site: get_local_state(site, request)))
+        return self._get_answer(self._read_site(lambda site: run_handler(site, request)))
 
     def read_ledger(self):
         return self._get_answer(self._read_site(list_ledger_entries))

@@ -1,6 +1,6 @@
 """A site's steward: rotations, retirements, drift, budgets, policies, rosters and restores."""
 
-from math import inf
+import math
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from stickystats.protocol.messages import Policy
 from stickystats.protocol.roster import get_roster_id
 from stickystats.site import commands
 from stickystats.site.participant import LeadershipLost
+from stickystats.site.restore import repair_coordinator
 from tests.simulation.fixtures import DATASET, create_join_commands, create_publish_command
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
@@ -17,35 +18,38 @@ POLL_INTERVAL_MS = 50
 
 
 class Steward:
-    def __init__(self, world, group):
+    def __init__(self, world, dataset, group):
         self._world, self._random, self._scheduler = world, world.random, world.scheduler
         self._group = group
-        self._model = world.model.sites[group.name]
+        self._dataset = dataset.name
+        self._model = dataset.model.sites[group.name]
         self._snapshot_count = 0
         self._event_number = 0
         self._is_monitoring = False
 
     def run_workload(self):
         profile = self._world.profile
-        while profile.steward_action_names:
+        action_names = (
+            profile.steward_action_names + ("rotate_snapshot",) * 2 * profile.extends_schema
+        )
+        while action_names:
             yield self._random.uniform(0, 2 * profile.steward_interval_ms)
             if not self._world.is_faulty:
                 return
-            yield from getattr(self, self._random.choice(profile.steward_action_names))()
+            yield from getattr(self, self._random.choice(action_names))()
 
     def call_leader(self, function):
         """Return the result of `function(participant, resolve)`, retrying on each new leader."""
-        while not self._group.is_dropped:
+        while True:
             if (leader := self._group.get_leader()) is not None:
                 term, future = leader.replica.term, leader.request(function)
                 while not future.is_done and self._group.get_leader() is leader:
-                    if leader.replica.term != term or self._group.is_dropped:
+                    if leader.replica.term != term:
                         break
                     yield 10
                 if future.result is not None and not isinstance(future.result, LeadershipLost):
                     return future.result
             yield POLL_INTERVAL_MS
-        return LeadershipLost()
 
     def apply_command(self, command):
         """Return `True`, or the exception with which the site refused `command`."""
@@ -73,9 +77,9 @@ class Steward:
             elif isinstance(result, ValueError) and not self._model.is_rolled_back:
                 setting.changes.remove(change)
         if result is True and changes:
-            result = yield from self.call_leader(self._wait_for_event)
+            yield from self.call_leader(self._wait_for_event)
             for change in changes:
-                change.acknowledged_ms = self._scheduler.now_ms if result is True else inf
+                change.acknowledged_ms = self._scheduler.now_ms
         return result is True
 
     def _wait_for_event(self, site, resolve):
@@ -94,17 +98,21 @@ class Steward:
         settings = [(model.snapshot, snapshot), (model.is_drifted, False)]
         if retires_previous:
             settings += [(model.is_retired[old.value], True) for old in model.snapshot.changes]
-        command = create_publish_command(self._group.name, snapshot, retires_previous)
+        dataset = self._get_site_dataset()
+        version = model.schema_versions[snapshot] = len(dataset.schemas) if dataset else 1
+        command = create_publish_command(
+            self._group.name, snapshot, retires_previous, self._dataset, version
+        )
         return (yield from self.submit_command(command, *settings))
 
     def retire_snapshot(self):
         snapshot = self._random.choice(self._model.snapshot.changes).value
-        command = commands.RetireSnapshot(DATASET, snapshot)
+        command = commands.RetireSnapshot(self._dataset, snapshot)
         yield from self.submit_command(command, (self._model.is_retired[snapshot], True))
 
     def rebind_snapshot(self):
         """Publish other rows under a bound snapshot id, which the site must refuse."""
-        command = create_publish_command(self._group.name, "s0")
+        command = create_publish_command(self._group.name, "s0", dataset=self._dataset)
         command = replace(command, fingerprint=bytes(32))
         if not self._group.is_added:
             is_accepted = yield from self.submit_command(command)
@@ -113,13 +121,15 @@ class Steward:
 
     def toggle_drift(self):
         model, group, now_ms = self._model, self._group, self._scheduler.now_ms
+        if self._dataset != DATASET:
+            return
         if not self._is_monitoring:
             self._is_monitoring = True
             self._scheduler.start_task(group.monitor_sources())
         group.changed_sources ^= {model.snapshot.latest}
         is_drifted = model.snapshot.latest in group.changed_sources
         # A leader that cannot see the files learns of the change from the log, at some later time.
-        applied_ms = inf if self._world.profile.hides_sources else now_ms
+        applied_ms = math.inf if self._world.profile.hides_sources else now_ms
         model.is_drifted.changes.append(Change(is_drifted, now_ms, applied_ms))
         yield 0
 
@@ -129,7 +139,7 @@ class Steward:
 
     def set_budget(self, total):
         model = self._model
-        command = commands.SetBudget(DATASET, model.unit, f"{total:f}")
+        command = commands.SetBudget(self._dataset, model.unit, f"{total:f}")
         spent = model.get_cost(model.sent_draws)
         is_accepted = yield from self.submit_command(command, (model.total, total))
         is_safe = not is_accepted or total >= spent or model.is_rolled_back
@@ -150,7 +160,7 @@ class Steward:
         yield from self.set_policy(self._random.choice(policies))
 
     def set_policy(self, policy):
-        command = commands.SetPolicy(DATASET, policy)
+        command = commands.SetPolicy(self._dataset, policy)
         return (yield from self.submit_command(command, (self._model.policy, policy)))
 
     def remove_refusal_causes(self):
@@ -161,13 +171,17 @@ class Steward:
         if model.is_rolled_back or model.policy.latest != Policy():
             yield from self.set_policy(Policy())
 
+    def _get_site_dataset(self):
+        leader = self._group.get_leader()
+        return leader and leader.application.machine.state.datasets.get(self._dataset)
+
     def _get_pending_commands(self):
         """Return the commands that approve the coordinator's offer; `None` if there is none yet."""
         leader, name = self._group.get_leader(), self._group.name
         if leader is None or leader.application.reporter.offers is None:
             return None
-        offer = leader.application.reporter.offers.get(DATASET)
-        dataset = leader.application.machine.state.datasets.get(DATASET)
+        offer = leader.application.reporter.offers.get(self._dataset)
+        dataset = self._get_site_dataset()
         for roster in offer.rosters if offer else ():
             if name not in roster.site_names:
                 continue
@@ -175,19 +189,25 @@ class Steward:
                 total = self._model.total.changes[0].value
                 return create_join_commands(name, roster, offer.unit, total)
             if get_roster_id(roster) not in dataset.roster_versions:
-                return [commands.PinRoster(DATASET, roster)]
+                return [commands.PinRoster(self._dataset, roster)]
+        if offer and len(offer.schemas) > len(dataset.schemas):
+            return [commands.ApproveSchemas(self._dataset, offer.schemas)]
         return []
 
     def maintain_site(self):
-        """Approve each offered roster, and restore the ledger after each detected rollback."""
-        while not self._group.is_dropped:
+        """Approve each offer, and restore the ledger after each detected rollback."""
+        while True:
             yield 2 * POLL_INTERVAL_MS
             if self._get_missing_position():
                 require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
-                yield from Restore(self._world, self).run()
+                if self._dataset == DATASET:  # One restore covers every dataset.
+                    yield from Restore(self._world, self).run()
                 continue
             for command in self._get_pending_commands() or ():
                 yield from self.submit_command(command)
+
+    def repair_coordinator(self):
+        return Restore(self._world, self).run(repair_coordinator)
 
     def _get_missing_position(self):
         leader = self._group.get_leader()
@@ -199,4 +219,6 @@ class Steward:
             return False
         site = self._group.get_leader().application
         position = site.reporter.acknowledgement.position
-        return position is None or not site.machine.audit.is_missing(position)
+        logged = self._world.get_coordinator_state().sites[self._group.name]
+        is_reported = logged.event_number >= site.machine.state.event_number
+        return is_reported and (position is None or not site.machine.audit.is_missing(position))

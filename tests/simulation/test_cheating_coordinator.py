@@ -322,7 +322,7 @@ def test_repeated_drop_notices_abort_each_attempt_once(site):
     site.send_calls(create_prepare(1, [FIRST]))
     log_length = len(site.log)
     for _ in range(100):
-        site.receive(messages.Acknowledgement(None, 0, {DATASET: 2}, 0, None))
+        site.receive(messages.Acknowledgement(None, 0, {DATASET: 2}, 0, None, {DATASET: 2}))
     site.flush()
     assert (len(site.log) - log_length, site.get_account()) == (1, ("0", "0"))
 

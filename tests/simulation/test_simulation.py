@@ -20,14 +20,20 @@ EXPECTED_COVERAGE = {
     *(f"reply: {name}" for name in ("Vote", "Committed", "Aborted", "NotPrepared", "Failure")),
     *(f"refusal: {code}" for code in ("budget_exceeded", "quota_exceeded", "data_drift")),
     *(f"refusal: {code}" for code in ("site_policy", "snapshot_retired", "idempotency_conflict")),
-    *(f"roster change: {change}" for change in ("add", "drop", "replace")),
-    *(f"steward: {name}" for name in ("RetireSnapshot", "RestoreCharges", "Resume")),
+    *(f"roster change: {change}" for change in ("add", "drop", "replace", "return")),
+    *(
+        f"steward: {name}"
+        for name in ("ApproveSchemas", "RetireSnapshot", "RestoreCharges", "Resume")
+    ),
     "assembly failed",
+    "attempt numbers skipped",
     "attempt superseded",
     "boot from checkpoint",
     "boot interrupted",
     "boot trusted",
+    "charge repaired",
     "conflicting calls",
+    "coordinator rolled back",
     "crash at send",
     "disk corrupted",
     "draw shared",
@@ -37,15 +43,20 @@ EXPECTED_COVERAGE = {
     "partial opening tried",
     "process failure: OSError",
     "process failure: SimulatedCrash",
+    "quorum overridden",
     "rebinding refused",
+    "release of visits",
     "release pinned",
     "release read again",
     "release redirected",
     "request abandoned",
     "request shared an attempt",
     "request waiting",
+    "settlement requested",
     "state transfer",
     "total refused",
+    "transitional roster used",
+    "unsynced write lost",
 }
 REPLAY_SCRIPT = """
 from tests.simulation.test_simulation import get_message_digests

@@ -39,6 +39,7 @@ class MemoryDisk:
         self.witness = None
         self.set_aside_count = 0
         self.fail_after = None  # the number of writes that succeed before one is interrupted
+        self.on_unsynced_write = None  # if set, the next log write calls it and crashes unsynced
         self.failure = SimulatedCrash  # or `OSError`, for a full disk or a failed sync
 
     def open(self):
@@ -114,6 +115,11 @@ class MemorySegments:
             segments[number] = previous + data[:size_bytes]
             self._files.synced_sizes[number] = offset
 
+        callback, self._disk.on_unsynced_write = self._disk.on_unsynced_write, None
+        if callback is not None:
+            write_unsynced()
+            callback()
+            raise SimulatedCrash
         self._disk.perform_write(lambda: segments.update({number: previous + data}), write_unsynced)
 
     def truncate(self, number, size_bytes):

@@ -23,6 +23,7 @@ from stickystats.coordinator.commands import (
 )
 from stickystats.coordinator.ledger import Demand, Ledger
 from stickystats.coordinator.registry import Registry
+from stickystats.coordinator.settlement import add_unsettled_attempt
 from stickystats.coordinator.state import CoordinatorState, Refused, Request, Requester
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal
@@ -204,6 +205,9 @@ class Admission:
             snapshots = network.snapshots_by_site
             if request.dataset != dataset_name or members.issuperset(snapshots):
                 continue
+            if request.attempt:
+                dropped_sites = [site for site in snapshots if site not in members]
+                add_unsettled_attempt(self._state, self._archive, request, dropped_sites)
             roster_id = dataset.roster_id
             keeps_votes = bool(request.attempt) and not members.isdisjoint(snapshots)
             if keeps_votes:

@@ -17,6 +17,7 @@ ID_SIZE_BYTES = 32
 # the history is appended, and only small records have random keys.
 _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
 _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
+_UNSETTLED = b"u"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -65,6 +66,14 @@ class CatalogueEntry(Message, frozen=True):
 class IdempotencyRecord(Message, frozen=True):
     request_digest: bytes
     network_snapshot_id: bytes
+
+
+class UnsettledAttempt(Message, frozen=True):
+    """A superseded attempt, which a dropped site may have committed."""
+
+    network_snapshot_id: bytes
+    definitions: tuple[bytes, ...]
+    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
 
 
 _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
@@ -146,6 +155,15 @@ class Archive:
 
     def put_idempotency(self, idempotency_id: bytes, record: IdempotencyRecord | None) -> None:
         self._records.put(_IDEMPOTENCY + idempotency_id, b"" if record is None else encode(record))
+
+    def get_unsettled_attempt(self, number: int) -> UnsettledAttempt:
+        record = self._read(_UNSETTLED + number.to_bytes(8))
+        return msgspec.msgpack.decode(record, type=UnsettledAttempt)
+
+    def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
+        """The first record stays: a later successor lacks the sites that were dropped first."""
+        if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
+            self._records.put(key, encode(attempt))
 
     def _read(self, key: bytes) -> bytes:
         record = self._records.get(key)

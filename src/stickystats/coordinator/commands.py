@@ -183,7 +183,30 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     charged_sites: tuple[str, ...]
 
 
-AnyEntry = Genesis | Submission | RecordSiteEvent | Publish | SaveDocumentPart | Refuse
+class SettleAttempts(Message, frozen=True, tag=20):
+    """A dropped site's answers to the aborts of its superseded attempts."""
+
+    site: str
+    position: Position
+    outcomes: dict[int, bool]  # By attempt number: whether the site has charged it.
+
+
+class SkipAttempts(Message, frozen=True, tag=21):
+    """Numbers up to `last_attempt` may belong to a history that a rollback lost."""
+
+    last_attempt: int
+
+
+AnyEntry = (
+    Genesis
+    | Submission
+    | RecordSiteEvent
+    | Publish
+    | SaveDocumentPart
+    | Refuse
+    | SettleAttempts
+    | SkipAttempts
+)
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
 # A genesis file is `messages.encode` of a list of commands.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from stickystats.consensus.interface import Group, Peer
-from stickystats.coordinator import commands
+from stickystats.coordinator import commands, settlement
 from stickystats.coordinator.driver import Driver
 from stickystats.coordinator.history import (
     MAX_PENDING_QUERIES_PER_SITE,
@@ -14,7 +14,7 @@ from stickystats.coordinator.history import (
     read_history,
 )
 from stickystats.coordinator.links import Link
-from stickystats.coordinator.machine import CoordinatorMachine
+from stickystats.coordinator.machine import CoordinatorMachine, get_attempt_gap
 from stickystats.coordinator.outbox import Outbox
 from stickystats.coordinator.publisher import Publisher
 from stickystats.coordinator.state import Outcome, Request
@@ -27,6 +27,8 @@ SUBMISSION_CHECK_INTERVAL_MS = 25.0
 SUBMISSION_RESEND_TIMEOUT_MS = 1000.0
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 4 * 2**20
+# How far past the clock a site can move the attempt numbers, so that it cannot exhaust them.
+MAX_ATTEMPT_SKIP_MS = 10 * 365 * 86_400_000
 
 
 @dataclass(slots=True)
@@ -171,6 +173,9 @@ class Coordinator:
         machine = self.machine
         if not machine.state.is_initialized:
             self._propose(commands.Genesis(self._genesis))
+        if any(not request.attempt for request in machine.state.requests.values()):
+            # A waiting request gets its number with no submission, and so with no new origin.
+            self._skip_attempts(max(machine.state.last_attempt, machine.state.time_ms * 1000))
         self.driver = Driver(
             machine,
             Outbox(self._get_position),
@@ -212,6 +217,10 @@ class Coordinator:
         link.record_position(message.position)
         if self.driver is not None:
             self.driver.receive(link, message.replies)
+            if (site := self.machine.state.sites[link.name]).unsettled_attempts:
+                outcomes = settlement.get_outcomes(site, message.replies)
+                if outcomes and link.take_log_credit(len(payload), self._now_ms):
+                    self._propose(commands.SettleAttempts(link.name, message.position, outcomes))
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         if self._now_ms >= self._submission_check_ms:
@@ -220,7 +229,7 @@ class Coordinator:
             return []
         output, self._history_pages = self._history_pages, []
         if self._unacknowledged:
-            output += self._flush_acknowledgements()
+            output += self._flush_acknowledgements(self.driver.get_floors())
         return output + self.driver.flush()
 
     def _receive_status(
@@ -232,6 +241,11 @@ class Coordinator:
         if status.is_serving and previous != (peer, status.term, True):
             self.driver.on_link_up(link)
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
+        # Only after a rollback here. Sites refuse every number that they have closed.
+        if status.last_attempt > self.machine.state.last_attempt:
+            limit = (self._get_time_ms() + MAX_ATTEMPT_SKIP_MS) * 1000
+            if status.last_attempt <= limit and link.take_log_credit(0, self._now_ms):
+                self._skip_attempts(status.last_attempt)
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
@@ -240,6 +254,9 @@ class Coordinator:
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
             self._propose(commands.RecordSiteEvent(link.name, event))
+
+    def _skip_attempts(self, last_attempt: int) -> None:
+        self._propose(commands.SkipAttempts(last_attempt + get_attempt_gap(self._origin)))
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:
@@ -257,7 +274,7 @@ class Coordinator:
             else:
                 self._group.request_read(answer_query)
 
-    def _flush_acknowledgements(self) -> list[tuple[Peer, bytes]]:
+    def _flush_acknowledgements(self, floors: dict[str, int]) -> list[tuple[Peer, bytes]]:
         state, registry = self.machine.state, self.machine.registry
         oldest_versions = self.machine.get_oldest_roster_versions()
         output = []
@@ -271,8 +288,12 @@ class Coordinator:
                     None
                     if offer_version == state.offer_version
                     else registry.get_offers(link.name),
+                    floors,
                 )
                 output.append((link.peer, encode(acknowledgement)))
+                if aborts := settlement.create_aborts(state.sites[link.name]):
+                    calls = messages.Calls(acknowledgement.position, aborts)
+                    output.append((link.peer, encode(calls)))
         self._unacknowledged.clear()
         return output
 

@@ -56,6 +56,7 @@ class Attempt:
     refusals: dict[str, Refusal] = field(default_factory=dict)
     sealed: dict[Link, bytes] = field(default_factory=dict)
     charged_sites: list[str] = field(default_factory=list)
+    in_doubt_count: int = 0
     has_sent_commit: bool = False
 
 
@@ -128,11 +129,20 @@ class Driver:
         """Return whether this leader or an earlier one may have received the site's values."""
         attempt = self._active.get(request.attempt)
         is_aborted = attempt and attempt.refusals and attempt.phase in ("aborting", "closing")
-        if attempt and is_aborted and self._get_link(site) not in attempt.round.unanswered:
+        is_answered = attempt and self._get_link(site) not in attempt.round.unanswered
+        if attempt and is_aborted and is_answered and not attempt.in_doubt_count:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
         is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)
         return is_inherited or (attempt is not None and attempt.has_sent_commit)
+
+    def get_floors(self) -> dict[str, int]:
+        """Return, by dataset, the number below which every attempt is closed."""
+        backlog, next_attempt = self._backlog, self._state.last_attempt + 1
+        return {
+            name: backlog.get_floor(name) if backlog.has_attempts(name) else next_attempt
+            for name in self._state.datasets
+        }
 
     def get_round_age_ms(self, request: Request) -> float:
         attempt = self._active.get(request.attempt)
@@ -248,6 +258,8 @@ class Driver:
             job = self._create_assembly_job(attempt)
             attempt.phase, attempt.sealed = "assembling", {}
             self._start_assembly(request.attempt, job)
+        elif attempt.in_doubt_count:
+            self._resolve_doubt(attempt)
         else:
             self._log_refusal(attempt)
 
@@ -257,6 +269,16 @@ class Driver:
         # and be refused although it fits.
         request = attempt.request
         self._start_round(attempt, "aborting", messages.Abort(request.dataset, request.attempt))
+
+    def _resolve_doubt(self, attempt: Attempt) -> None:
+        """Tell the sites that were rolled back whether the attempt's values could be opened.
+
+        A site that aborted without a charge never sent its shares, so no sealed reply opens.
+        """
+        keeps_charge = len(attempt.charged_sites) + attempt.in_doubt_count == len(attempt.links)
+        attempt.charged_sites, attempt.in_doubt_count = [], 0
+        call = messages.Abort(attempt.request.dataset, attempt.request.attempt, keeps_charge)
+        self._start_round(attempt, "aborting", call)
 
     def _log_refusal(self, attempt: Attempt) -> None:
         attempt.phase = "closing"
@@ -281,7 +303,12 @@ class Driver:
                 return False
             attempt.sealed[link] = reply.sealed
         elif type(reply) is messages.Aborted and phase == "aborting":
-            if reply.is_charged:
+            call = attempt.round.call
+            if reply.is_in_doubt:
+                if type(call) is messages.Abort and call.keeps_charge is not None:
+                    return False  # A delayed answer to the first abort.
+                attempt.in_doubt_count += 1
+            elif reply.is_charged:
                 attempt.charged_sites.append(link.name)
         else:
             return False

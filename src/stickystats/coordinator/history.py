@@ -100,15 +100,13 @@ def _iterate_open_attempts(
     start: int,
     may_be_committed: Callable[[Request, str], bool],
 ) -> _Entries:
-    for request in sorted(machine.state.requests.values(), key=lambda request: request.attempt):
-        network = machine.archive.get_network(request.network_snapshot_id)
+    requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
+    unsettled = machine.state.sites[site].unsettled_attempts
+    for number in sorted(number for number in (*requests, *unsettled) if number >= start):
+        request = requests.get(number)
+        record = request or machine.archive.get_unsettled_attempt(number)
+        dataset = unsettled[number] if request is None else request.dataset
+        network = machine.archive.get_network(record.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
-        if (
-            snapshot is not None
-            and request.attempt >= max(start, 1)
-            and may_be_committed(request, site)
-        ):
-            entry = ChargedStatistics(
-                request.dataset, snapshot, request.definitions, request.attempt
-            )
-            yield request.attempt + 1, entry
+        if snapshot is not None and (request is None or may_be_committed(request, site)):
+            yield number + 1, ChargedStatistics(dataset, snapshot, record.definitions, number)

@@ -5,11 +5,21 @@ from stickystats.coordinator import commands
 from stickystats.coordinator.admission import Admission, Observer
 from stickystats.coordinator.archive import Archive, ClosedRelease
 from stickystats.coordinator.registry import Registry
+from stickystats.coordinator.settlement import settle_attempts
 from stickystats.coordinator.state import CoordinatorState, Outcome, Refused, Request, Session
 from stickystats.protocol.messages import Refusal
 from stickystats.protocol.state_format import decode_state
 
 MAX_SESSIONS = 64
+
+
+def get_attempt_gap(origin: bytes) -> int:
+    """Return how many attempt numbers to skip before the process with this random `origin` acts.
+
+    After a rollback, consecutive numbers would repeat those on which sites voted in the lost
+    history, for other releases.
+    """
+    return int.from_bytes(origin[:3])
 
 
 class CoordinatorMachine:
@@ -50,6 +60,13 @@ class CoordinatorMachine:
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
                 self._refresh_datasets()
+            case commands.SettleAttempts():
+                self.registry.record_position(entry.site, entry.position)
+                for charges in settle_attempts(self.state, self.archive, entry):
+                    self.admission.record_site_charges(charges)
+                self._refresh_datasets()
+            case commands.SkipAttempts():
+                self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:
                 self.state.is_initialized = True
                 for command in entry.commands:
@@ -59,6 +76,8 @@ class CoordinatorMachine:
         # A late duplicate of an admission would start a second attempt after the client was told
         # that the first was refused, or on the next snapshot, and charge for it.
         sessions = self.state.sessions
+        if entry.origin not in sessions:
+            self.state.last_attempt += get_attempt_gap(entry.origin)
         session = sessions[entry.origin] = sessions.pop(entry.origin, Session())
         if len(sessions) > MAX_SESSIONS:
             del sessions[next(iter(sessions))]

@@ -159,13 +159,14 @@ class Registry:
         return is_activated
 
     def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
-        """Return the members that have not pinned the roster, or have no snapshot."""
+        """Return the members that lack the roster or a snapshot, or have unsettled attempts."""
         return [
             site
             for site in self._archive.get_roster(roster_id).site_names
             if (view := self.get_view(site, dataset_name)) is None
             or roster_id not in view.roster_ids
             or self._get_current_snapshot(site, dataset_name) is None
+            or dataset_name in self._state.sites[site].unsettled_attempts.values()
         ]
 
     def create_network(

@@ -34,6 +34,7 @@ class Site(msgspec.Struct):
     event_number: int = 0
     position: Position | None = None
     datasets: dict[str, DatasetView] = {}
+    unsettled_attempts: dict[int, str] = {}  # The dataset, by attempt number; see `settlement`.
 
 
 class Invitation(msgspec.Struct):

@@ -109,7 +109,7 @@ class Commit(Call, frozen=True, tag=2):
 
 
 class Abort(Call, frozen=True, tag=3):
-    pass
+    keeps_charge: bool | None = None  # Decides an attempt that is in doubt, and affects no other.
 
 
 class Probe(Call, frozen=True, tag=4):
@@ -129,9 +129,11 @@ class Committed(Reply, frozen=True, tag=2):
 
 
 class Aborted(Reply, frozen=True, tag=3):
-    # True only if the site had committed the attempt, which takes another site's rollback or a
-    # roster change in between. The site keeps its charge, and the coordinator records it.
+    # True only if the site had committed the attempt, which takes a rollback or the site's own
+    # drop in between. The site keeps its charge, and the coordinator records it.
     is_charged: bool
+    # A rollback may have lost the site's commit. It holds the draws until `Abort.keeps_charge`.
+    is_in_doubt: bool = False
 
 
 class NotPrepared(Reply, frozen=True, tag=4):
@@ -177,6 +179,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     oldest_roster_versions: dict[Name, Number]
     offer_version: Number
     offers: dict[Name, DatasetOffer] | None  # Omitted if the site has `offer_version`.
+    floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
 
 
 class Replies(Message, frozen=True, tag=1):
@@ -201,6 +204,7 @@ class Status(Message, frozen=True, tag=2):
     event: SiteEvent | None  # Present until it is acknowledged.
     # By dataset. It shows a coordinator that was rolled back that its ledger is behind.
     charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
+    last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
 
 
 Section = Literal["view", "open", "catalogue"]

@@ -246,9 +246,13 @@ class Administration:
                     f"{name!r} has charged {format_amount(charged)}, expected {amount}; "
                     "the ledger was rolled back again, so repeat the restore"
                 )
+        for attempt in command.open_attempts.values():
+            self.get_dataset(attempt.dataset)
+            for charge in attempt.charges:
+                parse_amount(charge.cost)
+        self._ledger.restore_open_attempts(command.open_attempts)
         for name, view in command.datasets.items():
             self._restore_view(state.datasets[name], view)
-            state.datasets[name].restored_attempts = list(command.open_attempts.get(name, ()))
         # Skipping the lost sequences makes every new position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)

@@ -73,8 +73,8 @@ class Resume(Message, frozen=True, tag=9):
 
     position: Position
     datasets: dict[str, DatasetView]
-    # By dataset: the open attempts whose draws were restored as charged.
-    open_attempts: dict[str, list[int]] = msgspec.field(default_factory=dict)
+    # By attempt number: the draws that this site may have committed, which it only reserves.
+    open_attempts: dict[int, RestoreCharges] = msgspec.field(default_factory=dict)
     # By dataset. A second rollback, during the restore, must not resume with fewer charges.
     expected_charged: dict[str, str] = msgspec.field(default_factory=dict)
 
@@ -148,7 +148,7 @@ class CommitAttempt(AttemptEntry, frozen=True, tag=4):
 
 
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
-    pass
+    keeps_charge: bool | None = None
 
 
 class RecordSourceCheck(Entry, frozen=True, tag=6):

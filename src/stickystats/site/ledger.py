@@ -7,6 +7,9 @@ The life of a draw:
     reserved -> refunded   the last attempt that holds it aborts; the values stay
     refunded -> reserved   a later yes vote
 
+After a rollback, an open attempt that the site may have committed is in doubt. It holds its draws
+as a yes vote does, until it commits or the coordinator says whether its values could be opened.
+
 Values leave the site only for a committed attempt, so only while their draw is charged.
 """
 
@@ -19,8 +22,15 @@ import msgspec
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ABORTED, Refusal, encode
+from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.audit import AuditEvent, AuditTrail
-from stickystats.site.commands import AbortAttempt, CommitAttempt, PrepareAttempt, RequestedDraw
+from stickystats.site.commands import (
+    AbortAttempt,
+    CommitAttempt,
+    PrepareAttempt,
+    RequestedDraw,
+    RestoreCharges,
+)
 from stickystats.site.policy import (
     DRIFT_REFUSAL,
     UNPINNED_ROSTER_REFUSAL,
@@ -61,6 +71,9 @@ class Ledger:
             if attempt.state == "prepared"
             for draw_id in set(attempt.draw_ids)
         )
+        for dataset in state.datasets.values():
+            for draw_ids in dataset.in_doubt_draws.values():
+                self._holder_counts.update(draw_ids)
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
@@ -148,6 +161,8 @@ class Ledger:
         for number in entry.supersedes:
             if number < entry.attempt:
                 self._abort(entry.dataset, number, "superseded")
+                if number in dataset.in_doubt_draws:
+                    self._inherit_doubt(entry, number)
         self._raise_floor(entry.dataset, min(entry.floor, entry.attempt))
 
     def commit(self, dataset: Dataset, entry: CommitAttempt) -> None:
@@ -156,20 +171,77 @@ class Ledger:
             return
         attempt.state = "committed"
         cost = 0
-        for draw_id, draw in self._release_draws(attempt):
+        for draw_id, draw in self._release_draws(attempt.draw_ids):
             cost += self._charge(dataset, draw_id, draw)
         self._append_outcome("commit", entry.dataset, entry.attempt, attempt, cost, "")
+        if entry.attempt in dataset.in_doubt_draws:
+            self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
 
     def abort(self, entry: AbortAttempt) -> None:
         self._abort(entry.dataset, entry.attempt, "")
+        in_doubt_draws = self._state.datasets[entry.dataset].in_doubt_draws
+        if entry.keeps_charge is not None and entry.attempt in in_doubt_draws:
+            self._resolve_doubt(entry.dataset, entry.attempt, entry.keeps_charge)
 
     def restore_charge(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> int:
         """Mark a draw as charged, whatever the total, and return the amount that this adds."""
-        dataset, day = self._state.datasets[dataset_name], self._state.get_day()
-        draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", day, b"")
+        draw = self._restore_draw(dataset_name, draw_id, snapshot, cost)
+        return self._charge(self._state.datasets[dataset_name], draw_id, draw)
+
+    def restore_open_attempts(self, attempts: dict[int, RestoreCharges]) -> None:
+        """Make `attempts` the only ones in doubt, and reserve their draws, whatever the total."""
+        for name, dataset in self._state.datasets.items():
+            for number in list(dataset.in_doubt_draws):
+                self._resolve_doubt(name, number, keeps_charge=False)
+        for number, attempt in attempts.items():
+            self._add_doubt(number, attempt)
+
+    def _add_doubt(self, number: int, attempt: RestoreCharges) -> None:
+        name, snapshot = attempt.dataset, attempt.snapshot
+        dataset = self._state.datasets[name]
+        costs = {
+            get_draw_id(dataset.lineage, snapshot, get_statistic_id(charge.definition)): charge.cost
+            for charge in attempt.charges
+        }
+        for draw_id, cost in costs.items():
+            self._put_draw(draw_id, self._restore_draw(name, draw_id, snapshot, cost))
+            self._holder_counts[draw_id] += 1
+        dataset.in_doubt_draws[number] = tuple(costs)
+        definitions = tuple(charge.definition for charge in attempt.charges)
+        detail = f"{dataset.unit}=0"
+        self._audit.append_steward_event("restore_charges", name, detail, snapshot, definitions)
+        if dataset.is_attempt_charged(number):
+            self._resolve_doubt(name, number, keeps_charge=True)
+
+    def _restore_draw(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> Draw:
+        draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", 0, b"")
         if draw.state == "refunded":
-            self._mark_reserved(dataset, draw)
-        return self._charge(dataset, draw_id, draw)
+            self._mark_reserved(self._state.datasets[dataset_name], draw)
+        return draw
+
+    def _inherit_doubt(self, entry: PrepareAttempt, predecessor: int) -> None:
+        dataset = self._state.datasets[entry.dataset]
+        is_charged = dataset.is_attempt_charged(entry.attempt)
+        if is_charged or entry.attempt in dataset.in_doubt_draws:
+            self._resolve_doubt(entry.dataset, predecessor, is_charged)
+        else:
+            dataset.in_doubt_draws[entry.attempt] = dataset.in_doubt_draws.pop(predecessor)
+
+    def _resolve_doubt(self, dataset_name: str, number: int, keeps_charge: bool) -> None:
+        dataset = self._state.datasets[dataset_name]
+        charged = 0
+        for draw_id, draw in self._release_draws(dataset.in_doubt_draws.pop(number)):
+            if keeps_charge:
+                charged += self._charge(dataset, draw_id, draw)
+            elif self._is_refundable(draw_id, draw):
+                self._refund(dataset, draw_id, draw)
+        if keeps_charge and number in dataset.attempts:
+            dataset.attempts[number].is_charge_inherited = True
+        # Also for a refund, so that a second rollback which loses it is detected.
+        detail = f"{dataset.unit}={format_amount(charged)}"
+        self._audit.append(
+            AuditEvent("restore_charges", self._state.time_ms, dataset_name, detail, number)
+        )
 
     def _decide_vote(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
         if self.inherits_vote(dataset, entry):
@@ -192,7 +264,7 @@ class Ledger:
             return
         attempt.state, attempt.refusal = "aborted", ABORTED_REFUSAL
         cost = 0
-        for draw_id, draw in self._release_draws(attempt):
+        for draw_id, draw in self._release_draws(attempt.draw_ids):
             if self._is_refundable(draw_id, draw):
                 cost += self._refund(dataset, draw_id, draw)
         self._append_outcome("abort", dataset_name, number, attempt, cost, detail)
@@ -205,6 +277,9 @@ class Ledger:
         dataset = self._state.datasets[dataset_name]
         if floor <= dataset.floor:
             return
+        # A refusal would have asked this site, so an attempt that closed without it was published.
+        for number in [number for number in dataset.in_doubt_draws if number < floor]:
+            self._resolve_doubt(dataset_name, number, keeps_charge=True)
         for number in [number for number in dataset.attempts if number < floor]:
             # An attempt is still prepared here only if the coordinator lost it or this site missed
             # a roster. Its values never left, so the refund is safe.
@@ -261,10 +336,10 @@ class Ledger:
         self._put_draw(draw_id, draw)
         return cost
 
-    def _release_draws(self, attempt: Attempt) -> list[tuple[bytes, Draw]]:
-        """End the attempt's hold on its draws, and return them."""
+    def _release_draws(self, draw_ids: tuple[bytes, ...]) -> list[tuple[bytes, Draw]]:
+        """End an attempt's hold on its draws, and return them."""
         draws = []
-        for draw_id in dict.fromkeys(attempt.draw_ids):
+        for draw_id in dict.fromkeys(draw_ids):
             self._holder_counts[draw_id] -= 1
             if self._holder_counts[draw_id] <= 0:
                 del self._holder_counts[draw_id]

@@ -137,7 +137,7 @@ class Participant:
             return
         self._coordinators[peer] = None
         if self.reporter is not None:
-            self.reporter.request_status()
+            self.reporter.request_offers()
 
     def tick(self, now_ms: float) -> None:
         self._now_ms = now_ms
@@ -169,6 +169,8 @@ class Participant:
         if isinstance(message, messages.Acknowledgement):
             self.reporter.receive(self.machine, message)
             self._unpin_rosters(message.oldest_roster_versions)
+            if is_current and self.machine.is_serving:
+                self._finish_closed_attempts(message.floors)
         elif isinstance(message, messages.HistoryPage):
             if callback := self._history_callbacks.pop(message.query_id, None):
                 callback(message)
@@ -246,11 +248,12 @@ class Participant:
             versions, oldest = dataset.roster_versions.values(), oldest_versions.get(name, 0)
             if min(versions) < oldest <= max(versions):
                 self._propose(commands.UnpinRosters(self._get_time_ms(), name, oldest))
-            elif oldest > max(versions):
-                # This site was dropped, so no call will ever end the attempts that it prepared.
-                for number, attempt in dataset.attempts.items():
-                    if attempt.state == "prepared":
-                        self._start_call(None, messages.Abort(name, number))
+
+    def _finish_closed_attempts(self, floors: dict[str, int]) -> None:
+        """End the attempts that no call will end, after a drop or a rollback on either side."""
+        for name, dataset in self.machine.state.datasets.items():
+            for number in dataset.list_unfinished_attempts(floors.get(name, 0)):
+                self._start_call(None, messages.Abort(name, number, keeps_charge=True))
 
     def _receive_call(self, sender: Peer, call: messages.AnyCall | messages.Probe) -> None:
         peer: Peer | None = sender
@@ -290,7 +293,10 @@ class Participant:
         elif isinstance(call, messages.Commit):
             self._propose(commands.CommitAttempt(self._get_time_ms(), call.dataset, call.attempt))
         else:
-            self._propose(commands.AbortAttempt(self._get_time_ms(), call.dataset, call.attempt))
+            time_ms = self._get_time_ms()
+            self._propose(
+                commands.AbortAttempt(time_ms, call.dataset, call.attempt, call.keeps_charge)
+            )
 
     def _is_overloaded(self, dataset: Dataset, call: messages.AnyCall) -> bool:
         if len(self._calls) >= MAX_CALLS_IN_PROGRESS:
@@ -327,10 +333,11 @@ class Participant:
             return None
         if isinstance(call, messages.Abort):
             state = "aborted" if attempt is None else attempt.state
-            if state == "prepared":
+            is_in_doubt = dataset is not None and call.attempt in dataset.in_doubt_draws
+            if state == "prepared" or (is_in_doubt and call.keeps_charge is not None):
                 return None
             is_charged = dataset is not None and dataset.is_attempt_charged(call.attempt)
-            return messages.Aborted(call.attempt, is_charged)
+            return messages.Aborted(call.attempt, is_charged, is_in_doubt)
         if attempt is None:
             refusal = UNKNOWN_DATASET_REFUSAL if dataset is None else CLOSED_REFUSAL
             return messages.Vote(call.attempt, refusal)

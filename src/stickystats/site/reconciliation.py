@@ -9,6 +9,7 @@ from stickystats.privacy.amounts import Unit, parse_amount
 from stickystats.protocol.messages import ChargedStatistics, HistoryPage, Section
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
+from stickystats.site.commands import RestoreCharges, RestoredCharge
 from stickystats.site.history_server import GetLocalState, LocalState, ReadHistory
 from stickystats.site.steward import StewardClient
 
@@ -35,7 +36,7 @@ class Comparison:
         self._database = database
         self._catalogue_cursor = 0
         self.agreed_count = 0
-        self.open_attempts: dict[str, list[int]] = {}  # By dataset.
+        self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
         self.remote: HistoryPage = client.call_leader(ReadHistory("view"))
         self.local: LocalState = client.call_leader(GetLocalState(self.remote.position))
         database.execute(
@@ -88,12 +89,16 @@ class Comparison:
         self.agreed_count += row_count
         return row_count > 0
 
-    def _read_coordinator(self, open_attempts: dict[str, list[int]]) -> Iterator[Difference]:
+    def _read_coordinator(self, open_attempts: dict[int, RestoreCharges]) -> Iterator[Difference]:
         # Open attempts come first: one that closes meanwhile is then found in the catalogue.
         for page in self._read_pages("open", 0):
             for entry in page.charges:
-                open_attempts.setdefault(entry.dataset, []).append(entry.attempt)
-                yield from self._derive_draws(entry, "open")
+                draws = list(self._derive_draws(entry, "open"))
+                charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
+                open_attempts[entry.attempt] = RestoreCharges(
+                    entry.dataset, entry.snapshot, charges
+                )
+                yield from draws
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor
             for entry in page.charges:

@@ -26,6 +26,11 @@ class Reporter:
     def request_status(self) -> None:
         self.deadline_ms = -math.inf
 
+    def request_offers(self) -> None:
+        """A coordinator that was rolled back can reach the same version with other offers."""
+        self._offer_version = 0
+        self.request_status()
+
     def wait_for_event(self, event_number: int, callback: Callable[[], None]) -> None:
         self._event_waiters.append((event_number, callback))
         self.request_status()
@@ -45,10 +50,16 @@ class Reporter:
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
         )
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
-        return Status(self._term, machine.is_serving, self._offer_version, event, charged)
+        last_attempt = max(
+            (max(item.attempts, default=item.floor) for item in state.datasets.values()), default=0
+        )
+        return Status(
+            self._term, machine.is_serving, self._offer_version, event, charged, last_attempt
+        )
 
     def receive(self, machine: SiteMachine, acknowledgement: Acknowledgement) -> None:
-        if self.acknowledgement is None:
+        previous = self.acknowledgement
+        if previous is None or acknowledgement.event_number < previous.event_number:
             self.request_status()
         self.acknowledgement = acknowledgement
         if acknowledgement.offers is not None:

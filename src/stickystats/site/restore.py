@@ -12,7 +12,7 @@ from stickystats.site.audit import decode_audit_event
 from stickystats.site.audit_report import iterate_events
 from stickystats.site.audit_server import GetAuditHead
 from stickystats.site.history_server import GetLocalState, ReadHistory
-from stickystats.site.reconciliation import Comparison
+from stickystats.site.reconciliation import Comparison, Source
 from stickystats.site.steward import StewardClient
 
 # A command's definitions become one audit event, and in a repair one report, as a request's do.
@@ -53,8 +53,8 @@ class RestorePlan:
             for name, view in self._views.items():
                 descriptions = [*self._plan_approvals(name), *self._describe_view(name, view)]
                 self.changes += [f"{name}: {description}" for description in descriptions]
-            self._describe_charges(comparison.sum_differences("open"), "of unfinished releases")
-        self._describe_charges(comparison.sum_differences("coordinator"), "of finished releases")
+            self._describe_draws("open", "reserve", "unfinished")
+        self._describe_draws("coordinator", "charge", "finished")
         if self._position is not None:
             self.changes.append(f"serve again, after ledger sequence {self._position.sequence}")
 
@@ -76,17 +76,14 @@ class RestorePlan:
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""
         charged = self._comparison.local.charged
-        missing = self._comparison.sum_differences("coordinator", "open")
+        missing = self._comparison.sum_differences("coordinator")
         return {
             name: format_amount(parse_amount(charged.get(name, "0")) + missing.get(name, (0, 0))[1])
             for name in self._views
         }
 
     def _create_charge_commands(self) -> Iterator[commands.RestoreCharges]:
-        # While the site serves, an open attempt that it has not charged is merely in flight.
-        draws = self._comparison.iterate_differences(
-            "coordinator", *(() if self._position is None else ("open",))
-        )
+        draws = self._comparison.iterate_differences("coordinator")
         for key, group in groupby(draws, key=lambda draw: (draw.dataset, draw.snapshot)):
             charges, size_bytes = [], 0
             for draw in group:
@@ -98,10 +95,12 @@ class RestorePlan:
             if charges:
                 yield commands.RestoreCharges(*key, tuple(charges))
 
-    def _describe_charges(self, totals: dict[str, tuple[int, int]], origin: str) -> None:
-        for name, (draw_count, cost) in totals.items():
+    def _describe_draws(self, source: Source, action: str, state: str) -> None:
+        for name, (draw_count, cost) in self._comparison.sum_differences(source).items():
             amount = f"{self._comparison.get_unit(name)} {format_amount(cost)}"
-            self.changes.append(f"{name}: charge {amount} for {draw_count:,} draws {origin}")
+            self.changes.append(
+                f"{name}: {action} {amount} for {draw_count:,} draws of {state} releases"
+            )
 
     def _plan_approvals(self, name: str) -> Iterator[str]:
         """Repeat the approvals that the coordinator says the steward gave."""

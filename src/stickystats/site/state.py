@@ -33,7 +33,7 @@ class Attempt(msgspec.Struct):
     snapshot: str = ""
     draw_ids: tuple[bytes, ...] = ()
     refusal: Refusal | None = None
-    # An attempt that this one supersedes has charged its draws, so an abort refunds nothing.
+    # An attempt that this one supersedes, or its own lost commit, has charged its draws.
     is_charge_inherited: bool = False
 
 
@@ -55,15 +55,18 @@ class Dataset(msgspec.Struct):
     erasure_count: int = 0  # Publications with `retire_previous`; see uploads.py.
     floor: int = 0
     attempts: dict[int, Attempt] = {}
-    # Attempts that were open at a restore. Their draws stay charged even if they abort.
-    restored_attempts: list[int] = []
+    # The draws of attempts whose commit a rollback may have lost, reserved until the outcome.
+    in_doubt_draws: dict[int, tuple[bytes, ...]] = {}
 
     def is_attempt_charged(self, number: int) -> bool:
         """Return whether the attempt's draws stay charged even if the coordinator refuses it."""
         attempt = self.attempts.get(number)
-        return number in self.restored_attempts or (
-            attempt is not None and (attempt.state == "committed" or attempt.is_charge_inherited)
-        )
+        return attempt is not None and (attempt.state == "committed" or attempt.is_charge_inherited)
+
+    def list_unfinished_attempts(self, floor: int) -> list[int]:
+        """Return the numbers below `floor` that still hold a reservation."""
+        numbers = [number for number, item in self.attempts.items() if item.state == "prepared"]
+        return [number for number in (*numbers, *self.in_doubt_draws) if number < floor]
 
     def get_budget(self) -> dict[str, str]:
         return {

@@ -1,0 +1,115 @@
+"""One dataset of a run: its model and actors, the probe of its budgets, and its audit."""
+
+from decimal import Decimal
+
+from stickystats.privacy.amounts import format_amount
+from stickystats.query.identity import get_draw_id, get_statistic_id
+from tests.simulation.analysts import Analysts
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
+from tests.simulation.scheduler import require, wait_until
+from tests.simulation.stewards import Steward
+
+
+def convert_amount(amount):
+    return Decimal(format_amount(amount))
+
+
+class DatasetRun:
+    def __init__(self, world, name, members):
+        self._world = world
+        self.name = name
+        self.model = world.models[name]
+        self.members = members  # The roster that the operator last saw active.
+        self.stewards = {site: Steward(world, self, group) for site, group in world.sites.items()}
+        self.analysts = Analysts(world, self)
+
+    @property
+    def is_offline(self):
+        """Return whether the roster needs an offline site. Only the first dataset drops it."""
+        sites = self._world.sites
+        return self.name != DATASET and any(sites[name].is_offline for name in self.members)
+
+    def probe_budgets(self):
+        """Leave one site a budget for k new counts and request more: exactly k must succeed."""
+        world = self._world
+        yield from world.run_concurrently(
+            self.stewards[name].remove_refusal_causes() for name in self.members
+        )
+        yield from wait_until(world.is_quiescent)
+        fitting_count, tightest = (
+            world.random.choice([1, 1, 2, 3]),
+            world.random.choice(self.members),
+        )
+        yield from world.run_concurrently(
+            self._leave_budget(name, fitting_count, name == tightest) for name in self.members
+        )
+        queries = PROBE_QUERIES[: fitting_count + 2]
+        submissions = yield from world.run_concurrently(
+            self.analysts.request_release(ADMINISTRATOR, [query]) for query in queries
+        )
+        refusals = [submission.refusal for submission in submissions if submission.refusal]
+        require(
+            len(refusals) == len(queries) - fitting_count,
+            f"P4: {fitting_count} of {len(queries)} requests fit, but these failed: {refusals}",
+        )
+
+    def _leave_budget(self, name, fitting_count, is_tightest):
+        site, count = self.model.sites[name], fitting_count + (not is_tightest)
+        total = site.get_cost(site.recorded_draws) + count * self._world.count_cost
+        if is_tightest or total > site.total.latest or site.is_rolled_back:
+            is_accepted = yield from self.stewards[name].set_budget(total)
+            require(is_accepted, f"P4: {name} refused total={total}, above its true charges")
+
+    def _get_site_machine(self, name):
+        return self._world.sites[name].get_leader().application.machine
+
+    def list_reservation_holders(self):
+        state = self._world.get_coordinator_state()
+        accounts = state.datasets[self.name].accounts
+        quotas = {name: item.accounts.get(self.name) for name, item in state.analysts.items()}
+        holders = [
+            f"the coordinator, for {name}"
+            for name, account in (accounts | quotas).items()
+            if account and account.reserved
+        ]
+        for name in accounts:
+            dataset = self._get_site_machine(name).state.datasets.get(self.name)
+            holders += [name] if dataset and dataset.reserved else []
+        return holders
+
+    def audit_ledgers(self):
+        """Audit every site that ever joined the dataset, dropped ones included."""
+        holders = self.list_reservation_holders()
+        require(not holders, f"P7: reservations remain at {holders}")
+        self.analysts.check_releases_were_requested()
+        state = self._world.get_coordinator_state()
+        for name in state.datasets[self.name].accounts:
+            self._audit_site(name, state.datasets[self.name])
+        for name, analyst in state.analysts.items():
+            account = analyst.accounts.get(self.name)
+            charged = convert_amount(account.charged if account else 0)
+            expected = self.model.quota_charges[name]
+            require(charged == expected, f"P4: {name} was charged {charged}, expected {expected}")
+
+    def _get_draw_ids(self, draws):
+        lineage = LINEAGES[self.name]
+        return {get_draw_id(lineage, name, get_statistic_id(item)) for name, item in draws}
+
+    def _audit_site(self, name, coordinator_dataset):
+        site, machine = self.model.sites[name], self._get_site_machine(name)
+        dataset = machine.state.datasets[self.name]
+        charged_ids = {
+            key
+            for key, draw in machine.ledger.scan_draws()
+            if (draw.state, draw.dataset) == ("charged", self.name)
+        }
+        is_paid = site.is_rolled_back or self._get_draw_ids(site.sent_draws) <= charged_ids
+        require(is_paid, f"P4: values left {name} without a charge")
+        difference = charged_ids ^ self._get_draw_ids(site.recorded_draws)
+        require(not difference, f"P8: {name} and the log disagree on {len(difference)} charges")
+        expected = site.get_cost(site.recorded_draws)
+        amounts = [dataset.charged, coordinator_dataset.accounts[name].charged]
+        charged = [convert_amount(amount) for amount in amounts]
+        require(charged == [expected] * 2, f"P8: ledgers of {name} say {charged}, not {expected}")
+        require(dataset.charged <= dataset.total, f"P4: {name} is overspent")
+        require(dataset.total == coordinator_dataset.totals[name], f"P8: totals of {name} differ")

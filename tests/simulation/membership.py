@@ -1,0 +1,70 @@
+"""The network's operator: changes of the first dataset's roster and schema."""
+
+from stickystats.coordinator.commands import ExtendSchema, ProposeRoster
+from stickystats.query.schema import encode_schema
+from tests.simulation.fixtures import SCHEMAS
+from tests.simulation.scheduler import require, wait_until
+
+POLL_INTERVAL_MS = 100
+
+
+class Operator:
+    def __init__(self, world, dataset, spare_names):
+        self._world, self._random, self._dataset = world, world.random, dataset
+        self._spare_names, self._dropped_names = spare_names, []
+        self._members = sorted(dataset.members)
+        self._schema_count = 1
+
+    def extend_schema(self):
+        yield self._random.uniform(0, self._world.profile.duration_ms / 2)
+        self._schema_count = 2
+
+    def change_rosters(self):
+        world, random, changes = self._world, self._random, self._world.profile.roster_changes
+        for change in changes:
+            yield random.uniform(0, world.profile.duration_ms / len(changes))
+            members = self._members.copy()
+            if change == "return" and self._dropped_names:
+                members.append(self._dropped_names.pop())
+                world.bring_online(world.sites[members[-1]])
+            elif change in ("add", "replace"):
+                members.append(self._spare_names.pop())
+            if change in ("drop", "replace") and len(members) > 1:
+                self._dropped_names.append(members.pop(random.randrange(len(self._members))))
+                if random.random() < 0.7:
+                    group = world.sites[self._dropped_names[-1]]
+                    group.is_offline = True
+                    group.shut_down()
+                    yield random.uniform(0, 500)
+            if members != self._members:
+                self._members = sorted(members)
+                yield from wait_until(lambda: self._dataset.model.members == self._members)
+                self._dataset.members = self._members
+                world.counters[f"roster change: {change}"] += 1
+
+    def _get_pending_command(self, machine):
+        name = self._dataset.name
+        dataset = machine.state.datasets[name]
+        if len(dataset.schemas) < self._schema_count:
+            return ExtendSchema(encode_schema(SCHEMAS[name][1]))
+        roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
+        is_proposed = roster.site_names == self._members
+        return None if is_proposed else ProposeRoster(name, tuple(self._members))
+
+    def maintain_network(self):
+        """Submit each change until the coordinator has it, and again if a rollback loses it."""
+        coordinator = self._world.coordinator
+        while True:
+            yield POLL_INTERVAL_MS
+            leader = coordinator.get_leader()
+            if command := leader and self._get_pending_command(leader.application.machine):
+                node = self._random.choice(coordinator.nodes)
+                outcome = yield node.request(
+                    lambda app, resolve, item=command: app.submit(item, resolve)
+                )
+                require(not (outcome and outcome.refusal), f"P8: {command} was refused: {outcome}")
+
+    def is_idle(self):
+        machine = self._world.coordinator.get_leader().application.machine
+        is_active = self._dataset.model.members == self._members
+        return is_active and self._get_pending_command(machine) is None
