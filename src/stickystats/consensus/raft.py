@@ -252,8 +252,8 @@ class Raft:
             self.vote,
             self.commit_index,
             self.required_index,
-            self.required_term,
             *log.get_suffix(after_index),
+            self.required_term,
         )
 
     def complete_batch(self, batch: Batch) -> None:

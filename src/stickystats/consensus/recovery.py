@@ -154,8 +154,8 @@ class Recovery:
             self.vote,
             self.commit_index,
             self.required_index,
-            self.required_term,
             *log.get_suffix(after_index),
+            self.required_term,
         )
         self.writer.write_batch(self.batch)
         for old_number in numbers if self.damage else ():

@@ -26,10 +26,10 @@ class Batch(Compact):
     vote: Boot | None
     commit_index: int
     required_index: int  # see `Raft.required_index`
-    required_term: int
     previous_index: int
     previous_term: int
     entries: list[Entry]
+    required_term: int = 0
 
     def get_last_position(self) -> tuple[int, int]:
         last_term = self.entries[-1].term if self.entries else self.previous_term
