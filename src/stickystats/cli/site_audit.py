@@ -2,7 +2,6 @@
 
 import csv
 import sys
-from collections import deque
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated, Any
@@ -56,7 +55,7 @@ def show_audit(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show who asked what, when, why and at what cost, with the steward's own actions."""
-    from stickystats.site.audit_report import AuditFilter, read_records
+    from stickystats.site.audit_report import AuditFilter, read_last_records, read_records
 
     selection = AuditFilter(
         dataset, analyst, tuple(kind or ()), release.lower(), _parse_time(since), _parse_time(until)
@@ -72,8 +71,12 @@ def show_audit(
             return _verify_chain(client, head or [])
         if dataset is not None:
             client.call_leader(GetDataset(dataset))  # A misspelt name must not read as no requests.
-        records: Iterable[AuditRecord] = filter(selection.matches, read_records(client))
-        rows = _describe_records(client, deque(records, last) if last else records, has_values)
+        records = (
+            read_last_records(client, selection, last)
+            if last
+            else filter(selection.matches, read_records(client))
+        )
+        rows = _describe_records(client, records, has_values)
         if as_json:
             for row in rows:
                 print_ascii_json(row)

@@ -1,5 +1,6 @@
 """The audit trail as a steward reads it: one record per request, and one per other event."""
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -16,6 +17,7 @@ from stickystats.site.steward import StewardClient
 # The kind of a request's record, by the event that ended it or, for "prepare", is its latest.
 REQUEST_KINDS = {"commit": "release", "refuse": "refusal", "abort": "abort", "prepare": "pending"}
 OTHER_KINDS = "steward"  # As a filter, selects every record that is not a request.
+SUFFIX_GROWTH_FACTOR = 8
 
 
 class AuditRecord(msgspec.Struct):
@@ -53,9 +55,8 @@ class AuditFilter(msgspec.Struct, frozen=True):
 
 
 def iterate_events(
-    read_page: Callable[[ReadAudit], list[StoredEvent]], last_sequence: int
+    read_page: Callable[[ReadAudit], list[StoredEvent]], last_sequence: int, start: int = 0
 ) -> Iterator[StoredEvent]:
-    start = 0
     while start <= last_sequence and (page := read_page(ReadAudit(start))):
         yield from (event for event in page if event[0] <= last_sequence)
         start = page[-1][0] + 1
@@ -65,6 +66,31 @@ def read_records(client: StewardClient) -> Iterator[AuditRecord]:
     """Yield the history up to now, in the order in which requests ended; pending ones last."""
     head = client.call_leader(GetAuditHead())
     return merge_events(iterate_events(client.call_leader, head.sequence))
+
+
+def read_last_records(
+    client: StewardClient, selection: AuditFilter, record_count: int
+) -> Iterable[AuditRecord]:
+    """Return the last `record_count` matches of `read_records`, from as short a suffix as does."""
+    head = client.call_leader(GetAuditHead())
+    event_count = SUFFIX_GROWTH_FACTOR * record_count
+    while True:
+        start = max(0, head.sequence - event_count)
+        records: deque[AuditRecord] = deque(maxlen=record_count)
+        pending_count = 0
+        for record in merge_events(iterate_events(client.call_leader, head.sequence, start)):
+            pending_count += record.event.kind == "prepare"
+            if (
+                start
+                and record.event.kind in ("commit", "abort")
+                and record.request is record.event
+            ):
+                records.clear()  # Its request precedes the suffix, so it may or may not match.
+            elif selection.matches(record):
+                records.append(record)
+        if not start or (len(records) == record_count and pending_count >= head.pending_count):
+            return records
+        event_count *= SUFFIX_GROWTH_FACTOR
 
 
 def merge_events(events: Iterable[StoredEvent]) -> Iterator[AuditRecord]:

@@ -23,6 +23,7 @@ class AuditHead(msgspec.Struct):
     charged: dict[str, str]  # By dataset, as of `sequence`.
     # The latest position that this site signed and the coordinator holds. Only a leader knows it.
     coordinator_position: Position | None
+    pending_count: int = 0  # Attempts that are prepared and have no outcome.
 
 
 class GetAuditHead(Request[AuditHead], frozen=True):
@@ -66,7 +67,12 @@ class AuditServer:
         ):
             position = None
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
-        return AuditHead(state.sequence, state.chain_hash, charged, position)
+        pending_count = sum(
+            attempt.state == "prepared"
+            for dataset in state.datasets.values()
+            for attempt in dataset.attempts.values()
+        )
+        return AuditHead(state.sequence, state.chain_hash, charged, position, pending_count)
 
     async def _read_page(self, request: ReadAudit) -> list[StoredEvent]:
         page, size_bytes = [], 0

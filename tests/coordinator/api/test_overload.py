@@ -73,6 +73,6 @@ def test_outage_backlog_is_bounded_for_administrators_too():
 
 def test_probes_are_bounded_in_bytes():
     backlog = Backlog(0)
-    assert not backlog.shedder.acquire_probe(overload.MAX_PROBE_BYTES + 1)
+    assert not backlog.shedder.acquire_probe(overload.PROBE_BURST_BYTES + 1)
     probe_count = sum(backlog.shedder.acquire_probe(1000) for _ in range(100))
-    assert probe_count == overload.PROBE_BYTES_PER_S / 10 / 1000
+    assert probe_count == overload.PROBE_BURST_BYTES / 1000

@@ -30,7 +30,7 @@ RECOUNT_INTERVAL_S = 0.02
 # Only its canonical form shows that an uncached body is a repeat. At about 1 µs a byte, bodies
 # that would otherwise be rejected take at most a tenth of the event loop.
 PROBE_BYTES_PER_S = 100_000
-MAX_PROBE_BYTES = 2048
+PROBE_BURST_BYTES = 32_000
 
 
 def compute_fair_share(counts: Collection[int], capacity: int) -> float:
@@ -56,7 +56,7 @@ class LoadShedder:
         self._get_requests = get_requests
         self._is_network_up = is_network_up
         self._get_time_s = get_time_s
-        self._probes = RateLimiter(PROBE_BYTES_PER_S, PROBE_BYTES_PER_S / 10)
+        self._probes = RateLimiter(PROBE_BYTES_PER_S, PROBE_BURST_BYTES)
         # By analyst: requests that this replica is canonicalizing or replicating.
         self._arriving_counts: Counter[str] = Counter()
         self._arriving_count = 0
@@ -90,9 +90,7 @@ class LoadShedder:
 
     def acquire_probe(self, size_bytes: int) -> bool:
         """Return whether a body may be canonicalized only to see if it is a repeat."""
-        return size_bytes <= MAX_PROBE_BYTES and not self._probes.acquire_tokens(
-            "", size_bytes, self._get_time_s()
-        )
+        return not self._probes.acquire_tokens("", size_bytes, self._get_time_s())
 
     @contextmanager
     def count_arrival(self, analyst: str) -> Iterator[None]:
