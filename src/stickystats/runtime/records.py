@@ -118,8 +118,13 @@ class RecordDatabase:
         self._checkpoint: Checkpoint | None = None
         self._is_open = False
 
-    def _connect(self) -> sqlite3.Connection:
-        connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+    def _connect(self, cached_statements: int = 16) -> sqlite3.Connection:
+        connection = sqlite3.connect(
+            self._path,
+            isolation_level=None,
+            check_same_thread=False,
+            cached_statements=cached_statements,
+        )
         self._connections.append(connection)
         connection.execute("PRAGMA cell_size_check = ON")
         return connection
@@ -129,7 +134,8 @@ class RecordDatabase:
             raise DamagedState(f"{self._path} was found damaged")
         self._path.touch(mode=0o600)
         with self._detect_damage():
-            writer = self._writer = self._connect()
+            # A cached statement keeps a copy of its last parameters, which can be many megabytes.
+            writer = self._writer = self._connect(cached_statements=0)
             writer.execute("PRAGMA journal_mode = WAL")
             writer.execute("PRAGMA synchronous = FULL")
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
@@ -263,19 +269,15 @@ class RecordDatabase:
     def _replace_staged_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
         compressor = zstandard.ZstdCompressor(level=1)
-        # Power-of-two row counts bound the number of cached statements. Encoding one statement's
-        # rows at a time keeps this thread from holding the GIL for a whole checkpoint.
-        start, count = 0, ROWS_PER_STATEMENT
-        while start < len(rows):
-            if count > len(rows) - start:
-                count //= 2
-                continue
-            parameters = (_encode_row(row, compressor) for row in rows[start : start + count])
+        # Encoding one statement's rows at a time keeps this thread from holding the GIL for long.
+        for start in range(0, len(rows), ROWS_PER_STATEMENT):
+            batch = [
+                _encode_row(row, compressor) for row in rows[start : start + ROWS_PER_STATEMENT]
+            ]
             self._writer.execute(
-                "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?)"] * count),
-                list(chain.from_iterable(parameters)),
+                "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?)"] * len(batch)),
+                list(chain.from_iterable(batch)),
             )
-            start += count
 
     def _publish_staged_rows(self, checkpoint: Checkpoint) -> None:
         for statement in _PUBLISH_STAGED_ROWS:

@@ -1,12 +1,13 @@
 """A replica's data directory: its lock, its files and the threads that sync them."""
 
+import ctypes
 import fcntl
 import hashlib
 import os
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from stickystats.consensus.disk import Disk, DiskJob
@@ -15,6 +16,9 @@ from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.log import SegmentFiles, create_directory
 from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.witness import WitnessFile
+
+# Longer than the interval between checkpoints, so a replica under load keeps its heap.
+TRIM_DELAY_S = 20.0
 
 
 def open_disk(
@@ -41,6 +45,12 @@ def open_disk(
     return Disk(segments, database, witness)
 
 
+def trim_heap() -> None:
+    """Return freed memory to the system. glibc keeps it if a live block follows it in the heap."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
 class DiskThread:
     """Runs the jobs of one queue. The callbacks are called on this thread."""
 
@@ -63,9 +73,16 @@ class DiskThread:
         self._jobs.put(None)
         self._thread.join()
 
+    def _wait_for_job(self) -> DiskJob | None:
+        try:
+            return self._jobs.get(timeout=TRIM_DELAY_S)
+        except Empty:
+            trim_heap()
+            return self._jobs.get()
+
     def _run_jobs(self) -> None:
         try:
-            while job := self._jobs.get():
+            while job := self._wait_for_job():
                 self._on_result(job, job.run())
                 del job  # an idle thread must not keep the rows of its last checkpoint alive
         except Exception as error:
