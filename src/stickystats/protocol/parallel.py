@@ -7,7 +7,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-MAX_THREAD_COUNT = 8
+MAX_THREAD_COUNT = 4  # 8 were no faster; see journal/coordinator-throughput.md.
 
 _executor = ThreadPoolExecutor(MAX_THREAD_COUNT - 1)  # It starts threads on first use.
 
