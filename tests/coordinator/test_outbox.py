@@ -100,6 +100,20 @@ def test_silent_loss_costs_a_fraction_of_a_long_scan(lost_type, is_large, monkey
         assert network.counts[messages.Probe]
 
 
+def test_statuses_of_idle_sites_arrive_together():
+    network = TimedNetwork([1, 1, 1], scan_ms=0)
+    for index, site in enumerate(network.sites.values()):
+        site.application.reporter.deadline_ms = 100 + 300 * index
+    while network.coordinator.now_ms < 2500:
+        network.step()
+    network.counts.clear()
+    while network.coordinator.now_ms < 3500:
+        network.step()
+    heard_ms = [network.coordinator.application.get_link(name).heard_ms for name in network.sites]
+    assert max(heard_ms) - min(heard_ms) <= 1
+    assert network.counts[messages.Status] == 3
+
+
 def test_calls_and_replies_share_messages_under_load(monkeypatch):
     network = TimedNetwork([1, 1, 1], scan_ms=2)
     monkeypatch.setattr(outbox, "MAX_UNBATCHED_CALLS_PER_S", 0)

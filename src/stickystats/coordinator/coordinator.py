@@ -289,6 +289,7 @@ class Coordinator:
                     if offer_version == state.offer_version
                     else registry.get_offers(link.name),
                     floors,
+                    link.get_status_delay_ms(self._now_ms),
                 )
                 output.append((link.peer, encode(acknowledgement)))
                 if aborts := settlement.create_aborts(state.sites[link.name]):
@@ -330,7 +331,7 @@ class Coordinator:
     def get_link(self, site: str) -> Link:
         link = self._links.get(site)
         if link is None:
-            link = self._links[site] = Link(site)
+            link = self._links[site] = Link(site, len(self._links))
         return link
 
     def _propose(self, entry: commands.AnyEntry) -> None:

@@ -9,6 +9,9 @@ from stickystats.protocol.messages import Position, Status
 SILENCE_TIMEOUT_MS = 3500.0
 # A claim from a lower term wins after this much silence: terms go back when a site is restored.
 LOWER_TERM_TIMEOUT_MS = 1500.0
+# Sites report in groups: few enough wake-ups for an idle replica, and short enough for a release.
+STATUS_GROUP_SIZE = 20
+STATUS_GROUP_OFFSET_MS = 100
 INITIAL_RESEND_TIMEOUT_MS = 100.0
 MIN_RESEND_MARGIN_MS = 1.5
 MAX_RESEND_TIMEOUT_MS = 1000.0
@@ -39,6 +42,7 @@ class RoundTripEstimate:
 @dataclass(slots=True, eq=False)
 class Link:
     name: str
+    index: int  # In order of creation.
     peer: Peer | None = None
     term: int = 0
     heard_ms: float = 0.0
@@ -65,6 +69,11 @@ class Link:
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.heard_ms, self.is_serving = now_ms, status.is_serving
         return True
+
+    def get_status_delay_ms(self, now_ms: float) -> int:
+        """Return the time, from 100 to 1,100 ms, until this site's group is due to report."""
+        phase_ms = self.index // STATUS_GROUP_SIZE * STATUS_GROUP_OFFSET_MS
+        return 100 + int((phase_ms - now_ms) % 1000)
 
     def record_position(self, position: Position) -> None:
         if self.position is None or position.sequence > self.position.sequence:

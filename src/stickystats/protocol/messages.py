@@ -180,6 +180,8 @@ class Acknowledgement(Message, frozen=True, tag=2):
     offer_version: Number
     offers: dict[Name, DatasetOffer] | None  # Omitted if the site has `offer_version`.
     floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
+    # When to send the next status. Statuses that arrive together cost one wake-up.
+    status_delay_ms: Annotated[int, msgspec.Meta(ge=100, le=1100)] = 1000
 
 
 class Replies(Message, frozen=True, tag=1):

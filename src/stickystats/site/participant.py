@@ -167,7 +167,7 @@ class Participant:
             return
         is_current = self._check_position(message.position)
         if isinstance(message, messages.Acknowledgement):
-            self.reporter.receive(self.machine, message)
+            self.reporter.receive(self.machine, message, self._now_ms)
             self._unpin_rosters(message.oldest_roster_versions)
             if is_current and self.machine.is_serving:
                 self._finish_closed_attempts(message.floors)

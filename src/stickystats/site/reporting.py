@@ -57,10 +57,14 @@ class Reporter:
             self._term, machine.is_serving, self._offer_version, event, charged, last_attempt
         )
 
-    def receive(self, machine: SiteMachine, acknowledgement: Acknowledgement) -> None:
+    def receive(
+        self, machine: SiteMachine, acknowledgement: Acknowledgement, now_ms: float
+    ) -> None:
         previous = self.acknowledgement
         if previous is None or acknowledgement.event_number < previous.event_number:
             self.request_status()
+        elif self.deadline_ms > now_ms + PENDING_STATUS_INTERVAL_MS:
+            self.deadline_ms = now_ms + acknowledgement.status_delay_ms
         self.acknowledgement = acknowledgement
         if acknowledgement.offers is not None:
             self.offers, self._offer_version = acknowledgement.offers, acknowledgement.offer_version
