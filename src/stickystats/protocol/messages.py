@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import Roster
@@ -96,7 +97,8 @@ class Call(Message, frozen=True):
 class Prepare(Call, frozen=True, tag=1):
     floor: Number  # Every attempt of this dataset with a lower number is closed.
     release_id: Digest
-    # An encoded `NetworkSnapshot`: shared by many calls, so sites cache it.
+    # An encoded `NetworkSnapshot`: shared by many calls, so sites cache it. On the wire it is
+    # empty if it equals that of the batch's previous prepare.
     network_snapshot: Annotated[bytes, msgspec.Meta(max_length=2**20)]
     definitions: tuple[bytes, ...]
     analyst: Name
@@ -248,7 +250,7 @@ CoordinatorMessage = Calls | Acknowledgement | HistoryPage
 SiteMessage = Replies | Status | HistoryQuery
 
 encode = msgspec.msgpack.Encoder().encode
-decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
 decode_site_message = msgspec.msgpack.Decoder(SiteMessage).decode
 decode_network_snapshot = msgspec.msgpack.Decoder(NetworkSnapshot).decode
 decode_roster = msgspec.msgpack.Decoder(Roster).decode
@@ -268,9 +270,32 @@ def encode_batches(create_batch: Callable[[list[Item]], object], items: list[Ite
     return [batch for half in halves for batch in encode_batches(create_batch, half)]
 
 
+def decode_coordinator_message(payload: bytes) -> CoordinatorMessage:
+    message: CoordinatorMessage = _decode_coordinator_message(payload)
+    if isinstance(message, Calls):
+        previous = b""
+        for index, call in enumerate(message.calls):
+            if isinstance(call, Prepare) and call.network_snapshot:
+                previous = call.network_snapshot
+            elif isinstance(call, Prepare):
+                message.calls[index] = replace(call, network_snapshot=previous)
+    return message
+
+
+def _omit_repeated_snapshots(calls: list[AnyCall | Probe]) -> list[AnyCall | Probe]:
+    """A network snapshot grows with the site count, and at 200 sites is 90% of a prepare."""
+    shortened, previous = list(calls), b""
+    for index, call in enumerate(calls):
+        if isinstance(call, Prepare) and call.network_snapshot != previous:
+            previous = call.network_snapshot
+        elif isinstance(call, Prepare):
+            shortened[index] = replace(call, network_snapshot=b"")
+    return shortened
+
+
 def encode_call_lists(calls: list[AnyCall | Probe]) -> list[msgspec.Raw]:
     """Encode `calls` once, for `encode_calls` to address to any number of sites."""
-    return [msgspec.Raw(encoded) for encoded in encode_batches(list, calls)]
+    return [msgspec.Raw(encoded) for encoded in encode_batches(_omit_repeated_snapshots, calls)]
 
 
 def encode_calls(position: Position | None, calls: msgspec.Raw, batch_interval_ms: int) -> bytes:
