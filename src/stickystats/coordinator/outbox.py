@@ -1,7 +1,7 @@
 """Sends the rounds' calls in batches, and repeats those that go unanswered.
 
 At a low rate every call leaves at once. Under load, all calls leave together once per interval,
-and sites hold their replies likewise, so that both sides pay for a message, a wake-up and a sync
+and sites batch their replies too, so that both sides pay for a message, a wake-up and a sync
 per interval instead of per call. See journal/coordinator-throughput.md.
 """
 
@@ -18,8 +18,8 @@ from stickystats.protocol import messages
 # The rate is of calls to single sites, 2 per site and release, averaged over this time constant.
 RATE_WINDOW_MS = 250.0
 MAX_UNBATCHED_CALLS_PER_S = 4000
-CALLS_PER_S_PER_INTERVAL_MS = 500
-MAX_BATCH_INTERVAL_MS = 50
+CALLS_PER_S_PER_INTERVAL_MS = 300
+MAX_BATCH_INTERVAL_MS = 60
 
 
 class Outbox:
@@ -126,8 +126,8 @@ class Outbox:
         ]
 
     def get_due_ms(self, call_round: Round, link: Link) -> float:
-        # A site may hold its reply for a whole interval.
-        return call_round.get_due_ms(link, 1.5 * self.interval_ms)
+        # A site may hold its reply for half an interval, and a resend waits for the next batch.
+        return call_round.get_due_ms(link, 0.75 * self.interval_ms)
 
     def _queue_overdue(self, call_round: Round, now_ms: float) -> None:
         call_round.deadline_ms = next_due_ms = math.inf

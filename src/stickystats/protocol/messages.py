@@ -161,7 +161,7 @@ AnyReply = Vote | Committed | Aborted | NotPrepared | Failure | InProgress | Not
 class Calls(Message, frozen=True, tag=1):
     position: Position | None  # The latest that the coordinator has seen from this site.
     calls: list[AnyCall | Probe]
-    # The time until the next batch, and so how long the site may hold its replies.
+    # The time until the next batch. The site may hold a reply for half of it.
     batch_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
 
 

@@ -1,4 +1,4 @@
-"""A site's unsent replies. Under load they leave once per batch interval of the coordinator."""
+"""A site's unsent replies. Under load they wait for each other, up to half a batch interval."""
 
 import math
 
@@ -16,11 +16,11 @@ class ReplyOutbox:
     def add_reply(self, peer: Peer, reply: messages.AnyReply, now_ms: float) -> None:
         self._receipts.pop(reply.attempt, None)
         self._replies.setdefault(peer, []).append(reply)
-        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms)
+        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms / 2)
 
     def add_receipt(self, peer: Peer, attempt: int, now_ms: float) -> None:
         self._receipts[attempt] = peer
-        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms)
+        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms / 2)
 
     def is_due(self, now_ms: float, expects_more: bool) -> bool:
         return now_ms >= self.deadline_ms or (self.deadline_ms < math.inf and not expects_more)
