@@ -30,10 +30,13 @@ from benchmarks.session import Session
 from benchmarks.traffic import SHAPE_PERCENTAGES, Request
 from benchmarks.usage import read_memory_mb
 from stickystats.cluster.status import get_cluster_status
+from stickystats.coordinator.api.indexing import BATCH_SIZE
+from stickystats.coordinator.search_index import INDEX_NAME, read_end
 from stickystats.runtime.records import DATABASE_NAME
 
 SAMPLE_COUNT = 20_000
 POLL_INTERVAL_S = 0.05
+LOAD_STEP_S = 10
 TIMEOUT_S = 900
 
 
@@ -103,6 +106,19 @@ def select_nodes(session: Session, state: str) -> dict[str, dict[str, Any]]:
     return {"coordinator" if node["group"] == "coordinator" else "site": node for node in nodes}
 
 
+def wait_for_search_index(session: Session) -> None:
+    """A network that grew release by release would have built its index on the way."""
+    (newest,) = session.deployment.call_api("/v1/releases?limit=1")["releases"]
+    nodes = [
+        node for node in session.deployment.get_local_nodes() if node["group"] == "coordinator"
+    ]
+    paths = [os.path.join(node["data_directory"], INDEX_NAME) for node in nodes]
+    duration_s = wait_until(
+        lambda: all(read_end(path)[0] + BATCH_SIZE > newest["number"] for path in paths)
+    )
+    log(f"the search index is complete after {duration_s:.0f} s")
+
+
 def measure_sizes(session: Session, _: argparse.Namespace) -> None:
     """Report the bytes per release of a database, and the values' share by key prefix."""
     release_count = session.deployment.call_api("/v1/releases?limit=1")["releases"][0]["number"] + 1
@@ -169,6 +185,9 @@ def _restart_node(session: Session, node: dict[str, Any], wipes_disk: bool = Fal
 
 def measure_catch_up(session: Session, options: argparse.Namespace) -> None:
     """Empty a follower's disk, and send load until it is trusted again."""
+    session.run_poisson_load("warmup", options.rate, 2)
+    load = session.run_poisson_load("catch_up.before", options.rate, LOAD_STEP_S)
+    session.report.add_line("catch_up.before", **load.summarize())
     for role in ("site", "coordinator"):
         _run_catch_up(session, options, role)
 
@@ -182,7 +201,9 @@ def _run_catch_up(session: Session, options: argparse.Namespace, role: str) -> N
     with ThreadPoolExecutor(1) as executor:
         duration_s = executor.submit(_restart_node, session, node, True)
         while not duration_s.done():
-            outcomes += session.run_poisson_load(f"catch_up.{role}", options.rate, 10).outcomes
+            load = session.run_poisson_load(f"catch_up.{role}", options.rate, LOAD_STEP_S)
+            log(format_line(f"catch_up.{role}", load.summarize()))
+            outcomes += load.outcomes
     session.urls = all_urls
     node = next(n for n in session.deployment.get_local_nodes() if n["name"] == node["name"])
     session.report.add_line(
@@ -194,7 +215,7 @@ def _run_catch_up(session: Session, options: argparse.Namespace, role: str) -> N
 
 
 def measure_tools(session: Session, options: argparse.Namespace) -> None:
-    """Time the commands that read the whole history, and the latency of releases beside them."""
+    """Time the commands that read the whole history."""
     deployment = session.deployment
     site = deployment.cluster_directory / min(deployment.get_sites())
     commands = {
@@ -215,8 +236,8 @@ def measure_tools(session: Session, options: argparse.Namespace) -> None:
 PHASES = {
     "sizes": measure_sizes,
     "latency": measure_latency,
-    "catch_up": measure_catch_up,
     "tools": measure_tools,
+    "catch_up": measure_catch_up,
 }
 
 
@@ -224,6 +245,8 @@ def run_phase(options: argparse.Namespace, release_count: int, phase: str) -> li
     """Run `phase` on a freshly started network, print its report, and return the failed checks."""
     with open_network(options, release_count) as session:
         initial_budgets = wait_for_settled_budgets(session.deployment)
+        if phase in ("latency", "tools"):
+            wait_for_search_index(session)
         PHASES[phase](session, options)
         if session.releases:
             # Listing a whole ledger takes long, so only the phase that replaces disks does it.

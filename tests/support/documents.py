@@ -1,5 +1,6 @@
 """Builds assembly jobs from given site values, with fixed keys and no cluster."""
 
+from functools import cache
 from hashlib import sha256
 
 import numpy as np
@@ -16,10 +17,16 @@ def create_site_keys(name):
     return SiteKeys(*(sha256(f"{name}/{index}".encode()).digest() for index in range(3)))
 
 
+@cache
 def create_roster(site_count):
     names = [f"site-{index + 1:03d}" for index in range(site_count)]
     members = tuple(get_member(name, create_site_keys(name)) for name in names)
     return Roster("patients", bytes(range(32)), 1, members)
+
+
+@cache
+def create_sealer(site_count, name):
+    return Sealer(create_roster(site_count), name, create_site_keys(name))
 
 
 def create_assembly_job(statistics, site_values):
@@ -31,7 +38,7 @@ def create_assembly_job(statistics, site_values):
     network_snapshot_id = get_network_snapshot_id(get_roster_id(roster), roster.lineage, snapshots)
     release_id = get_release_id(network_snapshot_id, list(map(get_statistic_id, definitions)))
     replies = [
-        Sealer(roster, name, create_site_keys(name)).seal(
+        create_sealer(len(site_values), name).seal(
             release_id, snapshots[index], as_of[index], np.array(values, dtype="<i8").tobytes()
         )
         for index, (name, values) in enumerate(zip(roster.site_names, site_values, strict=True))
