@@ -1,13 +1,13 @@
 """`stickystats analyst`: analysts, quotas and tokens."""
 
-import sys
 from collections.abc import Sequence
 from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client, print_json
-from stickystats.cli.output import print_table
+from stickystats.cli.client_options import ConfigOption, JsonOption, open_client
+from stickystats.cli.messages import print_warning
+from stickystats.cli.output import print_json, print_table
 from stickystats.client.resources import Analyst, Credentials
 from stickystats.client.tables import Value
 
@@ -73,10 +73,9 @@ def create_analyst(
         _print_credentials(credentials, as_json)
         quotas = {} if is_administrator else client.get_analyst(name).quota
     if unlimited := [dataset for dataset, it in quotas.items() if it.total is None]:
-        print(
-            f"warning: {name} has no quota for {', '.join(unlimited)}, and can spend the sites' "
-            "whole budgets there; set one with `stickystats analyst quota`",
-            file=sys.stderr,
+        print_warning(
+            f"{name} has no quota for {', '.join(unlimited)}, and can spend the sites' "
+            "whole budgets there; set one with `stickystats analyst quota`"
         )
 
 

@@ -11,9 +11,8 @@ from stickystats.cli.client_options import (
     ConfigOption,
     JsonOption,
     open_client,
-    print_json,
 )
-from stickystats.cli.output import print_estimate, print_table
+from stickystats.cli.output import print_estimate, print_json, print_table
 from stickystats.cli.shared_options import Connection, Output, SitesOption, expand_option_groups
 from stickystats.client.errors import InvalidRequest
 from stickystats.client.resources import DatasetSite

@@ -6,9 +6,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
+from stickystats.cli.messages import escape_controls, print_error
 from stickystats.client.client import CONFIG_VARIABLE, Client
 from stickystats.client.errors import ApiError, ClientError, Refused, ReleasePending
 
@@ -32,13 +32,10 @@ def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator
         ) as client:
             yield client
     except ReleasePending as error:
-        print(f"{error}\nresume with: stickystats show {error.release_id}", file=sys.stderr)
+        message = f"{error}\nresume with: stickystats show {error.release_id}"
+        print(escape_controls(message), file=sys.stderr)
         raise typer.Exit(EXIT_PENDING) from None
     except ClientError as error:
         code = f"{error.code}: " if isinstance(error, ApiError) else ""
-        print(f"error: {code}{error}", file=sys.stderr)
+        print_error(f"{code}{error}")
         raise typer.Exit(EXIT_REFUSED if isinstance(error, Refused) else EXIT_ERROR) from None
-
-
-def print_json(value: object) -> None:
-    print(msgspec.json.encode(value).decode())

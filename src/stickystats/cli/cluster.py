@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickystats.cli import ledgers, maintenance
+from stickystats.cli.messages import escape_controls
 from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
 
 if TYPE_CHECKING:
@@ -86,13 +87,12 @@ def show_status(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Show the state of every replica."""
-    import msgspec
-
+    from stickystats.cli.output import print_json
     from stickystats.cluster.status import get_cluster_status
 
     statuses = get_cluster_status(directory)
     if as_json:
-        print(msgspec.json.encode({"nodes": statuses}).decode())
+        print_json({"nodes": statuses})
     else:
         _print_status_table(statuses)
 
@@ -126,7 +126,7 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
         for problem in _list_problems(status, status.group in led_groups):
             replicas_by_problem.setdefault(problem, []).append(status.name)
     for problem, names in replicas_by_problem.items():
-        print(f"{', '.join(names)}: {problem}")
+        print(escape_controls(f"{', '.join(names)}: {problem}"))
 
 
 def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.client.tables import format_value
 
 site_app = typer.Typer()
 cluster_app = typer.Typer()
@@ -36,7 +37,7 @@ def restore_ledger(
             print(f"{client.site_name} lacks nothing that the coordinator has recorded.")
             return
         print(f"From the coordinator's history, {client.site_name} will:")
-        print(*(f"  {change}" for change in plan.changes), sep="\n")
+        print(*(f"  {format_value(change)}" for change in plan.changes), sep="\n")
         confirm_action("Restore?", is_confirmed)
         unbound_datasets = plan.apply(client)
     print(f"Restored {client.site_name}.")
@@ -70,7 +71,7 @@ def reconcile_ledgers(
             failure_count += not _reconcile_site(site_directory, repairs, timeout_s)
         except RpcError as error:
             failure_count += 1
-            print(f"{site_directory.name}: not compared: {error}")
+            print(f"{site_directory.name}: not compared: {format_value(str(error))}")
     if failure_count:
         raise ValueError(f"{failure_count} of {len(sites)} sites do not agree with the coordinator")
 
@@ -99,10 +100,12 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
         for source, remedy in remedies.items():
             for dataset, (draw_count, cost) in comparison.sum_differences(source).items():
                 is_equal = False
+                amount = f"{comparison.get_unit(dataset)} {format_amount(cost)}"
                 print(
-                    f"{name}: {draw_count:,} draws of {dataset}, {comparison.get_unit(dataset)} "
-                    f"{format_amount(cost)}, are charged only at the {source}; {remedy}"
+                    f"{name}: {draw_count:,} draws of {format_value(dataset)}, {amount}, "
+                    f"are charged only at the {source}; {remedy}"
                 )
             for draw in islice(comparison.iterate_differences(source), MAX_LISTED_DRAWS):
-                print(f"  {draw.draw_id.hex()}  {draw.dataset}  {draw.snapshot!r}  {draw.cost}")
+                line = f"  {draw.draw_id.hex()}  {draw.dataset}  {draw.snapshot!r}  {draw.cost}"
+                print(format_value(line))
     return is_equal

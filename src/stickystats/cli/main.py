@@ -8,6 +8,8 @@ from typing import Annotated
 
 import typer
 
+from stickystats.cli.messages import print_error
+
 # Each module exports a Typer `app`. These become command groups, by name.
 COMMAND_MODULES = {
     "cluster": "cluster",
@@ -48,7 +50,8 @@ def main() -> None:
     except Exception as error:
         if not _is_expected(error) or os.environ.get("STICKYSTATS_TRACEBACK"):
             raise
-        sys.exit(f"error: {_format_error(error)}")
+        print_error(_format_error(error))
+        sys.exit(1)
     finally:
         gc.freeze()  # Collecting every imported module at exit takes about 40 ms.
 

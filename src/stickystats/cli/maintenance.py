@@ -1,12 +1,12 @@
 """`stickystats cluster`: the commands that repair and observe a running group."""
 
-import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cli.messages import print_warning
 
 app = typer.Typer()
 
@@ -128,8 +128,7 @@ def export_metrics(
 
 def print_revocation_failures(reasons: dict[str, str]) -> None:
     for replica, reason in reasons.items():
-        print(
-            f"warning: {replica} did not confirm the revocation, and gets it from the first "
-            f"replica that it meets, if any has it: {reason}",
-            file=sys.stderr,
+        print_warning(
+            f"{replica} did not confirm the revocation, and gets it from the first "
+            f"replica that it meets, if any has it: {reason}"
         )

@@ -7,8 +7,8 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import JsonOption, print_json
-from stickystats.cli.output import print_table
+from stickystats.cli.client_options import JsonOption
+from stickystats.cli.output import print_json, print_table
 from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
 from stickystats.cluster import network
 from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient

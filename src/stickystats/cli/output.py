@@ -3,6 +3,8 @@
 import json
 from collections.abc import Iterable, Sequence
 
+import msgspec
+
 from stickystats.client.release import Release
 from stickystats.client.resources import ReleaseEstimate
 from stickystats.client.tables import Value, align_columns, format_column, format_value
@@ -14,16 +16,16 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[Value]], text_cou
     print(align_columns(header, columns, text_count))
 
 
-def print_ascii_json(value: object) -> None:
+def print_json(value: object) -> None:
     """Print one line of JSON in printable ASCII, so that no text in it can control a terminal."""
-    print(json.dumps(value, separators=(",", ":")))
+    print(json.dumps(msgspec.to_builtins(value), separators=(",", ":")))
 
 
 def print_release(release: Release, include_sites: bool = False) -> None:
     for result in release.statistics:
         print(result.to_table(include_sites), end="\n\n")
     print(f"Pooled over {len(release.sites)} site{'' if len(release.sites) == 1 else 's'}.")
-    print(f"release   {release.id}\nsnapshot  {release.snapshot}")
+    print(f"release   {format_value(release.id)}\nsnapshot  {format_value(release.snapshot)}")
 
 
 def print_estimate(estimate: ReleaseEstimate) -> None:

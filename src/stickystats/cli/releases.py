@@ -6,7 +6,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client, print_json
+from stickystats.cli.client_options import ConfigOption, JsonOption, open_client
+from stickystats.cli.output import print_json
 from stickystats.cli.shared_options import (
     Connection,
     Output,
@@ -49,7 +50,7 @@ def search_releases(
         print_json({"releases": entries})
         return
     for entry in entries:
-        print(f"{entry.id}  {entry.dataset}, snapshot {entry.snapshot[:12]}")
+        print(format_value(f"{entry.id}  {entry.dataset}, snapshot {entry.snapshot[:12]}"))
         for statistic in entry.statistics:
             print(f"    {format_value(statistic.description)}")
     if not entries:

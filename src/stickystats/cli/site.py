@@ -7,14 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickystats.cli import ledgers, site_audit, site_control, site_joining
-from stickystats.cli.client_options import JsonOption, print_json
+from stickystats.cli.client_options import JsonOption
 from stickystats.cli.load_options import SourcePaths, add_load_options, show_progress
-from stickystats.cli.output import print_table
+from stickystats.cli.messages import print_warning
+from stickystats.cli.output import print_json, print_table
 from stickystats.cli.site_options import (
     DatasetOption,
     SiteDirectory,
     TimeoutOption,
-    print_warning,
     tolerate_coordinator_timeout,
 )
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost

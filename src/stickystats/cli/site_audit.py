@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from stickystats.cli.output import print_ascii_json, print_table
-from stickystats.cli.site_options import SiteDirectory, TimeoutOption, print_warning
+from stickystats.cli.messages import print_warning
+from stickystats.cli.output import print_json, print_table
+from stickystats.cli.site_options import SiteDirectory, TimeoutOption
 from stickystats.client.tables import escape_formula, format_value
 from stickystats.site.methods import GetDataset
 from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
@@ -79,7 +80,7 @@ def show_audit(
         rows = _describe_records(client, records, has_values)
         if as_json:
             for row in rows:
-                print_ascii_json(row)
+                print_json(row)
         else:
             (_print_csv if as_csv else _print_audit_table)(rows, has_values)
 

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import JsonOption, print_json
-from stickystats.cli.output import print_table
+from stickystats.cli.client_options import JsonOption
+from stickystats.cli.output import print_json, print_table
 from stickystats.cli.site_options import (
     DatasetOption,
     SiteDirectory,

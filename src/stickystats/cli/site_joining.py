@@ -7,13 +7,13 @@ import msgspec
 import typer
 
 from stickystats.cli.client_options import JsonOption
-from stickystats.cli.output import print_ascii_json, print_table
+from stickystats.cli.messages import print_warning
+from stickystats.cli.output import print_json, print_table
 from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
 from stickystats.cli.site_options import (
     DatasetOption,
     SiteDirectory,
     TimeoutOption,
-    print_warning,
     tolerate_coordinator_timeout,
 )
 from stickystats.client.tables import format_value
@@ -84,7 +84,7 @@ def list_offers(
         except ValueError as error:
             print_warning(format_value(f"ignored an offer for {approval.dataset}: {error}"))
     if as_json:
-        return print_ascii_json({"offers": offers})
+        return print_json({"offers": offers})
     for offer in offers:
         _print_offer(offer)
         budget = f" --budget {offer['unit']}=AMOUNT" if offer["kind"] == "dataset" else ""
@@ -126,7 +126,7 @@ def show_rosters(
     pinned = steward.get_dataset_status(site_directory, dataset, timeout_s).rosters
     rosters = [_describe_roster(pinned[0], roster) for roster in pinned]
     if as_json:
-        return print_ascii_json({"rosters": rosters})
+        return print_json({"rosters": rosters})
     print(f"This site serves {dataset} under:")
     for roster in rosters:
         _print_roster(roster)

@@ -1,6 +1,5 @@
 """Options and warnings that the steward's commands share."""
 
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from stickystats.cli.messages import print_warning
 from stickystats.site.steward import CoordinatorTimeout
 
 SiteDirectory = Annotated[
@@ -32,7 +32,3 @@ def tolerate_coordinator_timeout() -> Iterator[None]:
         yield
     except CoordinatorTimeout as error:
         print_warning(str(error))
-
-
-def print_warning(message: str) -> None:
-    print(f"warning: {message}", file=sys.stderr)
