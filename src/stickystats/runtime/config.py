@@ -99,11 +99,20 @@ def parse_address(address: str) -> tuple[str, int]:
 
 
 def check_proxy(proxy: str | None) -> None:
-    if proxy is not None:
+    """No error quotes `proxy`: urllib's own would, and the value may hold a password."""
+    if proxy is None:
+        return
+    try:
         url = urlsplit(proxy)
-        if url.scheme != "http" or not url.hostname or url.port == 0:
-            # The value is omitted because it may hold a password.
-            raise ValueError("proxy must be http://[USER:PASSWORD@]HOST[:PORT]")
+        is_valid = url.scheme == "http" and bool(url.hostname) and url.port != 0
+        # An unencoded / ? or # in the password would make the user name the host.
+        is_valid = is_valid and "@" not in url.path + url.query + url.fragment
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise ValueError(
+            "proxy must be http://[USER:PASSWORD@]HOST[:PORT], with PASSWORD percent-encoded"
+        )
 
 
 def is_loopback(host: str) -> bool:
