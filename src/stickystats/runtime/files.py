@@ -7,10 +7,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+from stickystats.store.manifest import sync_path
+
 
 @contextmanager
 def open_private_file(path: Path) -> Iterator[BinaryIO]:
-    """Yield a file with mode 0600 that is synced and atomically replaces `path` on success."""
+    """Yield a file with mode 0600 that atomically and durably replaces `path` on success."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
@@ -21,6 +23,7 @@ def open_private_file(path: Path) -> Iterator[BinaryIO]:
     except BaseException:
         os.unlink(temporary_path)
         raise
+    sync_path(path.parent)  # Otherwise a power loss can undo the replacement.
 
 
 def write_private_file(path: Path, content: bytes) -> Path:
