@@ -87,3 +87,9 @@ def test_date_order_of_the_first_block_is_enforced_on_later_blocks(tmp_path):
     text = "\n".join([HEADER, *rows, "x,1,,,01/13/2024,,"])
     with pytest.raises(LoadError, match=r"line 30002.*conflicts with the date order dmy"):
         validate_csv(tmp_path, text, memory_limit_bytes=256 << 20, threads=4)
+
+
+@pytest.mark.parametrize("note", ["x" * 200_000, "line\n" * 40_000], ids=["one_line", "many_lines"])
+def test_long_field_loads(tmp_path, note):
+    lines = [f"{HEADER},note", f'{ROWS[0]},"{note}"', *(f"{row}," for row in ROWS[1:])]
+    assert validate_csv(tmp_path, "\n".join(lines)).row_count == len(ROWS)

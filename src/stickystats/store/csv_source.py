@@ -32,6 +32,8 @@ class CsvSource(Source):
         """`expected_names` identify the header; without them its width does."""
         self.name = str(path)
         self._options = options
+        # The limit is process-wide, and its default of 128 KiB refuses fields that Arrow reads.
+        csv.field_size_limit(max(csv.field_size_limit(), MAX_BLOCK_BYTES))
         is_utf8 = codecs.lookup(options.encoding).name in ("utf-8", "utf-8-sig")
         self._text_encoding = "utf-8-sig" if is_utf8 else options.encoding
         self._arrow_encoding = "utf8" if is_utf8 else options.encoding
