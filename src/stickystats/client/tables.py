@@ -3,6 +3,7 @@
 import csv
 import datetime
 import html
+import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NamedTuple, TextIO
@@ -22,7 +23,8 @@ MAX_PREVIEW_ROWS = 40
 MAX_HEADING_LENGTH = 400
 INTERVAL_COLUMNS = ("estimate", "low", "high")
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
+# The same rule as the console's: an operator or its full-width form, even after white space.
+_FORMULA_PATTERN = re.compile(r"\s*[=+\-@\uff1d\uff0b\uff0d\uff20]| *[\t\r\n]")
 
 
 class Column(NamedTuple):
@@ -211,4 +213,4 @@ def align_columns(header: Sequence[str], columns: Sequence[Sequence[str]], text_
 
 def escape_formula(text: str) -> str:
     """Keep a spreadsheet from evaluating `text`."""
-    return f"'{text}" if text.lstrip(" ").startswith(_FORMULA_PREFIXES) else text
+    return f"'{text}" if _FORMULA_PATTERN.match(text) else text
