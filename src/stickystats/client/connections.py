@@ -1,7 +1,6 @@
 """Persistent HTTP connections to the coordinators, with failover and retries."""
 
 import http.client
-import ipaddress
 import os
 import random
 import ssl
@@ -12,6 +11,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from stickystats.client.errors import ApiError, ConfigurationError, Unavailable, decode_problem
+from stickystats.runtime.config import is_loopback
 
 # A paused coordinator accepts connections and never responds, so only a timeout detects it. The
 # allowance beyond the requested wait doubles after each timeout, so a slow one still succeeds.
@@ -27,13 +27,6 @@ class Response(NamedTuple):
     status: int
     headers: http.client.HTTPMessage
     body: bytes
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 class _Endpoint:

@@ -24,8 +24,8 @@ from stickystats.cluster.groups import AUTHORITY_KEY_NAME, create_witness_path
 from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.status import Node, StatusClient, list_nodes
-from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, encode_config, load_group_config
-from stickystats.runtime.files import open_private_file, write_private_file
+from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_config, write_config
+from stickystats.runtime.files import open_private_file
 from stickystats.runtime.records import DATABASE_NAME
 from stickystats.runtime.revocations import LIST_SUFFIX
 
@@ -82,7 +82,7 @@ def restore_backup(
                 data_directory=config_path.parent / "data",
                 witness_path=create_witness_path(config.name, config.witness_path.parent),
             )
-            write_private_file(config_path, encode_config(restored, config_path.parent).encode())
+            write_config(config_path, restored)
             restored.data_directory.mkdir(mode=0o700)
             with (
                 open(work_directory / DATABASE_NAME, "rb") as database,

@@ -28,11 +28,11 @@ from stickystats.runtime.config import (
     GroupConfig,
     NodeConfig,
     Role,
-    encode_config,
     parse_address,
+    write_config,
 )
 from stickystats.runtime.connection import ADMIN_NAME
-from stickystats.runtime.files import write_private_file as write_private_file
+from stickystats.runtime.files import write_private_file
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
@@ -133,7 +133,7 @@ def create_replica_directory(
     config.data_directory.mkdir(mode=0o700)
     credentials = issue_certificate(authority, config.group, name)
     write_credentials(credentials, config.certificate_file, config.key_file)
-    write_private_file(directory / NODE_CONFIG_NAME, encode_config(config, directory).encode())
+    write_config(directory / NODE_CONFIG_NAME, config)
     return config
 
 
@@ -175,6 +175,6 @@ def _create_group(directory: Path, group: str, role: Role, peers: Mapping[str, s
     write_credentials(authority, config.authority_file, directory / AUTHORITY_KEY_NAME)
     admin_credentials = issue_certificate(authority, group, ADMIN_NAME)
     write_credentials(admin_credentials, config.certificate_file, config.key_file)
-    write_private_file(directory / GROUP_CONFIG_NAME, encode_config(config, directory).encode())
+    write_config(directory / GROUP_CONFIG_NAME, config)
     write_genesis(directory, [])
     return authority

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from stickystats.cluster.groups import AUTHORITY_NAME, create_site_directory, write_private_file
+from stickystats.cluster.groups import AUTHORITY_NAME, create_site_directory
 from stickystats.cluster.placement import Placement, check_replica_count
 from stickystats.cluster.status import Node, list_nodes
 from stickystats.coordinator.sites import check_site_name
@@ -26,8 +26,8 @@ from stickystats.runtime.config import (
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
     check_proxy,
-    encode_config,
     parse_address,
+    write_config,
 )
 from stickystats.runtime.connection import create_tls_context
 from stickystats.runtime.joining import call_join
@@ -90,7 +90,7 @@ def init_site(
     for path, config in nodes:
         updated = msgspec.structs.replace(config, proxy=proxy, coordinators=invitation.coordinators)
         if updated != config:
-            write_private_file(path, encode_config(updated, path.parent).encode())
+            write_config(path, updated)
     return member
 
 

@@ -21,7 +21,6 @@ from stickystats.cluster.groups import (
     AUTHORITY_NAME,
     create_coordinator_directory,
     write_genesis,
-    write_private_file,
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.status import list_nodes
@@ -36,6 +35,7 @@ from stickystats.protocol.times import format_time
 from stickystats.query.schema import Schema, encode_schema
 from stickystats.runtime.certificates import create_authority, issue_certificate
 from stickystats.runtime.config import ConfigError, GroupConfig, load_group_config
+from stickystats.runtime.files import write_private_file
 from stickystats.runtime.joining import hash_certificate
 from stickystats.runtime.rpc import GroupClient
 

@@ -13,12 +13,11 @@ from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.cluster.status import Node, get_cluster_status, list_nodes
 from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
-    GroupConfig,
     NodeConfig,
-    encode_config,
     format_address,
     load_group_config,
     parse_address,
+    write_config,
 )
 from stickystats.runtime.files import write_private_file
 
@@ -56,13 +55,13 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
     changed_files = [
-        _write_config(
+        write_config(
             path, updated if path == node.config_path else replace(it, peers=updated.peers)
         )
         for path, it in list_nodes(group_directory)
     ]
     group_config = replace(load_group_config(group_directory), peers=updated.peers)
-    changed_files.append(_write_config(group_directory / GROUP_CONFIG_NAME, group_config))
+    changed_files.append(write_config(group_directory / GROUP_CONFIG_NAME, group_config))
     if updated.site_address is not None:
         changed_files += _update_sites(nodes, name, updated.site_address)
         changed_files += _update_client_config(Path(directory), node.config, updated)
@@ -96,7 +95,7 @@ def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:
 
 def _update_sites(nodes: list[Node], name: str, address: str) -> list[Path]:
     return [
-        _write_config(path, replace(config, coordinators=config.coordinators | {name: address}))
+        write_config(path, replace(config, coordinators=config.coordinators | {name: address}))
         for path, config in nodes
         if config.coordinators.get(name, address) != address
     ]
@@ -111,7 +110,3 @@ def _update_client_config(directory: Path, old: NodeConfig, new: NodeConfig) -> 
     old_url, new_url = f"{scheme}://{old.api_address}", f"{scheme}://{new.api_address}"
     fields["urls"] = [new_url if url == old_url else url for url in fields["urls"]]
     return [write_private_file(path, tomli_w.dumps(fields).encode())]
-
-
-def _write_config(path: Path, config: NodeConfig | GroupConfig) -> Path:
-    return write_private_file(path, encode_config(config, path.parent).encode())

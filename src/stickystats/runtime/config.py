@@ -143,10 +143,13 @@ def load_group_config(directory: Path | str) -> GroupConfig:
     return _load_config(path, GroupConfig)
 
 
-def encode_config(config: NodeConfig | GroupConfig, directory: Path) -> str:
-    """Return `config` as TOML for a file in `directory`; paths in its group become relative."""
+def write_config(config_path: Path, config: NodeConfig | GroupConfig) -> Path:
+    """Write `config` as TOML, and return `config_path`. Paths in its group become relative."""
     import tomli_w
 
+    from stickystats.runtime.files import write_private_file
+
+    directory = config_path.parent
     group_directory = directory if isinstance(config, GroupConfig) else directory.parent
 
     def encode_path(path: Path) -> str:
@@ -155,7 +158,8 @@ def encode_config(config: NodeConfig | GroupConfig, directory: Path) -> str:
 
     fields = msgspec.to_builtins(config, enc_hook=encode_path)
     present = {name: value for name, value in fields.items() if value not in (None, {})}
-    return tomli_w.dumps({"format": CONFIG_FORMAT, **present})
+    content = tomli_w.dumps({"format": CONFIG_FORMAT, **present})
+    return write_private_file(config_path, content.encode())
 
 
 def _load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
