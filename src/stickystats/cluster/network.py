@@ -3,7 +3,6 @@
 A refused or failed operation raises RpcError, and an invalid argument ValueError.
 """
 
-import hashlib
 import os
 import secrets
 import ssl
@@ -27,6 +26,7 @@ from stickystats.cluster.status import list_nodes
 from stickystats.coordinator import commands
 from stickystats.coordinator.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
 from stickystats.coordinator.sites import check_site_name
+from stickystats.coordinator.tokens import create_token, hash_token
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
 from stickystats.protocol.messages import encode
@@ -71,8 +71,8 @@ def create_coordinator(
     """Create the coordinator's directory, whose genesis has the first administrator."""
     replicas = placement.place_coordinators(replica_count)
     authority = create_coordinator_directory(directory, replicas, has_api_tls=placement.has_hosts)
-    token = secrets.token_urlsafe(32)
-    token_hash = hashlib.sha256(token.encode()).digest()
+    token = create_token()
+    token_hash = hash_token(token)
     administrator = commands.CreateAnalyst(ADMINISTRATOR_NAME, token_hash, is_administrator=True)
     write_genesis(directory, [administrator])
     scheme = "https" if placement.has_hosts else "http"

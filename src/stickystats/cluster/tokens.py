@@ -1,7 +1,5 @@
 """Replaces a token with the operator's certificate, for when no administrator's token is left."""
 
-import hashlib
-import secrets
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -11,13 +9,14 @@ import tomli_w
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.status import list_nodes
 from stickystats.coordinator.commands import SetToken
+from stickystats.coordinator.tokens import create_token, hash_token
 from stickystats.runtime.files import open_private_file
 
 
 def reset_token(directory: Path, name: str, client_config_path: Path | None = None) -> str:
     """Return the new token of `name`. A missing `client_config_path` is created."""
-    client, token = OperatorClient(directory), secrets.token_urlsafe(32)
-    command = SetToken(name, hashlib.sha256(token.encode()).digest())
+    client, token = OperatorClient(directory), create_token()
+    command = SetToken(name, hash_token(token))
     if client_config_path is None:
         client.submit_command(command)
         return token

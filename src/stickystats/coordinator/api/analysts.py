@@ -1,6 +1,5 @@
 """`/v1/analysts` and `/v1/me`: analysts, their quotas and their tokens."""
 
-import secrets
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
@@ -9,14 +8,13 @@ import msgspec
 from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.requests import Authenticator, hash_token, read_json
+from stickystats.coordinator.api.requests import Authenticator, read_json
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
 from stickystats.coordinator.commands import Command, CreateAnalyst, SetQuota, SetToken
 from stickystats.coordinator.state import Account
+from stickystats.coordinator.tokens import create_token, hash_token
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.query.errors import quote_input
-
-TOKEN_SIZE_BYTES = 32
 
 
 class _NewAnalyst(msgspec.Struct, forbid_unknown_fields=True):
@@ -78,7 +76,7 @@ class AnalystHandlers:
         if fields.name in (".", ".."):  # URL normalization would make such a name unreachable.
             raise Problem("invalid_request", f"{fields.name!r} is not a valid name")
         quota = _parse_quota(fields.quota or {}, fields.is_administrator)
-        token = secrets.token_hex(TOKEN_SIZE_BYTES)
+        token = create_token()
         command = CreateAnalyst(fields.name, hash_token(token), fields.is_administrator, quota)
         await self._apply_command(command)
         return create_json_response({"name": fields.name, "token": token})
@@ -97,7 +95,7 @@ class AnalystHandlers:
 
     async def replace_token(self, request: web.Request) -> web.Response:
         await self._authenticator.authenticate_administrator(request)
-        name, token = request.match_info["name"], secrets.token_hex(TOKEN_SIZE_BYTES)
+        name, token = request.match_info["name"], create_token()
         await self._apply_command(SetToken(name, hash_token(token)))
         return create_json_response({"name": name, "token": token})
 

@@ -3,7 +3,6 @@
 import asyncio
 import re
 from decimal import Decimal
-from hashlib import sha256
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -12,6 +11,7 @@ from aiohttp import web
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.tokens import hash_token
 from stickystats.query.errors import check_limit, quote_input
 from stickystats.query.limits import MAX_BODY_BYTES
 
@@ -35,11 +35,6 @@ class Caller(NamedTuple):
     name: str
     is_administrator: bool
     token_hash: bytes = b""
-
-
-def hash_token(token: str) -> bytes:
-    """A token has 256 random bits, so it needs neither a salt nor a slow hash."""
-    return sha256(token.encode(errors="surrogateescape")).digest()
 
 
 def _read_token_hash(request: web.Request) -> bytes:
