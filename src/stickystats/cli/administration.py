@@ -5,8 +5,9 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client
+from stickystats.cli.client_options import ConfigOption, open_client
 from stickystats.cli.messages import print_warning
+from stickystats.cli.options import JsonOption
 from stickystats.cli.output import print_json, print_table
 from stickystats.client.resources import Analyst, Credentials
 from stickystats.client.tables import Value

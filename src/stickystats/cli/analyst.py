@@ -6,14 +6,11 @@ from typing import Annotated
 import msgspec
 import typer
 
-from stickystats.cli.client_options import (
-    EXIT_REFUSED,
-    ConfigOption,
-    JsonOption,
-    open_client,
-)
+from stickystats.cli.client_options import EXIT_REFUSED, ConfigOption, open_client
+from stickystats.cli.options import JsonOption
 from stickystats.cli.output import print_estimate, print_json, print_table
-from stickystats.cli.shared_options import Connection, Output, SitesOption, expand_option_groups
+from stickystats.cli.shared_options import Connection, Output, SitesOption
+from stickystats.cli.signatures import expand_option_groups
 from stickystats.client.errors import InvalidRequest
 from stickystats.client.resources import DatasetSite
 from stickystats.client.statistics import (

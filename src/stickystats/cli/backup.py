@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cli.options import GroupDirectory
 from stickystats.cluster import backup
 
 app = typer.Typer(help="Back up and restore a site or the coordinator.", no_args_is_help=True)
@@ -29,7 +30,7 @@ charges are missing, and `stickystats cluster reconcile --repair` at each of the
 
 @app.command("create")
 def create_backup(
-    directory: Annotated[Path, typer.Argument(help="A site's or the coordinator's directory.")],
+    directory: GroupDirectory,
     file: Annotated[Path, typer.Argument(help="The backup to write.")],
     passphrase_file: PassphraseFileOption = None,
 ) -> None:

@@ -1,11 +1,11 @@
 """`stickystats certificates`: list, renew and revoke the certificates of one group."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from stickystats.cli.maintenance import print_revocation_failures
+from stickystats.cli.options import GroupDirectory
 from stickystats.cli.output import print_table
 from stickystats.cluster import credentials
 from stickystats.cluster.node import get_node_pid
@@ -14,8 +14,6 @@ from stickystats.cluster.status import list_nodes
 from stickystats.runtime.certificates import get_expiry, get_serial
 
 app = typer.Typer(help="List, renew and revoke a group's certificates.", no_args_is_help=True)
-
-GroupDirectory = Annotated[Path, typer.Argument(help="A site's or the coordinator's directory.")]
 
 
 @app.command("list")

@@ -9,7 +9,13 @@ import typer
 
 from stickystats.cli import ledgers, maintenance
 from stickystats.cli.messages import escape_controls
-from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
+from stickystats.cli.options import (
+    BasePortOption,
+    ClusterDirectory,
+    HostsOption,
+    JsonOption,
+    parse_hosts,
+)
 
 if TYPE_CHECKING:
     from stickystats.cluster.status import NodeStatus
@@ -18,7 +24,6 @@ app = typer.Typer(help="Create, start, stop and inspect a cluster.", no_args_is_
 app.add_typer(ledgers.cluster_app)
 app.add_typer(maintenance.app)
 
-Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one group's.")]
 NodeOption = Annotated[str | None, typer.Option(help="Only the replica with this name.")]
 HostOption = Annotated[str | None, typer.Option(help="Only the replicas on this host.")]
 
@@ -59,7 +64,7 @@ def create_cluster(
 
 @app.command("up")
 def start_replicas(
-    directory: Directory,
+    directory: ClusterDirectory,
     node: NodeOption = None,
     host: HostOption = None,
     timeout: Annotated[float | None, typer.Option(help="Seconds to wait for readiness.")] = None,
@@ -74,7 +79,9 @@ def start_replicas(
 
 
 @app.command("down")
-def stop_replicas(directory: Directory, node: NodeOption = None, host: HostOption = None) -> None:
+def stop_replicas(
+    directory: ClusterDirectory, node: NodeOption = None, host: HostOption = None
+) -> None:
     """Stop the replicas that run on this machine."""
     from stickystats.cluster.processes import stop_cluster
 
@@ -83,8 +90,8 @@ def stop_replicas(directory: Directory, node: NodeOption = None, host: HostOptio
 
 @app.command("status")
 def show_status(
-    directory: Directory,
-    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+    directory: ClusterDirectory,
+    as_json: JsonOption = False,
 ) -> None:
     """Show the state of every replica."""
     from stickystats.cli.output import print_json

@@ -5,7 +5,8 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.shared_options import Connection, Output, ReleaseArgument, expand_option_groups
+from stickystats.cli.shared_options import Connection, Output, ReleaseArgument
+from stickystats.cli.signatures import expand_option_groups
 from stickystats.client.result import QUARTILES, Grouping, Result
 
 app = typer.Typer(no_args_is_help=True, help="Derive tables from a saved release, at no cost.")

@@ -6,20 +6,18 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cli.options import SiteDirectory, TimeoutOption
 from stickystats.client.tables import format_value
 
 site_app = typer.Typer()
 cluster_app = typer.Typer()
 
-TimeoutOption = Annotated[
-    float, typer.Option("--timeout", metavar="SECONDS", min=0.1, help="For each call to a site.")
-]
 MAX_LISTED_DRAWS = 10
 
 
 @site_app.command("restore")
 def restore_ledger(
-    site_directory: Annotated[Path, typer.Argument(help="The directory that holds group.toml.")],
+    site_directory: SiteDirectory,
     is_confirmed: YesOption = False,
     timeout_s: TimeoutOption = 30.0,
 ) -> None:

@@ -1,7 +1,6 @@
 """The options and progress bars shared by the commands that read a hospital's source files."""
 
 import functools
-import inspect
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -12,6 +11,7 @@ from typing import Annotated, Any
 
 import typer
 
+from stickystats.cli.signatures import Command, expand_parameters
 from stickystats.store.options import LoadOptions, Progress
 
 _DEFAULTS = LoadOptions()
@@ -107,25 +107,9 @@ def _unwind_on_signal() -> Iterator[None]:
         raise
 
 
-def add_load_options(command: Callable[..., None]) -> Callable[..., None]:
+def add_load_options(command: Command) -> Command:
     """Replace the `options: LoadOptions` parameter of a command by one flag per field."""
-    flags = inspect.signature(_create_load_options).parameters
-    own_parameters = inspect.signature(command).parameters
-    parameters = [
-        parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)
-        for parameter in (*own_parameters.values(), *flags.values())
-        if parameter.name != "options"
-    ]
-
-    @functools.wraps(command)
-    def run_command(**arguments: Any) -> None:
-        options = _create_load_options(**{name: arguments.pop(name) for name in flags})
-        with _unwind_on_signal():
-            command(options=options, **arguments)
-
-    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
-    return run_command
+    return expand_parameters(_unwind_on_signal()(command), {"options": _create_load_options})
 
 
 class ProgressBars:

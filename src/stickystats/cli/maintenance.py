@@ -7,10 +7,10 @@ import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
 from stickystats.cli.messages import print_warning
+from stickystats.cli.options import ClusterDirectory
 
 app = typer.Typer()
 
-Directory = Annotated[Path, typer.Argument(help="The cluster's directory, or one group's.")]
 RequiredNodeOption = Annotated[str, typer.Option(metavar="NAME", help="The replica.")]
 
 OVERRIDE_RISK = """\
@@ -22,7 +22,7 @@ machine, the group can split. Starting every replica, even with an empty disk, n
 
 @app.command("restart")
 def restart_replicas(
-    directory: Directory,
+    directory: ClusterDirectory,
     node: Annotated[str | None, typer.Option(metavar="NAME", help="Only this replica.")] = None,
     allow_downtime: Annotated[
         bool,
@@ -37,7 +37,7 @@ def restart_replicas(
 
 @app.command("override-quorum")
 def override_quorum(
-    directory: Directory, node: RequiredNodeOption, is_confirmed: YesOption = False
+    directory: ClusterDirectory, node: RequiredNodeOption, is_confirmed: YesOption = False
 ) -> None:
     """Let a halted group resume, by trusting one recovering replica's disk. Can lose data."""
     from stickystats.cluster import restart
@@ -53,7 +53,7 @@ def override_quorum(
 
 @app.command("replace")
 def replace_replica(
-    directory: Directory,
+    directory: ClusterDirectory,
     node: RequiredNodeOption,
     address: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Its new group port.")
@@ -98,7 +98,7 @@ def reset_token(
 
 @app.command("metrics")
 def export_metrics(
-    directory: Directory,
+    directory: ClusterDirectory,
     listen: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Serve scrapes until stopped.")
     ] = None,

@@ -7,9 +7,15 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import JsonOption
+from stickystats.cli.options import (
+    BasePortOption,
+    DatasetOption,
+    HostsOption,
+    JsonOption,
+    TimeoutOption,
+    parse_hosts,
+)
 from stickystats.cli.output import print_json, print_table
-from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
 from stickystats.cluster import network
 from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient
 from stickystats.coordinator.overview import DatasetOverview
@@ -21,15 +27,11 @@ app = typer.Typer(
     help="Create a network, invite sites, and manage datasets and rosters.", no_args_is_help=True
 )
 
-Directory = Annotated[
+CoordinatorDirectory = Annotated[
     Path, typer.Argument(metavar="COORDINATOR_DIRECTORY", help="The coordinator's directory.")
 ]
 SiteName = Annotated[str, typer.Argument(help="Lower-case letters, digits and hyphens.")]
 SchemaFile = Annotated[Path, typer.Option("--schema", metavar="FILE", help="Names the dataset.")]
-TimeoutOption = Annotated[
-    float,
-    typer.Option("--timeout", metavar="SECONDS", min=0.1, help="The wait for the coordinator."),
-]
 
 
 class BudgetUnit(StrEnum):
@@ -55,7 +57,7 @@ def create_network(
 
 @app.command("create-dataset")
 def create_dataset(
-    directory: Directory,
+    directory: CoordinatorDirectory,
     schema_file: SchemaFile,
     unit: Annotated[BudgetUnit, typer.Option(help="Of every budget; final.")] = BudgetUnit.rho,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
@@ -69,7 +71,9 @@ def create_dataset(
 
 @app.command("extend-schema")
 def extend_schema(
-    directory: Directory, schema_file: SchemaFile, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+    directory: CoordinatorDirectory,
+    schema_file: SchemaFile,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Offer a schema version that adds columns or category values. Budgets stay as they are."""
     schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
@@ -79,7 +83,7 @@ def extend_schema(
 
 @app.command("invite")
 def invite_site(
-    directory: Directory,
+    directory: CoordinatorDirectory,
     site: SiteName,
     output: Annotated[Path, typer.Option(metavar="FILE", help="A new file for the invitation.")],
     days: Annotated[
@@ -96,8 +100,8 @@ def invite_site(
 
 @app.command("roster")
 def change_roster(
-    directory: Directory,
-    dataset: Annotated[str, typer.Option(metavar="NAME", help="The dataset.")],
+    directory: CoordinatorDirectory,
+    dataset: DatasetOption,
     add: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
     drop: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
     discards_proposal: Annotated[
@@ -115,7 +119,7 @@ def change_roster(
 
 @app.command("remove")
 def remove_site(
-    directory: Directory,
+    directory: CoordinatorDirectory,
     site: SiteName,
     is_forced: Annotated[
         bool, typer.Option("--force", help="Even if a roster lists it; its releases then wait.")
@@ -129,7 +133,9 @@ def remove_site(
 
 @app.command("status")
 def show_status(
-    directory: Directory, as_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+    directory: CoordinatorDirectory,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show sites, invitations and datasets, and who has yet to approve or publish."""
     overview = OperatorClient(directory, timeout_s).get_overview()

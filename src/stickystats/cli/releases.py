@@ -6,15 +6,16 @@ from typing import Annotated
 import msgspec
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client
+from stickystats.cli.client_options import ConfigOption, open_client
+from stickystats.cli.options import JsonOption
 from stickystats.cli.output import print_json
 from stickystats.cli.shared_options import (
     Connection,
     Output,
     ReleaseArgument,
     SitesOption,
-    expand_option_groups,
 )
+from stickystats.cli.signatures import expand_option_groups
 from stickystats.client.tables import format_value
 
 app = typer.Typer()

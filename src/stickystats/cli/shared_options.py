@@ -1,17 +1,15 @@
 """Groups of options that several of the analyst's commands share."""
 
-import functools
-import inspect
 import re
 import sys
-from collections.abc import Callable
-from dataclasses import dataclass, is_dataclass
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import ConfigOption, JsonOption, open_client
+from stickystats.cli.client_options import ConfigOption, open_client
+from stickystats.cli.options import CsvOption, JsonOption
 from stickystats.cli.output import print_release
 from stickystats.client.errors import import_optional
 from stickystats.client.release import Release
@@ -21,31 +19,6 @@ ReleaseArgument = Annotated[
     str, typer.Argument(metavar="RELEASE", help="A release's id, or the path of a saved document.")
 ]
 SitesOption = Annotated[bool, typer.Option("--sites", help="Show every site's values too.")]
-
-
-def expand_option_groups(command: Callable[..., None]) -> Callable[..., None]:
-    """Present each dataclass parameter of `command` to Typer as one option per field."""
-    parameters: list[inspect.Parameter] = []
-    groups: dict[str, Any] = {}
-    for name, parameter in inspect.signature(command).parameters.items():
-        if isinstance(parameter.annotation, type) and is_dataclass(parameter.annotation):
-            groups[name] = parameter.annotation
-            parameters += inspect.signature(parameter.annotation).parameters.values()
-        else:
-            parameters.append(parameter)
-
-    @functools.wraps(command)
-    def run_command(**arguments: Any) -> None:
-        for name, group in groups.items():
-            fields = {field: arguments.pop(field) for field in group.__dataclass_fields__}
-            arguments[name] = group(**fields)
-        command(**arguments)
-
-    run_command.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
-        [parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY) for parameter in parameters]
-    )
-    run_command.__annotations__ = {item.name: item.annotation for item in parameters}
-    return run_command
 
 
 @dataclass(frozen=True)
@@ -70,7 +43,7 @@ def is_release_id(text: str) -> bool:
 @dataclass(frozen=True)
 class Output:
     as_json: JsonOption = False
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV.")] = False
+    as_csv: CsvOption = False
     plot_path: Annotated[
         Path | None,
         typer.Option("--plot", dir_okay=False, help="Also write a .png, .svg or .pdf figure."),

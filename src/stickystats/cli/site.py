@@ -7,16 +7,17 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickystats.cli import ledgers, site_audit, site_control, site_joining
-from stickystats.cli.client_options import JsonOption
+from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
 from stickystats.cli.load_options import SourcePaths, add_load_options, show_progress
 from stickystats.cli.messages import print_warning
-from stickystats.cli.output import print_json, print_table
-from stickystats.cli.site_options import (
+from stickystats.cli.options import (
     DatasetOption,
+    JsonLinesOption,
+    JsonOption,
     SiteDirectory,
     TimeoutOption,
-    tolerate_coordinator_timeout,
 )
+from stickystats.cli.output import print_json, print_table
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.query.schema import load_schema
 from stickystats.site import steward
@@ -186,7 +187,7 @@ def show_budget(
 @app.command("ledger")
 def show_ledger(
     site_directory: SiteDirectory,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one object per line.")] = False,
+    as_json: JsonLinesOption = False,
     timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
 ) -> None:
     """List every draw with its cost and state."""

@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from stickystats.cli.messages import print_warning
+from stickystats.cli.options import CsvOption, JsonLinesOption, SiteDirectory, TimeoutOption
 from stickystats.cli.output import print_json, print_table
-from stickystats.cli.site_options import SiteDirectory, TimeoutOption
-from stickystats.client.tables import escape_formula, format_value
+from stickystats.client.tables import escape_formula, format_value, shorten_text
 from stickystats.site.methods import GetDataset
 from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
 
@@ -44,8 +44,8 @@ def show_audit(
     has_values: Annotated[
         bool, typer.Option("--values", help="Include the noisy values that left the site.")
     ] = False,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one object per line.")] = False,
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV.")] = False,
+    as_json: JsonLinesOption = False,
+    as_csv: CsvOption = False,
     is_verifying: Annotated[
         bool, typer.Option("--verify", help="Verify the whole chain on every replica instead.")
     ] = False,
@@ -89,10 +89,10 @@ def _parse_time(text: str | None) -> int | None:
     if text is None:
         return None
     try:
-        moment = datetime.fromisoformat(text)
+        parsed = datetime.fromisoformat(text)
     except ValueError:
         raise ValueError(f"expected YYYY-MM-DD or YYYY-MM-DDTHH:MM:SS, got {text!r}") from None
-    return int(1000 * moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
+    return int(1000 * parsed.replace(tzinfo=parsed.tzinfo or UTC).timestamp())
 
 
 def _describe_records(
@@ -134,14 +134,13 @@ def _print_audit_table(rows: Iterable[Row], has_values: bool) -> None:
             row["release"][:12],
         ]
         for text in texts or [""]:
-            lines.append([*map(_shorten_text, cells), _shorten_text(text, 2)])
+            lines.append([*map(_format_cell, cells), _format_cell(text, 2)])
             cells = [""] * len(cells)
     print_table(header, lines, text_count=len(header))
 
 
-def _shorten_text(text: str, scale: int = 1) -> str:
-    text, length = format_value(text), scale * MAX_TABLE_CELL_LENGTH
-    return text if len(text) <= length else f"{text[: length - 3]}..."
+def _format_cell(text: str, scale: int = 1) -> str:
+    return shorten_text(format_value(text), scale * MAX_TABLE_CELL_LENGTH)
 
 
 def _verify_chain(client: StewardClient, heads: list[str]) -> None:

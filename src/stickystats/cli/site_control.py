@@ -4,14 +4,9 @@ from typing import Annotated
 
 import typer
 
-from stickystats.cli.client_options import JsonOption
+from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
+from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption
 from stickystats.cli.output import print_json, print_table
-from stickystats.cli.site_options import (
-    DatasetOption,
-    SiteDirectory,
-    TimeoutOption,
-    tolerate_coordinator_timeout,
-)
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.site.commands import UpdatePolicy
 from stickystats.site.methods import DatasetStatus, GetDataset

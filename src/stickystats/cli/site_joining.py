@@ -6,16 +6,18 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from stickystats.cli.client_options import JsonOption
+from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
 from stickystats.cli.messages import print_warning
-from stickystats.cli.output import print_json, print_table
-from stickystats.cli.placement_options import BasePortOption, HostsOption, parse_hosts
-from stickystats.cli.site_options import (
+from stickystats.cli.options import (
+    BasePortOption,
     DatasetOption,
+    HostsOption,
+    JsonOption,
     SiteDirectory,
     TimeoutOption,
-    tolerate_coordinator_timeout,
+    parse_hosts,
 )
+from stickystats.cli.output import print_json, print_table
 from stickystats.client.tables import format_value
 from stickystats.privacy.amounts import parse_cost
 from stickystats.protocol.roster import Roster, get_key_fingerprint, get_roster_id
