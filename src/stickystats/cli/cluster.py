@@ -1,6 +1,5 @@
 """`stickystats cluster`: create, start, stop and inspect a cluster."""
 
-import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,6 +15,7 @@ from stickystats.cli.options import (
     JsonOption,
     parse_hosts,
 )
+from stickystats.protocol.times import format_date
 
 if TYPE_CHECKING:
     from stickystats.cluster.status import NodeStatus
@@ -115,7 +115,7 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
             str(status.pid or "-"),
             status.details.get("term"),
             status.details.get("commit_index"),
-            _format_date(status.details.get("certificate_expiry_s")),
+            _format_expiry(status.details.get("certificate_expiry_s")),
         )
         for status in statuses
     ]
@@ -144,5 +144,5 @@ def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
     return list(status.details.get("problems", ()))
 
 
-def _format_date(time_s: float | None) -> str:
-    return "-" if time_s is None else time.strftime("%Y-%m-%d", time.gmtime(time_s))
+def _format_expiry(time_s: float | None) -> str:
+    return "-" if time_s is None else format_date(time_s)

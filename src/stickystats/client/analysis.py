@@ -19,10 +19,9 @@ from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol.results import decode_integers
 from stickystats.query.statistic import CasesAxis, EdgesAxis, decode_statistic
+from stickystats.query.units import EPOCH
 
 ALL_ROWS_LABEL = "all rows"
-
-_EPOCH = datetime.date(1970, 1, 1)
 
 
 class _Groups(NamedTuple):
@@ -281,5 +280,5 @@ def _convert_positions(axis: EdgesAxis, estimate: float, low: float, high: float
 
 def _convert_units(axis: EdgesAxis, units: int) -> Value:
     if axis.type == "date":
-        return _EPOCH + datetime.timedelta(days=units)
+        return EPOCH + datetime.timedelta(days=units)
     return units if axis.type == "integer" else float(units / 10**axis.scale)

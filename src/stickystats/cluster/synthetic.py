@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from stickystats.cluster.vocabulary import CONDITIONS, VOCABULARY_SIZE, CodeColumn, get_vocabulary
+from stickystats.query.units import EPOCH
 
 SCHEMA_PATH = Path(__file__).with_name("patients.schema.toml")
 LAST_VISIT_MAXIMUM = date(2026, 12, 31)
@@ -237,7 +238,7 @@ class _SiteGenerator:
     def _sample_utilization(self, ages: Array, morbidity: Array) -> dict[str, Any]:
         waits, stays = self._random.standard_exponential((2, len(ages)), dtype=np.float32)
         elapsed_days = np.minimum(waits * 900 / np.sqrt(morbidity), 365.0 * ages + 180)
-        last_day = (LAST_VISIT_MAXIMUM - date(1970, 1, 1)).days
+        last_day = (LAST_VISIT_MAXIMUM - EPOCH).days
         last_visits = last_day - elapsed_days.astype(np.int32) % 9000
         admissions = np.minimum(stays * morbidity * (0.3 + ages / np.float32(90)), 100)
         return {

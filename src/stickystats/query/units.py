@@ -21,7 +21,9 @@ MAX_WIDTH = 2**32 - 2
 
 BOOLEAN_VALUES = ("false", "true")
 
-_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
+EPOCH = date(1970, 1, 1)
+
+_EPOCH_ORDINAL = EPOCH.toordinal()
 _SATURATION = Decimal(10) ** 27
 _EXACT = Context(prec=MAX_PREC, Emax=MAX_EMAX, Emin=MIN_EMIN)
 _NUMBER = re.compile(r"[+-]?(?:[0-9]+(?:\.[0-9]*)?|\.[0-9]+)(?:[eE][+-]?[0-9]{1,15})?")

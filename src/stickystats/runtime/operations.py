@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, Protocol
 import msgspec
 
 from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.times import format_date
 from stickystats.runtime.certificates import get_expiry
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.host import Host
@@ -98,9 +99,8 @@ class OperationsServer:
         problems = list(self._health.list_problems())
         for name, expiry_s in self._expiry_times_s.items():
             if expiry_s - time.time() < EXPIRY_WARNING_DAYS * SECONDS_PER_DAY:
-                date = time.strftime("%Y-%m-%d", time.gmtime(expiry_s))
                 problems.append(
-                    f"the {name} certificate is valid until {date}; "
+                    f"the {name} certificate is valid until {format_date(expiry_s)}; "
                     "see `stickystats certificates renew`"
                 )
         return problems

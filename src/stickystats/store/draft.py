@@ -20,7 +20,7 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.query.schema import MAX_VALUE_LENGTH, Column
-from stickystats.query.units import MAX_MAGNITUDE, MAX_WIDTH
+from stickystats.query.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
 from stickystats.store import spelling
 from stickystats.store.columns import (
     CODE_SEPARATOR,
@@ -219,7 +219,7 @@ def _declare_number(counts: dict[str, int], options: LoadOptions) -> tuple[str, 
 
 def _declare_date(counts: dict[str, int], options: LoadOptions) -> tuple[str, str]:
     order = options.date_order or spelling.find_date_order(counts)
-    bounds = [(date - spelling.EPOCH).days for date in (datetime.date.min, datetime.date.max)]
+    bounds = [(date - EPOCH).days for date in (datetime.date.min, datetime.date.max)]
     column = Column("", "date", minimum=bounds[0], maximum=bounds[1])
     parser = ValueParser(column, Conventions(date_order=order))
     years: Counter[int] = Counter()
@@ -228,7 +228,7 @@ def _declare_date(counts: dict[str, int], options: LoadOptions) -> tuple[str, st
             days = parser.parse_units(text) or 0
         except ValueError:
             raise _NoDeclaration("its dates are ambiguous; see --date-order") from None
-        years[(spelling.EPOCH + datetime.timedelta(days)).year] += count
+        years[(EPOCH + datetime.timedelta(days)).year] += count
     low, high = _get_inner_range(years)
     first, last = max(1, (low - 5) // 10 * 10), min(9999, (high + 5) // 10 * 10 + 9)
     fields = f'type = "date", min = {first:04}-01-01, max = {last:04}-12-31'

@@ -8,7 +8,6 @@ from decimal import Decimal
 
 from stickystats.store.options import DateOrder, DecimalSeparator
 
-EPOCH = datetime.date(1970, 1, 1)
 BOOLEANS = dict.fromkeys(("true", "t", "yes", "y", "1", "1.0"), True) | dict.fromkeys(
     ("false", "f", "no", "n", "0", "0.0"), False
 )

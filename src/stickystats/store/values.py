@@ -8,7 +8,7 @@ from fractions import Fraction
 import msgspec
 
 from stickystats.query.schema import Column
-from stickystats.query.units import format_units
+from stickystats.query.units import EPOCH, format_units
 from stickystats.store import spelling
 from stickystats.store.options import DateOrder, DecimalSeparator
 
@@ -123,7 +123,7 @@ class ValueParser:
                 map(max, readings.values()),
                 " or ".join(f"--date-order {order}" for order in readings),
             )
-        days = sorted((date - spelling.EPOCH).days for date in next(iter(readings.values())))
+        days = sorted((date - EPOCH).days for date in next(iter(readings.values())))
         candidates = [day for day in days if self._is_in_domain(day)] or days[-1:]
         if len(candidates) > 1:
             raise AmbiguousValue(
