@@ -129,11 +129,14 @@ def measure_sizes(session: Session, _: argparse.Namespace) -> None:
             sizes = database.execute(
                 "SELECT substr(key, 1, 1), sum(length(value)) FROM contents GROUP BY 1"
             ).fetchall()
+            (state_bytes,) = database.execute("SELECT length(body) FROM checkpoint").fetchone()
         session.report.add_line(
             f"size.{role}",
             releases=release_count,
             bytes_per_release=path.stat().st_size / release_count,
             **{f"prefix_{key.decode()}": size / release_count for key, size in sizes},
+            state_kb=state_bytes / 1000,
+            wal_mb=path.with_name(f"{path.name}-wal").stat().st_size / 1e6,
             log_mb=sum(item.stat().st_size for item in directory.glob("log/*")) / 1e6,
         )
 

@@ -51,6 +51,8 @@ A repeat with a new idempotency key needs a log write, or a retry after a rotati
 8.2 ms against 2.2 ms through the client. A pinned request cannot change its snapshot, so the client
 sends no key with it.
 
+Later changes to repeats and to the read barrier are in [overload.md](overload.md).
+
 ## Long-polls
 
 A long-poll is a future, a timer and a watcher; nothing polls. 3,000 cost 0.8% of a core and 37 MB.

@@ -93,8 +93,8 @@ Three processes, TLS, one record written per entry, closed loop at the leader.
 
 An unbatched entry costs far more than its code: the same entry takes 353 µs for all three replicas
 in the simulator, and a profile shows no Python hot spot. The likely cause is waking two idle threads
-with cold caches, which batching removes. The memory that stays after large entries has not been
-traced; the retained log accounts for 8 MiB of it.
+with cold caches, which batching removes. The memory that stays after large entries is traced in
+[history.md](history.md).
 
 ## Simulation
 

@@ -17,7 +17,7 @@ from stickystats.store.sources import SourceFile
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20
-LEDGER_PAGE_SIZE = 1000
+LEDGER_PAGE_SIZE = 256  # A page of a long ledger holds the event loop for about 4 ms.
 
 ResponseT = TypeVar("ResponseT")
 Offset = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
