@@ -74,7 +74,7 @@ def list_coordinator_pids(network):
 
 
 def get_coordinator_cpu_s(network):
-    nodes = [{"group": "coordinator", "pid": network.get_pid(COORDINATOR)}]
+    nodes = [{"group": "coordinator", "state": "leader", "pid": network.get_pid(COORDINATOR)}]
     return read_cpu_seconds(nodes)["coordinator"]
 
 
