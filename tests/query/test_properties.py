@@ -6,6 +6,7 @@ import numpy as np
 from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 
+from stickystats.query.description import format_where, get_axis_labels
 from stickystats.query.schema import normalize_code, parse_schema
 from stickystats.query.statistic import (
     FALSE,
@@ -20,8 +21,6 @@ from stickystats.query.statistic import (
     check_statistic,
     decode_statistic,
     encode_statistic,
-    format_where,
-    get_axis_labels,
 )
 from tests.support import strategies
 from tests.support.oracle import Oracle, convert_to_units, get_sensitivity

@@ -4,10 +4,11 @@ import re
 import pytest
 
 from stickystats.query import limits
+from stickystats.query.description import get_axis_labels
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import encode_statistic, get_axis_labels
+from stickystats.query.statistic import encode_statistic
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 COUNT = {"kind": "count", "epsilon": "0.1"}

@@ -2,8 +2,8 @@
 
 import pytest
 
+from stickystats.query.description import format_where
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import format_where
 from tests.support.query import build_definition, build_statistic
 
 E11 = "has_code(diagnoses, 'E11')"

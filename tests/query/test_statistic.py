@@ -7,13 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.query import limits
+from stickystats.query.description import describe_statistic
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.statistic import (
-    check_statistic,
-    decode_statistic,
-    describe_statistic,
-    get_columns,
-)
+from stickystats.query.statistic import check_statistic, decode_statistic, get_columns
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 AGE = {"column": "age", "type": "integer"}

@@ -6,8 +6,9 @@ from fractions import Fraction
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.query.description import describe_statistic
 from stickystats.query.margins import get_margin
-from stickystats.query.statistic import decode_statistic, describe_statistic, get_columns
+from stickystats.query.statistic import decode_statistic, get_columns
 
 MAX_DESCRIPTION_LENGTH = 1000
 _KEPT_LENGTH = 250

@@ -15,7 +15,8 @@ from stickystats.privacy import intervals
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol._numbers import format_rows
 from stickystats.protocol.parallel import map_in_threads
-from stickystats.query.statistic import Measure, Statistic, get_axis_labels
+from stickystats.query.description import get_axis_labels
+from stickystats.query.statistic import Measure, Statistic
 
 IntArray = NDArray[np.int64]
 

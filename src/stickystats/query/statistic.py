@@ -12,7 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from stickystats.privacy.amounts import Cost, format_amount, format_cost, parse_amount
+from stickystats.privacy.amounts import Cost, format_amount, parse_amount
 from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
@@ -26,8 +26,6 @@ from stickystats.query.predicate import (
     Or,
     Predicate,
     RangeSet,
-    format_column_name,
-    format_predicate,
     iterate_leaves,
 )
 from stickystats.query.predicate_codec import (
@@ -54,7 +52,6 @@ __all__ = [
     "TRUE",
     "And",
     "Axis",
-    "AxisLabels",
     "CasesAxis",
     "CategorySet",
     "Constant",
@@ -70,10 +67,7 @@ __all__ = [
     "check_invariants",
     "check_statistic",
     "decode_statistic",
-    "describe_statistic",
     "encode_statistic",
-    "format_where",
-    "get_axis_labels",
     "get_columns",
 ]
 
@@ -178,41 +172,9 @@ class Statistic(msgspec.Struct, frozen=True):
         return self.cell_count * self.values_per_cell
 
 
-class AxisLabels(msgspec.Struct, frozen=True):
-    """An entry of a document's `axes`. None labels the null cell and the cell for no case.
-
-    `column` is None for a cases axis.
-    """
-
-    column: str | None
-    labels: list[str | None]
-
-
 def get_columns(statistic: Statistic) -> set[str]:
     """Return the names of all columns that the statistic reads."""
     return {reference.column for reference in _iterate_references(statistic)}
-
-
-def get_axis_labels(statistic: Statistic) -> list[AxisLabels]:
-    return [_get_labels(axis) for axis in statistic.axes]
-
-
-def format_where(statistic: Statistic) -> str:
-    """Return the canonical filter as `where` text; "TRUE" if there is none."""
-    return format_predicate(statistic.where)
-
-
-def describe_statistic(statistic: Statistic) -> str:
-    """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
-    parts: list[str] = [statistic.kind]
-    if measure := statistic.measure:
-        lower, upper = _format_clamp(measure)
-        parts.append(f"of {format_column_name(measure.column)} in [{lower}, {upper}]")
-    if statistic.axes:
-        parts.append("by " + ", ".join(map(_describe_axis, statistic.axes)))
-    if statistic.where != TRUE:
-        parts.append(f"where {format_where(statistic)}")
-    return f"{' '.join(parts)} ({format_cost(statistic.cost)})"
 
 
 def check_statistic(statistic: Statistic, schema: Schema) -> None:
@@ -302,7 +264,7 @@ def _encode_definition(statistic: Statistic, where: msgspec.Raw) -> bytes:
     if measure := statistic.measure:
         fields.column, fields.type = measure.column, measure.type
         fields.scale = encode_scale(measure.type, measure.scale)
-        fields.lower, fields.upper = _format_clamp(measure)
+        fields.lower, fields.upper = format_clamp(measure)
     setattr(fields, statistic.cost.unit, format_amount(statistic.cost.amount))
     return msgspec.json.encode(fields)
 
@@ -379,7 +341,7 @@ def _encode_axis(axis: Axis) -> _AxisFields:
         return _AxisFields(axis.column, axis.type, values=axis.values, null=axis.has_null_cell)
     scale = encode_scale(axis.type, axis.scale)
     return _AxisFields(
-        axis.column, axis.type, scale, edges=_format_edges(axis), null=axis.has_null_cell
+        axis.column, axis.type, scale, edges=format_edges(axis), null=axis.has_null_cell
     )
 
 
@@ -417,7 +379,7 @@ def _check_measure(measure: Measure, max_width: int) -> None:
     if measure.type not in ("integer", "decimal"):
         raise InvalidRequest(f"`column` must be an integer or decimal column, not {measure.type}")
     if not 0 < measure.upper - measure.lower <= max_width:
-        lower, upper = _format_clamp(measure)
+        lower, upper = format_clamp(measure)
         if measure.lower >= measure.upper:
             raise InvalidRequest(f"lower ({lower}) must be less than upper ({upper})")
         raise InvalidRequest(
@@ -464,31 +426,11 @@ def _fits_column(reference: _ColumnReference, column: Column) -> bool:
     return isinstance(reference, Measure) or reference.has_null_cell == column.nullable
 
 
-def _get_labels(axis: Axis) -> AxisLabels:
-    if isinstance(axis, CasesAxis):
-        return AxisLabels(None, [*map(format_predicate, axis.cases), None])
-    labels: list[str | None]
-    if isinstance(axis, ValuesAxis):
-        labels = list(axis.values)
-    else:
-        labels = [f"[{low}, {high})" for low, high in pairwise(_format_edges(axis))]
-    return AxisLabels(axis.column, [*labels, None] if axis.has_null_cell else labels)
-
-
-def _describe_axis(axis: Axis) -> str:
-    if isinstance(axis, CasesAxis):
-        return f"cases ({'; '.join(map(format_predicate, axis.cases))})"
-    name = format_column_name(axis.column)
-    if isinstance(axis, ValuesAxis):
-        return name
-    return f"{name} (edges {', '.join(_format_edges(axis))})"
-
-
-def _format_edges(axis: EdgesAxis) -> list[str]:
+def format_edges(axis: EdgesAxis) -> list[str]:
     return [format_units(edge, axis.type, axis.scale) for edge in axis.edges]
 
 
-def _format_clamp(measure: Measure) -> tuple[str, str]:
+def format_clamp(measure: Measure) -> tuple[str, str]:
     return (
         format_units(measure.lower, measure.type, measure.scale),
         format_units(measure.upper, measure.type, measure.scale),
