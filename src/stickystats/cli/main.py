@@ -19,11 +19,11 @@ COMMAND_MODULES = {
     "schema": "schema",
     "backup": "backup",
     "certificates": "certificates",
-    "analyst": "administration",
+    "analyst": "analysts",
     "derive": "derive",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("analyst", "releases", "demo")
+TOP_LEVEL_MODULES = ("requests", "releases", "demo")
 
 
 def create_app(command: str | None = None) -> typer.Typer:
