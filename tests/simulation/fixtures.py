@@ -16,7 +16,7 @@ from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.schema import encode_schema, parse_schema
 from stickystats.query.statistic import Statistic, encode_statistic
 from stickystats.site import commands as site_commands
-from stickystats.store.sources import SourceFile
+from stickystats.store.source_files import SourceFile
 from tests.support.documents import create_site_keys
 from tests.support.strategies import canonicalize_statistic
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stickystats.query.schema import parse_schema
 from stickystats.site import stores as stores_module
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
-from stickystats.store import sources
+from stickystats.store import source_files
 from stickystats.store.ingest import build_store
 from tests.support.ages import SCHEMA_TEXT, corrupt_store, write_rows
 
@@ -82,8 +82,10 @@ def test_upload_replaces_a_damaged_store(installed, built_store):
 
 def test_scrub_finds_corruption_that_stat_does_not_show(installed, monkeypatch):
     stores, key, path = installed
-    monkeypatch.setattr(sources, "get_stat_signature", lambda status: (0, 0, 0, 0, 0))
-    monkeypatch.setattr(sources.time, "time_ns", lambda: 0)  # No file is recent, so all are cached.
+    monkeypatch.setattr(source_files, "get_stat_signature", lambda status: (0, 0, 0, 0, 0))
+    monkeypatch.setattr(
+        source_files.time, "time_ns", lambda: 0
+    )  # No file is recent, so all are cached.
     stores.verify(key)
     corrupt_store(path)
     stores.verify(key)

@@ -16,7 +16,7 @@ from stickystats.store.ingest import (
 )
 from stickystats.store.manifest import verify_store
 from stickystats.store.snapshot import open_store
-from stickystats.store.sources import SourceMonitor
+from stickystats.store.source_files import SourceMonitor
 from tests.support.loading import (
     CLEAN_CSV,
     SCHEMA,

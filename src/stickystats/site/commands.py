@@ -5,7 +5,7 @@ import msgspec
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import DatasetView, Message, Policy, Position, Refusal
 from stickystats.protocol.roster import Roster
-from stickystats.store.sources import SourceFile
+from stickystats.store.source_files import SourceFile
 
 
 class CreateDataset(Message, frozen=True, tag=1):

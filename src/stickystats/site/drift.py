@@ -5,7 +5,7 @@ import threading
 import time
 
 from stickystats.site.replica import SiteReplica
-from stickystats.store.sources import SourceFile, SourceMonitor
+from stickystats.store.source_files import SourceFile, SourceMonitor
 
 DRIFT_CHECK_INTERVAL_S = 1.0
 

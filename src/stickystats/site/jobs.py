@@ -5,7 +5,7 @@ from typing import Literal
 
 from stickystats.query.statistic import Statistic
 from stickystats.site.commands import PrepareAttempt
-from stickystats.store.sources import SourceFile
+from stickystats.store.source_files import SourceFile
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
 # not scan; "store_lost" if no replica has one.

@@ -13,7 +13,7 @@ from stickystats.site.commands import StewardCommand
 from stickystats.site.offers import Approval
 from stickystats.site.state import Snapshot
 from stickystats.site.stores import FileName, StoreKey
-from stickystats.store.sources import SourceFile
+from stickystats.store.source_files import SourceFile
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20

@@ -6,7 +6,7 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.messages import DatasetView, Policy, Position, Refusal, SnapshotView
-from stickystats.store.sources import SourceFile
+from stickystats.store.source_files import SourceFile
 
 MILLISECONDS_PER_DAY = 86_400_000
 

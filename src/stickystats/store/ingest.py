@@ -18,7 +18,7 @@ from stickystats.store.options import (
     ignore_progress,
 )
 from stickystats.store.readers import open_sources
-from stickystats.store.sources import SourceFile, SourceMonitor
+from stickystats.store.source_files import SourceFile, SourceMonitor
 from stickystats.store.table import NormalizedTable, build_table
 from stickystats.store.writer import write_store
 

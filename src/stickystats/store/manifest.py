@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from stickystats.query.schema import Schema, decode_schema, encode_schema
-from stickystats.store.sources import FileMonitor, hash_file
+from stickystats.store.source_files import FileMonitor, hash_file
 
 STORE_FORMAT = 2
 MANIFEST_NAME = "manifest.json"

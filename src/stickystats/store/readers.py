@@ -9,7 +9,7 @@ from stickystats.store.csv_source import CsvSource
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parquet_source import ParquetSource
 from stickystats.store.source import Source, get_required_names
-from stickystats.store.sources import SourceFile, describe_sources, list_data_files
+from stickystats.store.source_files import SourceFile, describe_sources, list_data_files
 from stickystats.store.sql_source import SqlSource
 
 

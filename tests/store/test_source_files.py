@@ -1,6 +1,6 @@
 import os
 
-from stickystats.store.sources import SourceMonitor, describe_sources
+from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
 
 
