@@ -50,16 +50,15 @@ class Comparison:
         charge of the first read is in the site's ledger, and a charge in that ledger is in one of
         the two reads, however many releases are in flight.
         """
-        database = self._database
         for draw in self._read_coordinator(self.open_attempts):
-            database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
+            self._insert_draw(draw)
         for entry in self._client.read_ledger():
             if entry.state != "charged":
                 continue
             draw_id = bytes.fromhex(entry.draw)
             if not self._remove_draw(draw_id, entry.cost, is_site_only=False):
                 draw = Difference(draw_id, "site", entry.dataset, entry.snapshot, b"", entry.cost)
-                database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
+                self._insert_draw(draw)
         for draw in self._read_coordinator({}):
             self._remove_draw(draw.draw_id, draw.cost, is_site_only=True)
 
@@ -82,6 +81,9 @@ class Comparison:
     def is_site_only(self, draw_id: bytes) -> bool:
         query = "SELECT 1 FROM draws WHERE draw_id = ? AND source = 'site'"
         return self._database.execute(query, (draw_id,)).fetchone() is not None
+
+    def _insert_draw(self, draw: Difference) -> None:
+        self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
 
     def _remove_draw(self, draw_id: bytes, cost: str, is_site_only: bool) -> bool:
         query = "DELETE FROM draws WHERE draw_id = ? AND cost = ? AND (source = 'site') = ?"

@@ -10,7 +10,6 @@ from stickystats.runtime.rpc import NotLeader
 from stickystats.runtime.transport import Transport
 from stickystats.site import methods
 from stickystats.site.drift import DriftMonitor
-from stickystats.site.machine import SiteMachine
 from stickystats.site.methods import DatasetStatus, LedgerEntry, register_method
 from stickystats.site.offers import Approval, list_approvals
 from stickystats.site.participant import LeadershipLost
@@ -39,11 +38,8 @@ class StewardServer:
         register_method(transport, methods.SubmitCommand, self._submit_command)
         register_method(transport, methods.WaitForEvent, self._wait_for_event)
 
-    async def _read_machine(self) -> SiteMachine:
-        return await self._replica.read_machine()
-
     async def _get_dataset(self, request: methods.GetDataset) -> DatasetStatus:
-        machine = await self._read_machine()
+        machine = await self._replica.read_machine()
         dataset = machine.administration.get_dataset(request.dataset)
         rosters = map(machine.get_roster, dataset.roster_versions)
         return DatasetStatus(
@@ -61,7 +57,7 @@ class StewardServer:
         )
 
     async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:
-        await self._read_machine()
+        await self._replica.read_machine()
         reporter = self._replica.wake_participant().reporter
         if reporter is None:
             raise NotLeader
@@ -75,12 +71,12 @@ class StewardServer:
         return list_approvals(self._replica.machine, reporter.offers or {})
 
     async def _check_publish(self, request: methods.CheckPublish) -> None:
-        administration, key = (await self._read_machine()).administration, request.key
+        administration, key = (await self._replica.read_machine()).administration, request.key
         dataset = administration.get_dataset(key.dataset)
         administration.check_publish(dataset, key.snapshot, key.fingerprint)
 
     async def _check_sources(self, request: methods.CheckSources) -> str:
-        (await self._read_machine()).administration.get_dataset(request.dataset)
+        (await self._replica.read_machine()).administration.get_dataset(request.dataset)
         check = await self._drift_monitor.check_candidate(
             request.dataset, request.sources, LONG_POLL_TIMEOUT_S
         )
@@ -89,7 +85,7 @@ class StewardServer:
         return {True: "changed", False: "unchanged", None: "unreadable"}[check.is_drifted]
 
     async def _read_ledger(self, request: methods.ReadLedger) -> list[LedgerEntry]:
-        draws = (await self._read_machine()).ledger.scan_draws(request.start)
+        draws = (await self._replica.read_machine()).ledger.scan_draws(request.start)
         return [
             LedgerEntry(draw_id.hex(), draw.dataset, draw.snapshot, draw.cost, draw.state)
             for draw_id, draw in islice(draws, methods.LEDGER_PAGE_SIZE)

@@ -54,11 +54,6 @@ class Run:
         ordinals: npt.NDArray[np.unsignedinteger] = self.batch[column_name].to_numpy()
         return ordinals
 
-    def get_codes(self, column_name: str) -> tuple[npt.NDArray[np.int32], npt.NDArray[np.uint32]]:
-        """Return each row's code count, and the rows' vocabulary ids, ascending within a row."""
-        ids = self.code_ids[column_name].take(self.get_local_ids(column_name))
-        return self.get_code_counts(column_name), ids
-
     def get_code_counts(self, column_name: str) -> npt.NDArray[np.int32]:
         offsets: npt.NDArray[np.int32] = self.batch[column_name].offsets.to_numpy()
         return np.diff(offsets)
