@@ -164,6 +164,7 @@ def main() -> None:
     releases = [canonicalize_request(decode_request(body), manifest.schema) for _, body in requests]
     size_bytes = sum(file.size_bytes for file in manifest.files.values())
     print(f"{manifest.row_count} rows, {size_bytes / manifest.row_count:.1f} bytes per row")
+    print(f"kernel {snapshot.KERNEL_NAME}")
     store.load()
 
     eviction_buffer = np.ones(EVICTION_BYTES // 8, np.int64)

@@ -261,8 +261,7 @@ static bool is_splitting_cheaper(const Reduction *reduction, size_t line_count, 
         split_cycles += bitmap_count /
                         aggregation->axes[aggregation->axis_count - 1].interval_count *
                         (8 * BLOCK_LINES);
-    return split_cycles * vectors_per_line <=
-           decode_cycles * vectors_per_line + row_cycles * row_count;
+    return split_cycles * vectors_per_line <= decode_cycles * DECODE_COST + row_cycles * row_count;
 }
 
 /* Returns false for a damaged store. */

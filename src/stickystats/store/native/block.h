@@ -99,38 +99,77 @@ typedef enum {
     COMPARE_COUNT,  /* Write one vector per interval, whose lanes sum to the rows from its start. */
 } CompareMode;
 
-INLINE void compare_lines(const Block *block, const Axis *axis, size_t plane_count,
-                          const uint64_t *mask, const LineList *list, uint64_t *restrict output,
-                          CompareMode mode) {
-    const uint64_t *planes = get_planes(block, axis, 0), *thresholds = axis->thresholds;
-    size_t interval_count = axis->interval_count;
+/* Lines are compared in groups, which share the branch on each bit of an interval's start. */
+#define LINE_VECTORS (LINE_BYTES / VECTOR_BYTES)
+#define GROUP_LINES (VECTOR_BYTES == 16 ? 2 : 4)
+#define GROUP_VECTORS (GROUP_LINES * LINE_VECTORS)
+#define FOR_EACH_MEMBER(member) \
+    _Pragma("GCC unroll 8") for (size_t member = 0; member < GROUP_VECTORS; member++)
+
+/* Sets `at_least` to the rows of a group of lines whose value is at least `start`. */
+INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, uint64_t start,
+                          Vector *at_least) {
+    FOR_EACH_MEMBER(member) at_least[member] = ~(Vector){0};
+    /* From the lowest plane up: at least `start` in the planes so far. */
+    for (size_t plane = __builtin_ctzll(start | UINT64_C(1) << 63); plane < plane_count; plane++) {
+#define BITS(member)                                              \
+    VECTOR_AT(lines[member / LINE_VECTORS] + plane * LINE_WORDS + \
+              member % LINE_VECTORS * VECTOR_WORDS)
+        if (start >> plane & 1) {
+            FOR_EACH_MEMBER(member) at_least[member] &= BITS(member);
+            __asm__(""); /* Keeps the compiler from computing both branches. */
+        } else {
+            FOR_EACH_MEMBER(member) at_least[member] |= BITS(member);
+        }
+#undef BITS
+    }
+}
+
+INLINE void compare_lines(const Block *block, const Axis *axis, const uint64_t *mask,
+                          const LineList *list, uint64_t *restrict output, CompareMode mode) {
+    const uint64_t *planes = get_planes(block, axis, 0);
+    size_t plane_count = axis->plane_count, interval_count = axis->interval_count;
     size_t distance = (PREFETCH_LINES + plane_count - 1) / plane_count;
     uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
-    for (size_t index = 0; index < list->count; index++) {
-        size_t line = list->lines[index];
-        prefetch_planes(planes, plane_count, list->lines[index + distance]);
-        FOR_EACH_VECTOR(word, line, 1) {
-            const uint64_t *bits = planes + line * (plane_count - 1) * LINE_WORDS + word;
-            Vector rows = VECTOR_AT(mask + word), previous = rows, selected = rows & includes_zero;
-            if (mode == COMPARE_COUNT) VECTOR_AT(output) += count_lane_bits(rows);
-            for (size_t interval = 1; interval < interval_count; interval++) {
-                /* From the lowest plane up: at least the start in the planes so far. */
-                Vector at_least = ~(Vector){0};
-#pragma GCC unroll 16
-                for (size_t plane = 0; plane < plane_count; plane++)
-                    at_least = get_majority(at_least, VECTOR_AT(bits + plane * LINE_WORDS),
-                                            thresholds[interval * plane_count + plane]);
-                at_least &= rows;
-                if (mode == COMPARE_SELECT) selected ^= at_least;
-                else if (mode == COMPARE_COUNT)
-                    VECTOR_AT(output + interval * VECTOR_WORDS) += count_lane_bits(at_least);
-                else VECTOR_AT(output + (interval - 1) * BLOCK_WORDS + word) = previous ^ at_least;
-                previous = at_least;
+    for (size_t first = 0; first < list->count; first += GROUP_LINES) {
+        const uint64_t *lines[GROUP_LINES];
+        size_t words[GROUP_VECTORS];
+        Vector rows[GROUP_VECTORS], result[GROUP_VECTORS], at_least[GROUP_VECTORS], counts = {0};
+        /* A short group repeats its last line, which only a count has to exclude. */
+        FOR_EACH_MEMBER(member) {
+            size_t index = first + member / LINE_VECTORS, last = list->count - 1;
+            size_t line = list->lines[MIN(index, last)];
+            if (member % LINE_VECTORS == 0) {
+                lines[member / LINE_VECTORS] = planes + line * plane_count * LINE_WORDS;
+                prefetch_planes(planes, plane_count, list->lines[MIN(index, last) + distance]);
             }
-            if (mode == COMPARE_SELECT) VECTOR_AT(output + word) = selected;
-            if (mode == COMPARE_SPLIT)
-                VECTOR_AT(output + (interval_count - 1) * BLOCK_WORDS + word) = previous;
+            words[member] = line * LINE_WORDS + member % LINE_VECTORS * VECTOR_WORDS;
+            rows[member] = VECTOR_AT(mask + words[member]);
+            if (mode == COMPARE_COUNT && index > last) rows[member] = (Vector){0};
+            if (mode == COMPARE_COUNT) counts += count_lane_bits(rows[member]);
+            result[member] = rows[member] & (mode == COMPARE_SELECT ? includes_zero : UINT64_MAX);
         }
+        if (mode == COMPARE_COUNT) VECTOR_AT(output) += counts;
+        for (size_t interval = 1; interval < interval_count; interval++) {
+            compare_group(lines, plane_count, axis->starts[interval], at_least);
+            counts = (Vector){0};
+            FOR_EACH_MEMBER(member) {
+                Vector selected = at_least[member] & rows[member];
+                if (mode == COMPARE_SELECT) {
+                    result[member] ^= selected;
+                } else if (mode == COMPARE_SPLIT) {
+                    VECTOR_AT(output + (interval - 1) * BLOCK_WORDS + words[member]) =
+                        result[member] ^ selected;
+                    result[member] = selected;
+                } else {
+                    counts += count_lane_bits(selected);
+                }
+            }
+            if (mode == COMPARE_COUNT) VECTOR_AT(output + interval * VECTOR_WORDS) += counts;
+        }
+        size_t last_word = mode == COMPARE_SPLIT ? (interval_count - 1) * BLOCK_WORDS : 0;
+        if (mode != COMPARE_COUNT)
+            FOR_EACH_MEMBER(member) VECTOR_AT(output + last_word + words[member]) = result[member];
     }
 }
 
@@ -168,7 +207,7 @@ static void compare_zones(const Block *block, const Axis *axis, const uint64_t *
 }
 
 /* Expands `statement` with a constant `planes` for the usual plane counts, so that loops over the
- * planes are unrolled and the planes stay in registers. */
+ * planes are unrolled. */
 #define PLANES_CASE(count, statement) case count: { const size_t planes = count; statement; break; }
 #define PLANES_CASES(first, statement)                                  \
     PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)     \
@@ -189,16 +228,9 @@ static void compare_planes(const Block *block, const Axis *axis, const uint64_t 
     else if (list.count < block->line_count || (axis->zones && mode == COMPARE_SPLIT))
         memset(output, 0, BLOCK_BYTES * (mode == COMPARE_SELECT ? 1 : axis->interval_count));
     if (axis->zones) compare_zones(block, axis, mask, &list, output, mode);
-    if (mode == COMPARE_SELECT) {
-        SPECIALIZE_PLANES(axis->plane_count,
-                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_SELECT));
-    } else if (mode == COMPARE_SPLIT) {
-        SPECIALIZE_PLANES(axis->plane_count,
-                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_SPLIT));
-    } else {
-        SPECIALIZE_PLANES(axis->plane_count,
-                          compare_lines(block, axis, planes, mask, &list, output, COMPARE_COUNT));
-    }
+    if (mode == COMPARE_SELECT) compare_lines(block, axis, mask, &list, output, COMPARE_SELECT);
+    else if (mode == COMPARE_SPLIT) compare_lines(block, axis, mask, &list, output, COMPARE_SPLIT);
+    else compare_lines(block, axis, mask, &list, output, COMPARE_COUNT);
 }
 
 /* The stored values of a chunk's selected rows, as one array per byte of the value. */

@@ -63,7 +63,7 @@ static bool read_integer(PyObject *tuple, size_t index, int64_t low, int64_t hig
     return true;
 }
 
-static bool build_axis_tables(Parser *parser, Axis *axis, bool is_clustered) {
+static bool build_axis_table(Parser *parser, Axis *axis) {
     size_t count = axis->interval_count, plane_count = axis->plane_count;
     uint64_t value_count = UINT64_C(1) << plane_count;
     if (plane_count <= MAX_TABLE_PLANES && value_count <= MAX_TABLE_ENTRIES_PER_INTERVAL * count) {
@@ -74,13 +74,6 @@ static bool build_axis_tables(Parser *parser, Axis *axis, bool is_clustered) {
             for (uint64_t value = axis->starts[interval]; value < stop; value++)
                 axis->table[value] = cell;
         }
-    }
-    if (!is_clustered && count <= MAX_COMPARED_INTERVALS) {
-        ALLOCATE(axis->thresholds, count * plane_count);
-        for (size_t interval = 0; interval < count; interval++)
-            for (size_t plane = 0; plane < plane_count; plane++)
-                axis->thresholds[interval * plane_count + plane] =
-                    (axis->starts[interval] >> plane & 1) - 1;
     }
     return true;
 }
@@ -109,7 +102,7 @@ static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Ax
         axis->starts[index] = (uint64_t)start;
         axis->cells[index] = cell < 0 ? NO_CELL : (uint32_t)((size_t)cell * stride);
     }
-    return build_axis_tables(parser, axis, segment_count > 0);
+    return build_axis_table(parser, axis);
 }
 
 static bool parse_axes(Parser *parser, PyObject *tuple, size_t segment_count, Axis *axes,

@@ -40,8 +40,7 @@ typedef struct {
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
     uint32_t *cells;
-    uint32_t *table;      /* The cell of each of the 2**plane_count values, or NULL. */
-    uint64_t *thresholds; /* [interval][plane]: all ones where the start has a 0 bit, or NULL. */
+    uint32_t *table; /* The cell of each of the 2**plane_count values, or NULL. */
 } Axis;
 
 /* Axes on cluster columns, which are constant within a segment. */
@@ -159,16 +158,20 @@ typedef struct {
     Run *runs;                /* As many as a block can have. */
 } Program;
 
+static inline bool is_compared(const Axis *axis) {
+    return axis->interval_count <= MAX_COMPARED_INTERVALS;
+}
+
 /* Returns the number of scratch registers needed to aggregate by splitting bitmaps, or 0 if the
  * aggregation needs none or can only be computed row by row. */
 static inline size_t get_split_register_count(const Aggregation *aggregation) {
     size_t count = 0;
     if (aggregation->measure_source == MEASURE_PLANES) {
-        if (aggregation->values_per_cell != 2 || !aggregation->measure.thresholds) return 0;
+        if (aggregation->values_per_cell != 2 || !is_compared(&aggregation->measure)) return 0;
         count = aggregation->measure.interval_count;
     }
     for (size_t index = 0; index < aggregation->axis_count; index++) {
-        if (!aggregation->axes[index].thresholds) return 0;
+        if (!is_compared(&aggregation->axes[index])) return 0;
         count += aggregation->axes[index].interval_count;
     }
     return count;

@@ -28,7 +28,7 @@ static bool select_segments(const Block *block, const Grouping *grouping, const 
 
 static void select_planes(const Block *block, const Axis *axis, const uint64_t *mask,
                           uint64_t *output) {
-    if (axis->thresholds) {
+    if (is_compared(axis)) {
         compare_planes(block, axis, mask, output, COMPARE_SELECT);
         return;
     }

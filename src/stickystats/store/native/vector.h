@@ -10,6 +10,9 @@
 #define INLINE static inline __attribute__((always_inline))
 #define VECTOR_WORDS (VECTOR_BYTES / 8)
 
+/* The time of transpose_word, relative to AVX-512. */
+#define DECODE_COST (VECTOR_BYTES == 64 ? 1 : VECTOR_BYTES == 32 ? 5 : 8)
+
 typedef uint64_t Vector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 
 #define VECTOR_AT(pointer) (*(Vector *)(pointer))
@@ -33,16 +36,6 @@ INLINE Vector count_lane_bits(Vector bits) {
     bits += bits >> 8;
     bits += bits >> 16;
     return (bits + (bits >> 32)) & 0x7F;
-#endif
-}
-
-/* Returns the bits that are set in at least two of the operands. */
-INLINE Vector get_majority(Vector first, Vector second, uint64_t third) {
-#if VECTOR_BYTES == 64
-    return (Vector)_mm512_ternarylogic_epi64((__m512i)first, (__m512i)second,
-                                             _mm512_set1_epi64((long long)third), 0xE8);
-#else
-    return (first & (second | third)) | (second & third);
 #endif
 }
 
@@ -70,6 +63,11 @@ INLINE Vector get_rows_below(size_t word, size_t row) {
     __m512i shifts = _mm512_sub_epi64(_mm512_set1_epi64(distance), offsets);
     shifts = _mm512_max_epi64(shifts, _mm512_setzero_si512());
     return ~(Vector)_mm512_sllv_epi64(_mm512_set1_epi64(-1), shifts);
+#elif VECTOR_BYTES == 32
+    __m256i offsets = _mm256_setr_epi64x(0, 64, 128, 192);
+    __m256i shifts = _mm256_sub_epi64(_mm256_set1_epi64x(distance), offsets);
+    shifts = _mm256_max_epi32(shifts, _mm256_setzero_si256());
+    return ~(Vector)_mm256_sllv_epi64(_mm256_set1_epi64x(-1), shifts);
 #else
     Vector rows = {0};
     for (int lane = 0; lane < VECTOR_WORDS; lane++, distance -= 64)
