@@ -63,10 +63,42 @@ The successor of a superseded attempt names its predecessors. A site that voted 
 inherits that vote, whatever happened since, because other sites may already have charged. A site that
 did not tombstones them and votes afresh; its no then proves that no predecessor ever committed.
 
-One case remains in which a refused request costs something: a site that was *added* after the old
-attempt began refuses the successor, or a rolled-back site refuses an attempt that it had accepted.
-Sites that committed keep the charge, since their sealed values left. They say so in their answer to
-the abort, and the coordinator records it, so the ledgers still agree and a retry is free there.
+The first version moved a successor to the active roster. If that roster had also *added* a site, the
+new site could refuse what the others had committed, and its draws cost more quota than was reserved.
+
+| Option | Against |
+|---|---|
+| Cap the successor's quota charge | Leaves the refusal, and gives draws away outside any quota. |
+| Activate the drop first, then the addition | Not enough: after "add D" and then "drop C", attempts of the first roster are still open and would gain D. An addition would have to drain them, which is an outage. |
+| Let a site accept any subset of a pinned roster | The coordinator could shrink a roster without approval. |
+| A transitional roster of the sites that stay, approved with the proposal (chosen) | One more approval, when a change adds and drops. |
+
+A successor's sites are now a subset of its predecessor's, so it needs no more budget or quota and
+has no new voter. If no site stays, nobody can finish the release, and the request starts afresh.
+
+The dropped site may have committed, or may still receive a delayed commit. Comparing its reported
+total with the coordinator's would find the difference but not the draws, and would race with that
+commit. The coordinator instead keeps the superseded attempts and sends their aborts whenever the
+site connects: an abort is final, and its answer already says whether the site has charged. The site
+returns to the roster only after that, since a new floor would erase the answer.
+
+Each acknowledgement also carries the floors. Before, a reservation that a rollback had reopened
+stayed until the next prepare, which checks the budget before it raises the floor.
+
+One case remains in which a refused request costs something: a rolled-back site refuses an attempt
+that it had accepted. It cannot be made to vote yes, since it may have lost the rows, and since the
+coordinator could then pass any request off as accepted. Sites that committed keep the charge, since
+their sealed values left. They say so in their answer to the abort, so the ledgers still agree and a
+retry is free there.
+
+## Attempt numbers after a rollback of the coordinator
+
+The clock was thought to be enough. With one replica's clock ahead, a restored coordinator's numbers
+lay below the sites' floors, or repeated lost ones: in one seed a site committed one release while the
+coordinator waited for another. Each status now carries the site's highest number, and a random gap
+of up to 2^24 is skipped before a new process acts. Two wrong guesses about where the gap is needed,
+each found in 1 to 3 seeds of 1,000: a waiting request gets its number with no submission, and the
+number after one site's highest may have reached another site.
 
 ## Ledger positions
 

@@ -45,11 +45,10 @@ two rosters to pin.
 The coordinator supersedes the attempts that need a dropped site and never calls it again, so
 whatever it had prepared stayed reserved for ever. First idea: abort when the offers no longer list
 the dataset. Wrong: a deposed leader's offers can predate the site's addition, and the abort would
-hit an attempt that others are committing. The oldest roster version in use only ascends, so the
-site now aborts once that is above every version that it has pinned.
-
-Not fixed: a live site that commits just before it is dropped keeps that charge, while the
-coordinator refunds it. The site's figure is the one that is enforced.
+hit an attempt that others are committing. Second: abort once the oldest roster version in use is above
+every pinned one. That misses a site which pins the roster of its return first. The coordinator now
+settles each attempt with the site, which also records a commit made just before the drop
+([commit-protocol.md](commit-protocol.md#dropping-a-site)).
 
 ## Erasing unfinished uploads
 

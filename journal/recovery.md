@@ -17,10 +17,13 @@ file, so no replica holds a history in memory.
   definitions, the most that it can do is omit history.
 - **Open attempts.** The catalogue lacks a release whose values left the site just before the rollback.
   Relying on the resent prepare loses the charge if the release is then refused. Charging every open
-  attempt also charges the requests that merely queued while the site was down. Chosen: charge those
-  that the current leader has committed or has inherited, and report them as charged if they abort,
-  so that both ledgers agree. The price: after a coordinator failover, a queued request that is then
-  refused costs that one site its charge.
+  attempt also charges the requests that merely queued while the site was down. The first version charged
+  those that the current leader had committed or inherited, so after a failover a queued request that
+  was then refused still cost that site. Logging the decision to commit would settle it, at a
+  replicated write per release. Asking the other sites during the restore races with a delayed
+  commit. Chosen: the site only reserves these attempts, as *in doubt*. If one is refused, the abort
+  round shows whether every other site had committed. If not, the seal never opened, and a second
+  round refunds the site. A roster's only site has nobody to ask, and keeps the charge.
 - **Releases in flight.** A site charges first, while the attempt is open at the coordinator. So the
   command reads the coordinator, the site, and the coordinator's additions, and needs no pause.
 - **Found on review, after the first tests passed.** A second rollback between the comparison and the
@@ -89,8 +92,6 @@ average of about 50. One run; times are of the whole command.
 ## Not done
 
 - If a site and the coordinator both lose the same charges, nothing can notice.
-- A site that was dropped in the middle of a commit has a charge that the coordinator lacks until
-  `reconcile --repair`.
 - A group's authority and a site's keys cannot be replaced.
 - A new address takes a restart of the other replicas, during which a group of three pauses.
 - The systemd units pass `systemd-analyze verify`, but have not run under systemd.

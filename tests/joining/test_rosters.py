@@ -137,6 +137,29 @@ def test_drop_of_a_dead_site_finishes_pending_releases_and_redirects_their_ids(n
         operator.change_roster("people", added_sites=["site-03"])
 
 
+def test_replacing_a_site_finishes_pending_releases_without_the_added_one(network):
+    network.pause_node("site-03-r1")
+    pending = network.request_release([ages.create_new_count()], wait_s=0)
+    wait_until(lambda: network.get_budget("site-01")["reserved"] != "0")
+    add_site(network, "site-04")
+    get_operator(network).change_roster("people", ["site-04"], ["site-03"])
+    approve_all(network.directory / "site-04", ages.BUDGET)
+    ages.publish_rows(network, "site-04", "s1", 40)
+    approve_all(network.directory / "site-02")
+    directory = network.directory / "site-01"
+    proposed, transitional = list_approvals(directory)
+    assert transitional.is_transitional and not proposed.is_transitional
+    steward.approve_offer(directory, proposed.digest)
+    assert get_pending_steps(network) == {"site-01": ["approve roster"]}
+    steward.approve_offer(directory, transitional.digest)
+
+    with network.create_client() as client:
+        release = client.get_release(pending.json()["id"])
+        assert list(release.verify().site_names) == ["site-01", "site-02"]
+    assert list(ages.request_new_counts(network)) == ["site-01", "site-02", "site-04"]
+    network.resume_node("site-03-r1")
+
+
 def test_forced_removal_delays_releases_until_the_site_is_dropped(network):
     operator, statistic = get_operator(network), ages.create_new_count()
     operator.remove_site("site-03", is_forced=True)

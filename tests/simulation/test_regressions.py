@@ -1,11 +1,12 @@
 """Bugs that the simulator found, as scenarios that do not depend on a seed's timing."""
 
 from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
+from stickystats.coordinator.commands import ProposeRoster
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
-from stickystats.site.commands import SetBudget, SetPolicy
-from tests.simulation.direct import HonestCoordinator
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from stickystats.site.commands import PinRoster, SetBudget, SetPolicy
+from tests.simulation.direct import HonestCoordinator, create_prepare
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
 from tests.support.raft_cluster import start_group
 
 FIRST, SECOND = PROBE_QUERIES[:2]
@@ -42,6 +43,24 @@ def test_request_that_shares_a_draw_waits_while_more_is_reserved_than_remains():
     release_id = coordinator.admit_request(SECOND, SECOND).release_id
     request = coordinator.application.machine.get_release(release_id)
     assert isinstance(request, Request) and request.attempt == 0
+
+
+def test_charge_of_a_site_that_committed_just_before_its_drop_is_recorded():
+    coordinator = HonestCoordinator()
+    release_id = coordinator.admit_request(FIRST).release_id
+    machine, dropped = coordinator.application.machine, coordinator.sites["site-c"]
+    number = machine.get_release(release_id).attempt
+    dropped.send_calls(create_prepare(number, [FIRST]))
+    dropped.send_calls(messages.Commit(DATASET, number))
+    coordinator.submit(ProposeRoster(DATASET, ("site-a", "site-b")))
+    for name in ("site-a", "site-b"):
+        coordinator.sites[name].submit(PinRoster(DATASET, create_roster(["site-a", "site-b"], 2)))
+    coordinator.exchange_messages(1000, "site-c")
+    account = machine.state.datasets[DATASET].accounts["site-c"]
+    assert (account.charged, account.reserved) == (0, 0)
+    coordinator.exchange_messages(1000)
+    assert account.charged == dropped.dataset.charged > 0
+    assert not machine.state.sites["site-c"].unsettled_attempts
 
 
 def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
