@@ -111,5 +111,8 @@ class DatasetRun:
         amounts = [dataset.charged, coordinator_dataset.accounts[name].charged]
         charged = [convert_amount(amount) for amount in amounts]
         require(charged == [expected] * 2, f"P8: ledgers of {name} say {charged}, not {expected}")
-        require(dataset.charged <= dataset.total, f"P4: {name} is overspent")
+        # It then keeps the charge of every attempt in doubt, even above a total lowered meanwhile.
+        is_dropped_after_rollback = site.is_rolled_back and name not in self.members
+        is_within_total = dataset.charged <= dataset.total or is_dropped_after_rollback
+        require(is_within_total, f"P4: {name} is overspent")
         require(dataset.total == coordinator_dataset.totals[name], f"P8: totals of {name} differ")
