@@ -19,9 +19,10 @@ history. The seeds below name runs of the code before each fix.
 
 One thread runs the production `Replica`, `Participant` and `Coordinator`, with the real seal, noise,
 document assembly and `site restore` logic. A 32-row table replaces the store. Each seed draws its
-group sizes (1, 3 or 5), limits, workload and a subset of 17 faults. It then runs four phases: a
-workload under faults, recovery within 30 s, a probe in which exactly k of k + 2 requests must
-succeed, and an audit of both ledgers.
+group sizes (1, 3 or 5), limits, workload and a subset of 18 faults, and perhaps a second dataset, a
+schema extension, roster changes, and a rollback of one group, by a backup or by a quorum override.
+It then runs a workload under faults, recovery within 30 s (first without the dropped sites, then
+with them), a probe in which exactly k of k + 2 requests must succeed, and an audit of all ledgers.
 
 | Choice | Alternative | Why |
 |---|---|---|
@@ -32,8 +33,9 @@ succeed, and an audit of both ledgers.
 | Tests search up to 150 seeds of a preset for each planted bug | Record one seed | A recorded seed stops detecting after any change of timing. |
 | The blocking restore command is run again from its start after each remote call, with recorded answers | A restore written for the simulator (the first version) | The first version tested itself: it looped on a site that had lost its join, and could not have found bug 3. |
 
-Not simulated: TLS, the HTTP API, stores, a second dataset, schema changes, a quorum override, a
-rollback of the whole coordinator, and the return of a dropped site. `Replica.receive` is fuzzed with
+Not simulated: TLS, the HTTP API, stores, new category values, and rollbacks of two groups in one
+run. Between a rollback of the coordinator and its repair, refusals need no cause and may keep a
+charge, and a snapshot may be stale; budgets are still checked. `Replica.receive` is fuzzed with
 malformed messages, messages from outside the group and messages of earlier terms. A member that
 lies in the current term is outside the trust model.
 
@@ -42,8 +44,13 @@ lies in the current term is outside the trust model.
 Seeds 0 to 99,999 took 563 s in 16 processes on a shared 32-core machine. They made 578,123 releases,
 792,813 elections, 60,984 state transfers, 16,653 superseded attempts and 14,087 site rollbacks. Two
 failed, both from bug 4 below. After its fix, both pass, and so do seeds 100,000 to 109,999 and 2,000
-seeds each of the presets `membership` and `restores`. Lost unsynced writes are thinly covered (620 in
-the large run), because a power cut must follow an interrupted write.
+seeds each of the presets `membership` and `restores`. That version had no second dataset, schema
+change, override, coordinator rollback or returning site, and lost only 620 unsynced writes, because
+a power cut had to follow an interrupted write by chance.
+
+With those added, and a fault that cuts the power inside a log write, seeds 2,000 to 6,999 pass. They
+made 31,688 releases, 401 coordinator rollbacks, 280 overrides, 479 returns and 9,605 lost writes. Of
+300 seeds, 183 lose a write, and a seed takes 0.13 CPU-seconds on the busy machine.
 
 ## Bugs found by the simulator
 
@@ -53,6 +60,10 @@ the large run), because a power cut must follow an interrupted write.
 | 2 | 2573 | A lowered total left more reserved than remained. A request that only shared a reserved draw cost "nothing more", was admitted, and was refused by the site although it fitted. | It waits while the account is over-reserved. |
 | 3 | 1522 (`restores`) | A site acknowledged an abort and was rolled back. The restore charged that attempt, which was still open, and the refusal was then logged without the charge. | The history omits an attempt whose abort the site has acknowledged as uncharged. |
 | 4 | 41208, 63796 | A leader restarted from an old disk in the middle of a state transfer. It was still in its term, so it sent the last chunk, and the follower installed checkpoint 13 over rows of checkpoint 20. Two seeds in 100,000 reached it. | Only the boot that leads the term serves chunks. |
+| 5 | 171, 294 | After an override, the returning replica set its discarded entries aside and then required their index of every candidate. If the group lost power before it caught up, nobody could be elected again. | A log with an entry of a later term also qualifies. |
+| 6 | 125, 196 (`coordinator_restores`) | A restored coordinator reached the same offer version with other offers, so a site never saw them and a roster change never finished. | A site asks for the offers on each new connection. |
+| 7 | 121, 449 (`coordinator_rollback`) | A restored coordinator reused attempt numbers. | [Random gaps](commit-protocol.md#attempt-numbers-after-a-rollback-of-the-coordinator). |
+| 8 | 155 (`membership`) | In the new settlement of dropped sites, a second drop overwrote the record that the first site needed, and the coordinator crashed. | The first record stays. |
 
 ## Bugs found by reading, while writing the hostile tests
 
@@ -67,9 +78,9 @@ the large run), because a power cut must follow an interrupted write.
 | A rollback between the proposal and the application of an event could hide behind a later position. Never reproduced. | The link records the event's position at once. |
 
 Still open: a hostile coordinator grows a site's audit trail with each refused prepare, and a hostile
-site grows the coordinator's archive at the token bucket's rate. When a roster change adds and drops
-sites at once, a superseded request also pays for the added site's draws, which can exceed its
-analyst's quota. Site budgets hold.
+site grows the coordinator's archive at the token bucket's rate. A site that is both rolled back
+and dropped keeps the charge of each attempt in doubt, which exceeded a lowered total in 2 of 1,000
+`membership` seeds; the audit allows that case. No value leaves for such a charge.
 
 ## Mistakes in the checks
 
@@ -85,18 +96,21 @@ Seeds that detect each, of the first 64 of its preset.
 
 | Bug | Seeds | Bug | Seeds |
 |---|---|---|---|
-| `budget_freed_before_abort` | 30 | `append_counted_before_witness` | 64 |
-| `blocked_request_refused` | 63 | `own_append_counted_before_witness` | 50 |
-| `abort_after_commit` | 64 | `witness_not_updated` | 64 |
-| `attempt_not_superseded` | 37 | `old_disk_trusted` | 57 |
-| `vote_not_inherited` | 9 | `trusted_before_nonce` | 56 |
-| `total_below_reservations` | 24 | `seal_key_without_shares` | 64 |
-| `quota_reserved_once` | 9 of 100 | `shares_reused_across_releases` | 64 |
-| `recovering_replica_counted` | 58 | `noise_keyed_by_attempt` | 64 |
-| `match_indexes_merged` | 59 | `refund_skipped` | 47 |
-| `vote_nonce_not_stored` | 64 | `admission_applied_twice` | 22 |
-| `vote_nonce_not_echoed` | 64 | `drift_ignored` | 39 |
-| `vote_counted_before_witness` | 57 | `rollback_ignored` | 19 |
+| `budget_freed_before_abort` | 22 | `vote_nonce_not_echoed` | 64 |
+| `blocked_request_refused` | 61 | `vote_counted_before_witness` | 54 |
+| `abort_after_commit` | 63 | `append_counted_before_witness` | 60 |
+| `attempt_not_superseded` | 46 | `own_append_counted_before_witness` | 45 |
+| `vote_not_inherited` | 5 | `witness_not_updated` | 64 |
+| `total_below_reservations` | 17 | `old_disk_trusted` | 53 |
+| `quota_reserved_once` | 6 | `trusted_before_nonce` | 57 |
+| `successor_gains_site` | 9 | `seal_key_without_shares` | 64 |
+| `dropped_site_not_settled` | 25 | `shares_reused_across_releases` | 64 |
+| `attempt_in_doubt_charged` | 7 | `noise_keyed_by_attempt` | 64 |
+| `lost_attempt_stays_reserved` | 9 | `refund_skipped` | 40 |
+| `attempt_numbers_not_skipped` | 6 | `admission_applied_twice` | 19 |
+| `recovering_replica_counted` | 62 | `drift_ignored` | 35 |
+| `match_indexes_merged` | 59 | `rollback_ignored` | 14 |
+| `vote_nonce_not_stored` | 64 | | |
 
 `quota_reserved_once` showed in 1 of 64 seeds until its preset sent bursts of up to 30 requests. The
 commit-and-abort rule is barely reachable with an honest coordinator, so one fault sends both calls.
