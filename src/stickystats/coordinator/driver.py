@@ -176,16 +176,19 @@ class Driver:
             attempt = self._active.get(reply.attempt)
             if attempt is None or link not in attempt.round.unanswered:
                 continue
-            if not self._record_answer(attempt, link, reply):
+            call_round, unanswered = attempt.round, attempt.round.unanswered
+            if type(reply) is messages.InProgress:
+                self._record_receipt(call_round, link)
+            elif not self._record_answer(attempt, link, reply):
                 self._handle_non_answer(attempt, link, reply)
-                continue
-            call_round = attempt.round
-            call_round.record_response(link, self.now_ms)
-            del call_round.unanswered[link]
-            if not call_round.unanswered:
-                self._finish_round(attempt)
-            elif len(call_round.unanswered) == call_round.straggler_count:
-                self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
+            else:
+                if call_round.is_timed:
+                    call_round.record_response(link, self.now_ms)
+                del unanswered[link]
+                if not unanswered:
+                    self._finish_round(attempt)
+                elif len(unanswered) == call_round.straggler_count:
+                    self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
 
     def finish_assembly(self, number: int, document: bytes) -> None:
         attempt = self._active.get(number)
@@ -314,14 +317,15 @@ class Driver:
             return False
         return True
 
+    def _record_receipt(self, call_round: Round, link: Link) -> None:
+        if call_round.sent_ms <= self.now_ms:
+            call_round.record_receipt(link, self.now_ms)
+            if len(call_round.unanswered) <= call_round.straggler_count:
+                self.outbox.set_timer(call_round, self.outbox.get_due_ms(call_round, link))
+
     def _handle_non_answer(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> None:
         call_round = attempt.round
-        if isinstance(reply, messages.InProgress):
-            if call_round.sent_ms <= self.now_ms:
-                call_round.record_receipt(link, self.now_ms)
-                if len(call_round.unanswered) <= call_round.straggler_count:
-                    self.outbox.set_timer(call_round, self.outbox.get_due_ms(call_round, link))
-        elif isinstance(reply, messages.NotInProgress):
+        if isinstance(reply, messages.NotInProgress):
             if link in call_round.resends and call_round.resends[link].is_probe:
                 self.outbox.add_resend(call_round, link)
         elif isinstance(reply, messages.Failure):

@@ -91,12 +91,16 @@ class Outbox:
     def _send_rounds(self, rounds: list[Round], now_ms: float) -> list[tuple[Peer, bytes]]:
         links = rounds[0].links
         timeouts_ms: dict[type, float] = {}
+        timed_types: set[type] = set()
         for call_round in rounds:
             call_type = type(call_round.call)
             if call_type not in timeouts_ms:
                 timeouts_ms[call_type] = min(
                     [call_round.get_estimate(link).timeout_ms for link in links]
                 )
+            if not call_round.is_large and call_type not in timed_types:
+                timed_types.add(call_type)
+                call_round.is_timed = True
             call_round.sent_ms = now_ms
             self.set_timer(call_round, now_ms + timeouts_ms[call_type])
         return self._address_calls([call_round.call for call_round in rounds], links)

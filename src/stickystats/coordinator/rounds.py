@@ -35,6 +35,7 @@ class Round:
         self.straggler_count = MIN_STRAGGLER_COUNT + len(links) // SITES_PER_STRAGGLER
         self.sent_ms = math.inf  # Set when its batch leaves.
         self.deadline_ms = math.inf
+        self.is_timed = False  # One small call of each type in a batch is.
         self.receipts_ms: dict[Link, float] = {}
         self.resends: dict[Link, Resend] = {}
         self._is_prepare = isinstance(call, messages.Prepare)
@@ -45,16 +46,17 @@ class Round:
     def record_response(self, link: Link, now_ms: float) -> None:
         """Time the site's first response, which is a receipt or the answer."""
         elapsed_ms = now_ms - self.sent_ms
-        if self.is_large or elapsed_ms < 0 or link in self.receipts_ms:
+        if link in self.receipts_ms:
             return
-        estimate = link.receipt_estimate if self._is_prepare else link.commit_estimate
+        estimate = self.get_estimate(link)
         if link in self.resends:
             # It may answer either call, so it may only raise the estimate by a step.
             elapsed_ms = min(elapsed_ms, 2 * estimate.timeout_ms)
         estimate.add_sample(elapsed_ms)
 
     def record_receipt(self, link: Link, now_ms: float) -> None:
-        self.record_response(link, now_ms)
+        if self.is_timed:
+            self.record_response(link, now_ms)
         self.receipts_ms[link] = now_ms
         self.resends.pop(link, None)
 

@@ -254,7 +254,7 @@ async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     is_heavy = weight > HEAVY_ASSEMBLY_BYTES
     # Threads shorten a job at some cost in CPU time, so a busy pool leaves them to heavy jobs.
     job_count, thread_count = pool.get_job_count(), 1
-    if is_heavy or job_count <= 1:
+    if is_heavy or not job_count:
         thread_count = max(min(pool.core_count - job_count, MAX_THREAD_COUNT), 1)
     header = _Assemble(msgspec.structs.replace(job, replies=[]), reply_sizes, thread_count)
     result = await _run_job(pool, header, is_heavy, *job.replies)
