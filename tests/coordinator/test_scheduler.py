@@ -61,7 +61,7 @@ def test_mixed_workload_of_one_analyst_fills_the_window():
     queue = Queue()
     queue.close(queue.add("ben"))
     for index in range(500):
-        queue.add("ana", 1 if index % 10 else HEAVY)
+        queue.add("ana", 1 if index % 10 else limits.MAX_LIGHT_VALUES + 1)
     assert len(queue.start_all()) == limits.MAX_ACTIVE_ATTEMPTS
 
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from stickystats.coordinator.state import Request
 from stickystats.protocol.seal import get_reply_size
 
-MAX_ACTIVE_ATTEMPTS = 128
+MAX_ACTIVE_ATTEMPTS = 256  # Under load each is active for 3 to 5 batch intervals.
 MAX_ACTIVE_HEAVY_ATTEMPTS = 64
 # For light and for heavy attempts, each. It is checked before a start, so any attempt can start.
 MAX_ACTIVE_BYTES = 128 * 2**20
