@@ -24,7 +24,7 @@ from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
 from stickystats.query.statistic import decode_statistic, encode_statistic
 from stickystats.site.methods import CHUNK_SIZE_BYTES
-from stickystats.store import snapshot
+from stickystats.store import snapshot, splitting
 from stickystats.store.ingest import build_store
 from tests.support.oracle import Oracle
 
@@ -151,6 +151,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    splitting.MAX_THREADS = 1  # The times are those of the calling thread.
     if arguments.kernel:
         snapshot.KERNEL_NAME = arguments.kernel
     if arguments.dataset == "claims":

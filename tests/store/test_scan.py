@@ -163,7 +163,7 @@ def compile_requests(store):
 def run_program(kernel_name, mapping, row_count, program):
     output = np.zeros(program.output_length, np.int64)
     arguments = (mapping, row_count, program.instructions, program.aggregations, output)
-    return _scan.scan_rows(kernel_name, *arguments)
+    return _scan.scan_rows(kernel_name, *arguments, np.zeros(1, np.int64))
 
 
 def test_long_lists_and_large_histograms_match_the_oracle(site):

@@ -29,6 +29,10 @@ def scan_rows(
     instructions: tuple[object, ...],
     aggregations: tuple[object, ...],
     output: npt.NDArray[np.int64],
+    next_block: npt.NDArray[np.int64],
     /,
 ) -> bool:
-    """Add a program's sums to `output`, without the GIL. Return False if `mapping` is damaged."""
+    """Add a program's sums to `output`, without the GIL. Return False if `mapping` is damaged.
+
+    Calls that share `next_block`, which starts as [0], divide the rows between them.
+    """

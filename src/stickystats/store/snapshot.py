@@ -13,9 +13,11 @@ import numpy.typing as npt
 
 from stickystats.query.statistic import Statistic, check_statistic
 from stickystats.store import _scan
+from stickystats.store.cost import estimate_cost
 from stickystats.store.layout import ROWS_NAME, Layout, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
 from stickystats.store.planner import compile_program
+from stickystats.store.splitting import ScanSplitter
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
 _MADV_HUGEPAGE = 14
@@ -34,13 +36,14 @@ class _MappedFile:
 
 
 class Store:
-    """An immutable snapshot. Thread-safe; each evaluation runs on its caller's thread."""
+    """An immutable snapshot. Thread-safe. Only a long scan uses threads besides its caller's."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
         self.directory = directory
         self.manifest = manifest
         self.fingerprint = manifest.fingerprint
         self._monitor = StoreMonitor(directory, manifest)
+        self._splitter = ScanSplitter()
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
 
@@ -84,13 +87,17 @@ class Store:
         self, file: _MappedFile, statistics: Sequence[Statistic]
     ) -> list[npt.NDArray[np.int64]]:
         program = compile_program(self.manifest.schema, file.layout, statistics)
-        output = np.zeros(program.output_length, np.int64)
-        instructions, aggregations = program.instructions, program.aggregations
         row_count = self.manifest.row_count
-        if not _scan.scan_rows(
-            KERNEL_NAME, file.mapping, row_count, instructions, aggregations, output
-        ):
-            raise DamagedStore(f"cannot scan {self.directory / ROWS_NAME}: a page is unreadable")
+        next_block = np.zeros(1, np.int64)
+
+        def scan_rows() -> npt.NDArray[np.int64]:
+            output = np.zeros(program.output_length, np.int64)
+            operands = (program.instructions, program.aggregations, output, next_block)
+            if not _scan.scan_rows(KERNEL_NAME, file.mapping, row_count, *operands):
+                raise DamagedStore(f"cannot scan {self.directory / ROWS_NAME}: unreadable page")
+            return output
+
+        output = self._splitter.sum_outputs(scan_rows, estimate_cost(statistics) * row_count)
         return [output[output_slice] for output_slice in program.output_slices]
 
     def _map_file(self, version: int) -> _MappedFile:

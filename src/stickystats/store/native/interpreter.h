@@ -51,12 +51,12 @@ static bool run_instruction(const Block *block, const Instruction *instruction,
     return true;
 }
 
-bool RUN_BLOCKS(const Program *program) {
-    program->bitmaps[0] = program->registers;
-    for (size_t block_index = 0; block_index < program->block_count; block_index++) {
+static bool run_stripe(const Program *program, size_t first_block) {
+    size_t stop_block = MIN(first_block + STRIPE_BLOCKS, program->block_count);
+    for (size_t block_index = first_block; block_index < stop_block; block_index++) {
         size_t row_count = MIN(program->row_count - block_index * BLOCK_ROWS, BLOCK_ROWS);
         Block block = {program, block_index, row_count, (row_count + LINE_ROWS - 1) / LINE_ROWS};
-        if (block_index == 0 || row_count < BLOCK_ROWS)
+        if (block_index == first_block || row_count < BLOCK_ROWS)
             FOR_EACH_VECTOR(word, 0, BLOCK_LINES)
                 VECTOR_AT(program->registers + word) = get_rows_below(word, row_count);
         for (size_t index = 0; index < program->instruction_count; index++)
@@ -65,4 +65,14 @@ bool RUN_BLOCKS(const Program *program) {
                 return false;
     }
     return true;
+}
+
+bool RUN_BLOCKS(const Program *program) {
+    program->bitmaps[0] = program->registers;
+    while (true) {
+        uint64_t first_block =
+            __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED);
+        if (first_block >= program->block_count) return true;
+        if (!run_stripe(program, first_block)) return false;
+    }
 }

@@ -76,17 +76,22 @@ static const Kernel *find_kernel(const char *name) {
 static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *kernel_name;
-    Py_buffer mapping, output;
+    Py_buffer mapping, output, next_block;
     Py_ssize_t row_count;
     PyObject *instructions, *aggregations, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "sy*nO!O!w*", &kernel_name, &mapping, &row_count,
-                          &PyTuple_Type, &instructions, &PyTuple_Type, &aggregations, &output))
+    if (!PyArg_ParseTuple(arguments, "sy*nO!O!w*w*", &kernel_name, &mapping, &row_count,
+                          &PyTuple_Type, &instructions, &PyTuple_Type, &aggregations, &output,
+                          &next_block))
         return NULL;
     Parser parser = {.mapping = mapping.buf,
                      .mapping_size_bytes = (size_t)mapping.len,
                      .output = output.buf,
                      .output_length = (uintptr_t)output.buf % 8 ? 0 : (size_t)output.len / 8};
-    const Kernel *kernel = find_kernel(kernel_name);
+    const Kernel *kernel = NULL;
+    if (next_block.len == 8 && (uintptr_t)next_block.buf % 8 == 0)
+        kernel = find_kernel(kernel_name);
+    else PyErr_SetString(PyExc_ValueError, "next_block must be one aligned 64-bit integer");
+    parser.program.next_block = next_block.buf;
     if (kernel && parse_program(&parser, (size_t)row_count, instructions, aggregations)) {
         PyThreadState *thread_state = PyEval_SaveThread();
         bool is_intact = run_guarded_program(&parser, kernel);
@@ -96,6 +101,7 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     free_program(&parser);
     PyBuffer_Release(&mapping);
     PyBuffer_Release(&output);
+    PyBuffer_Release(&next_block);
     return result;
 }
 

@@ -22,6 +22,8 @@
 #define BLOCK_WORDS (BLOCK_LINES * LINE_WORDS)
 #define BLOCK_ROWS (BLOCK_LINES * LINE_ROWS)
 
+#define STRIPE_BLOCKS 8 /* What a thread claims at a time. */
+
 #define MAX_AXES 3
 #define MAX_PLANES 63
 /* An axis with more intervals is decoded row by row, and not compared with each interval start. */
@@ -150,6 +152,7 @@ typedef struct {
     size_t row_count;
     size_t line_count;
     size_t block_count;
+    uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;
     Instruction *instructions;
     const uint64_t **bitmaps; /* For the current block; NULL stands for an empty bitmap. */
