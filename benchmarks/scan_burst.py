@@ -51,9 +51,7 @@ def main() -> None:
     waits_ms = 1000 * (intervals[:, :, 1].max(axis=0) - intervals[:, :, 0].min(axis=0))
     for index, limit in enumerate(THREAD_LIMITS):
         p50, p80, p99 = np.percentile(waits_ms[index :: len(THREAD_LIMITS)], [50, 80, 99])
-        print(
-            f"{len(directories)} sites, {limit} threads: p50 {p50:.1f} p80 {p80:.1f} p99 {p99:.1f} ms"
-        )
+        print(f"{len(directories)} sites x {limit}: p50 {p50:.1f} p80 {p80:.1f} p99 {p99:.1f} ms")
 
 
 if __name__ == "__main__":
