@@ -11,6 +11,7 @@ import pytest
 
 from stickystats import Client
 from stickystats.client.errors import ConfigurationError
+from stickystats.coordinator.admission import MAX_OPEN_REQUESTS_PER_ANALYST
 from stickystats.coordinator.api.documents import CHUNK_BYTES, MAX_TRANSFERS_PER_ANALYST
 from stickystats.coordinator.api.requests import BYTES_PER_TOKEN, REQUEST_BURST
 from stickystats.protocol.document import verify_document
@@ -23,7 +24,7 @@ from tests.support.api import (
     fetch_roster,
     map_concurrently,
 )
-from tests.support.network import Response, start_network
+from tests.support.network import Response, start_network, wait_until
 
 UNKNOWN_ID = "0" * 64
 
@@ -330,3 +331,28 @@ def test_admission_checks_the_token_of_a_stale_replica(network):
             network.resume_node(follower)
         assert connection.getresponse().status == 401
     assert network.get_coordinator_budgets() == budgets
+
+
+def test_analyst_at_its_limit_is_rejected_but_still_reads(network):
+    token, site_nodes = create_analyst(network), network.get_names(network.sites[0])
+    saved = network.request_release([build_count(3, "0.000321")], token=token)
+    node = network.get_followers("coordinator")[-1]
+
+    def request_count(index):
+        statistics = [build_count(index % 100, f"0.0000{index // 100 + 1}")]
+        return network.request_release(statistics, wait_s=0, token=token, node=node)
+
+    network.pause_node(*site_nodes)
+    try:
+        pending = map_concurrently(request_count, range(MAX_OPEN_REQUESTS_PER_ANALYST - 64))
+        assert {response.status for response in pending} == {202}
+        rest = list(map(request_count, range(len(pending), MAX_OPEN_REQUESTS_PER_ANALYST + 8)))
+        check_problem(rest[-1], 429, "rate_limited")
+        assert request_count(0).status == 202
+        respelled = build_count(3, "0.0003210")
+        assert network.request_release([respelled], token=token, node=node).body == saved.body
+        other = network.request_release([build_count(4, "0.000321")], wait_s=0, node=node)
+        assert other.status == 202
+    finally:
+        network.resume_node(*site_nodes)
+    wait_until(lambda: not network.call_api("GET", "/v1/pending").json()["count"])

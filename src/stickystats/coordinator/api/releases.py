@@ -25,6 +25,7 @@ from stickystats.coordinator.state import Refused, Request
 from stickystats.query.errors import InvalidRequest
 
 MAX_SCHEMA_RETRIES = 3
+PROBE_TIMEOUT_S = 0.025  # Under overload, a body can wait seconds for a worker.
 
 
 def _get_location(release_id: bytes) -> str:
@@ -97,7 +98,7 @@ class ReleaseHandlers:
         Return None if the answer would rest on the local state alone, which may be stale.
         """
         if rejection := self._shedder.find_rejection(caller):
-            if not self._shedder.acquire_probe(len(body.data)):
+            if not await self._probe_for_repeat(caller, body, key):
                 raise rejection
             return None
         with self._shedder.count_arrival(caller.name):
@@ -108,6 +109,16 @@ class ReleaseHandlers:
             except (Refused, InvalidRequest):
                 return None
             return await self._submit_command(command)
+
+    async def _probe_for_repeat(self, caller: Caller, body: Body, key: str | None) -> bool:
+        """Return whether `body` is found, cheaply and quickly, to need no work from the sites."""
+        if not self._shedder.acquire_probe(len(body.data)):
+            return False
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                return self._is_saved_or_open(*await self._parser.build_command(caller, body, key))
+        except (TimeoutError, Refused, InvalidRequest):
+            return False
 
     async def _admit_request(self, caller: Caller, body: Body, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
