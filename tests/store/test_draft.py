@@ -60,3 +60,11 @@ def test_header_is_found_despite_long_code_lists_and_a_padded_title(tmp_path):
 def test_unknown_key_is_refused(tmp_path):
     with pytest.raises(LoadError, match="--key 'mrn' is not one of the columns"):
         draft_schema([write_source(tmp_path)], key="mrn")
+
+
+@pytest.mark.parametrize("value", ["34", "1950-03-04"])
+def test_first_row_never_becomes_the_column_names(tmp_path, value):
+    rows = [f"MRN{index},Person {index},{value}" for index in range(30)]
+    with pytest.raises(LoadError, match=r"line 1: .* add a header line") as error_info:
+        draft_schema([write_csv(tmp_path, "\n".join(rows))])
+    assert "MRN0" not in str(error_info.value)

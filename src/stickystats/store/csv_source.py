@@ -18,6 +18,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from stickystats.store import spelling
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.source import Source, SourceBatch, fold_name
 from stickystats.store.table import get_string_buffers
@@ -184,4 +185,14 @@ class CsvSource(Source):
                 f"{self.name}: no header in the first {MAX_HEADER_LINE} lines; missing columns: "
                 f"{', '.join(map(repr, expected_names))}; add a header, or pass --delimiter"
             )
+        if not expected and any(map(_is_number_or_date, best[2])):
+            # A draft would publish that patient's values as column names, so none is quoted.
+            raise LoadError(
+                f"{self.name}, line {best[1]}: the header has a number or a date, so it looks "
+                "like a row; add a header line, or rename that column"
+            )
         return best
+
+
+def _is_number_or_date(text: str) -> bool:
+    return bool(spelling.parse_number(text.strip()) or spelling.parse_date(text.strip()))
