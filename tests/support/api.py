@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from decimal import Decimal
 
+from stickystats.client.verification import decode_roster
 from stickystats.cluster.synthetic import SCHEMA_PATH
-from stickystats.protocol.roster import Member, Roster
 from stickystats.site.commands import SetPolicy
 from stickystats.site.steward import StewardClient
 from tests.support.network import wait_until
@@ -86,12 +86,7 @@ def set_policy(network, site, policy):
 def fetch_roster(network):
     """Return the dataset's active roster, as the API publishes it."""
     roster_id = network.call_api("GET", f"/v1/datasets/{network.dataset}").json()["roster"]
-    fields = network.call_api("GET", f"/v1/rosters/{roster_id}").json()
-    members = tuple(
-        Member(item["name"], *(bytes.fromhex(item[key]) for key in ("signing_key", "exchange_key")))
-        for item in fields["members"]
-    )
-    return Roster(fields["dataset"], bytes.fromhex(fields["lineage"]), fields["version"], members)
+    return decode_roster(network.call_api("GET", f"/v1/rosters/{roster_id}").body)
 
 
 def map_concurrently(function, items):
