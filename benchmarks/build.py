@@ -76,20 +76,26 @@ def initialize_network(deployment: Deployment, options: Namespace) -> None:
         )
 
 
+def get_site_sources(deployment: Deployment, row_range: str) -> dict[str, Source]:
+    """Return each site's source, by name. `row_range` is "MINIMUM:MAXIMUM"."""
+    names = sorted(path.name for path in deployment.cluster_directory.glob("site-*/"))
+    minimum, maximum = map(int, row_range.split(":"))
+    sizes = get_site_sizes(len(names), minimum, maximum, seed=0)
+    return {name: Source(sizes[index], index, seed=0) for index, name in enumerate(names)}
+
+
 def publish_sites(deployment: Deployment, options: Namespace, state: State) -> None:
     """Generate and publish the sites that `state` lacks, with --publish-jobs at a time."""
-    names = sorted(path.name for path in deployment.cluster_directory.glob("site-*/"))
-    minimum, maximum = map(int, options.rows.split(":"))
-    sizes = get_site_sizes(len(names), minimum, maximum, seed=0)
-    sources = [Source(size, index, seed=0) for index, size in enumerate(sizes)]
+    names = {source: name for name, source in get_site_sources(deployment, options.rows).items()}
+    sources = list(names)
     kept_sources = {*select_smallest_sources(sources), *select_sample_sources(sources)}
     with create_pool(options.publish_jobs) as pool:
         futures = {
             pool.submit(
-                _publish_site,
+                publish_site,
                 *(deployment, name, source, options.directory / "sources", source in kept_sources),
             ): (name, source)
-            for source, name in sorted(zip(sources, names, strict=True), reverse=True)
+            for source, name in sorted(names.items(), reverse=True)
             if name not in state.published_sites
         }
         try:
@@ -102,7 +108,7 @@ def publish_sites(deployment: Deployment, options: Namespace, state: State) -> N
             pool.shutdown(cancel_futures=True)
 
 
-def _publish_site(
+def publish_site(
     deployment: Deployment, name: str, source: Source, directory: Path, keep_source: bool
 ) -> float:
     """Return the seconds that `site publish` took."""

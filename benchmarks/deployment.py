@@ -14,8 +14,11 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
+from stickystats.cluster.metrics import PREFIX, format_metrics
 
 
 def signal_processes(pids: Iterable[int], signal_number: int) -> None:
@@ -85,6 +88,17 @@ class Deployment:
     def get_sources(self) -> dict[str, Source]:
         sites = self.get_sites()
         return {name: Source.parse_snapshot(site["snapshot"]) for name, site in sites.items()}
+
+    def read_coordinator_metrics(self) -> dict[str, float]:
+        """Return each metric's maximum over its labels; nothing without the group's directory."""
+        directory = self.cluster_directory / "coordinator"
+        text = format_metrics(directory) if directory.is_dir() else ""
+        maximums: dict[str, float] = defaultdict(float)
+        for family in text_string_to_metric_families(text):
+            for sample in family.samples:
+                name = sample.name.removeprefix(PREFIX)
+                maximums[name] = max(maximums[name], sample.value)
+        return maximums
 
     def get_local_nodes(self) -> list[dict[str, Any]]:
         if not self.is_local:

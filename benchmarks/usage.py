@@ -8,15 +8,20 @@ from pathlib import Path
 from typing import Any
 
 
-def _read_process_tree(pid: int) -> Iterator[list[str]]:
-    """Yield the fields of /proc/PID/stat that follow the command name."""
+def list_process_tree(pid: int) -> list[int]:
     try:
-        yield Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         children = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
     except (FileNotFoundError, ProcessLookupError):
-        return  # The process or one of its threads has exited.
-    for child_pid in " ".join(children).split():
-        yield from _read_process_tree(int(child_pid))
+        children = []  # The process or one of its threads has exited.
+    child_pids = map(int, " ".join(children).split())
+    return [pid, *(item for child_pid in child_pids for item in list_process_tree(child_pid))]
+
+
+def _read_process_tree(pid: int) -> Iterator[list[str]]:
+    """Yield the fields of /proc/PID/stat that follow the command name."""
+    for item in list_process_tree(pid):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            yield Path(f"/proc/{item}/stat").read_text().rpartition(")")[2].split()
 
 
 def read_cpu_seconds(nodes: list[dict[str, Any]]) -> Counter[str]:

@@ -13,6 +13,19 @@ def add_arguments(parser: ArgumentParser) -> None:
 def run_scenario(session: Session) -> None:
     for rate_per_s in session.options.steady_rates:
         name = f"steady.{rate_per_s:g}"
+        initial_metrics = session.deployment.read_coordinator_metrics()
         load = session.run_poisson_load(name, rate_per_s, session.options.steady_seconds)
         session.report_shapes(name, load)
         session.report.add_line(name, **load.summarize(), **load.get_cpu_fields())
+        if metrics := session.deployment.read_coordinator_metrics():
+            pair_count = len(load.requests) * session.report.get_field("network", "sites")
+            calls, resends = (
+                metrics[key] - initial_metrics[key]
+                for key in ("site_calls_total", "site_call_resends_total")
+            )
+            session.report.add_line(
+                f"{name}.calls",
+                rounds_per_release=calls / pair_count,
+                resend_percent=100 * resends / max(calls, 1),
+                max_commit_round_trip_ms=1000 * metrics["site_commit_round_trip_seconds"],
+            )

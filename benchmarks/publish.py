@@ -1,0 +1,61 @@
+"""Generates and publishes one host's share of the synthetic sites of a running network.
+
+    python -m benchmarks.publish CLUSTER --host HOST --rows 2000000:20000000
+
+Run it on every host at once, and then benchmarks.network with --client-config.
+"""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from benchmarks.build import NETWORK_DEFAULTS, get_site_sources, publish_site
+from benchmarks.deployment import Deployment
+from benchmarks.report import log
+from benchmarks.workers import CORE_COUNT, create_pool
+from stickystats.cluster.status import list_nodes
+
+
+def assign_sites(site_hosts: dict[str, list[str]], row_counts: dict[str, int]) -> dict[str, str]:
+    """Give each site, largest first, to the host of its replicas that has the fewest rows."""
+    host_row_counts = {host: 0 for hosts in site_hosts.values() for host in hosts}
+    assignments = {}
+    for site in sorted(row_counts, key=row_counts.__getitem__, reverse=True):
+        host = assignments[site] = min(site_hosts[site], key=host_row_counts.__getitem__)
+        host_row_counts[host] += row_counts[site]
+    return assignments
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.publish", description=__doc__)
+    add = parser.add_argument
+    add("directory", type=Path, help="a copy of the cluster directory")
+    add("--host", required=True, help="this machine's name in `cluster init --hosts`")
+    add("--rows", default=NETWORK_DEFAULTS["rows"], help="MINIMUM:MAXIMUM, equal on every host")
+    add("--jobs", type=int, default=CORE_COUNT, help="concurrent publishes")
+    add("--executable", default=str(Path(sys.executable).with_name("stickystats")), help="command")
+    options = parser.parse_args()
+
+    deployment = Deployment(options.executable, options.directory / "client.toml", is_local=False)
+    sources = get_site_sources(deployment, options.rows)
+    nodes = list_nodes(options.directory)
+    assignments = assign_sites(
+        {name: [node.host for node in nodes if node.config.group == name] for name in sources},
+        {name: source.row_count for name, source in sources.items()},
+    )
+    with (
+        tempfile.TemporaryDirectory(prefix="stickystats-sources-") as directory,
+        create_pool(options.jobs) as pool,
+    ):
+        futures = {
+            name: pool.submit(publish_site, deployment, name, sources[name], Path(directory), False)
+            for name, host in assignments.items()
+            if host == options.host
+        }
+        for name, future in futures.items():
+            log(f"published {name}: {sources[name].row_count} rows in {future.result():.1f} s")
+
+
+if __name__ == "__main__":
+    main()
