@@ -1,6 +1,7 @@
 """Real transports on loopback, in one process."""
 
 import asyncio
+import contextlib
 import functools
 import ssl
 import struct
@@ -13,6 +14,7 @@ from stickystats.cluster import groups
 from stickystats.cluster.ports import allocate_ports
 from stickystats.consensus.interface import Peer
 from stickystats.runtime import connection as connection_module
+from stickystats.runtime import site_port
 from stickystats.runtime.certificates import create_authority, get_serial, issue_certificate
 from stickystats.runtime.config import (
     ConfigError,
@@ -84,7 +86,7 @@ class Deployment:
     async def start_coordinator(self):
         transport, listener = await self.start_node(COORDINATOR.replica)
         transport.set_site_authorities(self.authorities)
-        await asyncio.sleep(0)  # The site port starts to listen.
+        await wait_for_listener(self.site_address)
         return transport, listener
 
     def create_context(self, issuer, group, name, trusted_group):
@@ -98,6 +100,14 @@ class Deployment:
 
     def create_client(self, group):
         return GroupClient(load_group_config(self.directory / group))
+
+
+async def wait_for_listener(address):
+    while True:
+        with contextlib.suppress(ConnectionRefusedError):
+            _, writer = await asyncio.open_connection(*parse_address(address))
+            return writer.close()
+        await asyncio.sleep(0.01)
 
 
 def run_in_loop(test):
@@ -118,6 +128,11 @@ def run_in_loop(test):
 @pytest.fixture
 def deployment(tmp_path):
     return Deployment(tmp_path)
+
+
+@pytest.fixture(params=[site_port.SITES_PER_RELAY, 1], ids=["direct", "relayed"])
+def site_port_modes(request, monkeypatch):
+    monkeypatch.setattr(site_port, "SITES_PER_RELAY", request.param)
 
 
 async def dial(address, context, channel):
@@ -195,6 +210,7 @@ async def test_frame_larger_than_the_send_buffer_is_delivered(deployment):
     await second_listener.expect_events(("site-01-r1", True), ("site-01-r1", payload))
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_site_dials_coordinator_until_its_authority_is_removed(deployment):
     site, site_listener = await deployment.start_node(SITE.replica)
@@ -225,6 +241,7 @@ async def test_site_dials_coordinator_until_its_authority_is_removed(deployment)
     ],
     ids=lambda value: value if isinstance(value, str) else "unregistered",
 )
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_site_port_refuses(deployment, issuer, group, name, channel):
     _, listener = await deployment.start_coordinator()
@@ -255,6 +272,7 @@ async def test_group_port_refuses(deployment, issuer, group, name, channel):
     assert listener.events.empty()
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_client_without_certificate_receives_nothing(deployment):
     await deployment.start_coordinator()
@@ -278,6 +296,7 @@ async def test_client_without_certificate_receives_nothing(deployment):
     ],
     ids=["newer version", "malformed", "too large"],
 )
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_invalid_hello_closes_the_connection(deployment, frame, expected):
     _, listener = await deployment.start_coordinator()
@@ -290,6 +309,7 @@ async def test_invalid_hello_closes_the_connection(deployment, frame, expected):
     writer.close()
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_authority_must_name_the_site_that_registers_it(deployment):
     deployment.authorities["site-01"] = deployment.authorities["site-02"]
@@ -299,6 +319,7 @@ async def test_authority_must_name_the_site_that_registers_it(deployment):
         await dial(deployment.site_address, context, "peer")
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_site_connections_are_bounded_and_replaced_by_name(deployment):
     coordinator, _ = await deployment.start_coordinator()
@@ -324,6 +345,7 @@ async def test_dialer_checks_the_name_of_the_acceptor(deployment):
             await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_revoked_certificate_is_disconnected_and_refused(deployment):
     first, listener = await deployment.start_node("site-01-r1")
@@ -343,6 +365,7 @@ async def test_revoked_certificate_is_disconnected_and_refused(deployment):
         await first.call_replica("site-01-r2", "connections", b"", TIMEOUT_S)
 
 
+@pytest.mark.usefixtures("site_port_modes")
 @run_in_loop
 async def test_site_dials_through_a_connect_proxy(deployment):
     requests = []
@@ -371,6 +394,42 @@ async def test_site_dials_through_a_connect_proxy(deployment):
     assert len(requests) == 2
     assert requests[1].startswith(f"CONNECT {deployment.site_address} HTTP/1.1\r\n".encode())
     assert b"Proxy-Authorization: Basic dXNlcjpwQHNz\r\n" in requests[1]
+
+
+@run_in_loop
+async def test_relays_keep_frames_in_order_and_are_restarted(deployment, monkeypatch):
+    monkeypatch.setattr(site_port, "SITES_PER_RELAY", 2)
+    coordinator, coordinator_listener = await deployment.start_coordinator()
+    site, site_listener = await deployment.start_node(SITE.replica)
+    payloads = [bytes([index]) * size for index, size in enumerate((1, 9 << 20, 0, 70_000, 5))]
+    for _ in range(2):
+        await coordinator_listener.expect_events((SITE, True))
+        await site_listener.expect_events((COORDINATOR, True))
+        for payload in payloads:
+            site.send_to_peer(COORDINATOR, payload)
+            coordinator.send_to_peer(SITE, payload)
+        await coordinator_listener.expect_events(*((SITE, payload) for payload in payloads))
+        await site_listener.expect_events(*((COORDINATOR, payload) for payload in payloads))
+        (relay,) = coordinator._site_port._relays
+        relay._process.kill()
+        await coordinator_listener.expect_events((SITE, False))
+        await site_listener.expect_events((COORDINATOR, False))
+
+
+@run_in_loop
+async def test_connection_survives_the_start_of_relays(deployment, monkeypatch):
+    coordinator, listener = await deployment.start_coordinator()
+    site, site_listener = await deployment.start_node(SITE.replica)
+    await listener.expect_events((SITE, True))
+    await site_listener.expect_events((COORDINATOR, True))
+    monkeypatch.setattr(site_port, "SITES_PER_RELAY", 2)
+    coordinator.set_site_authorities(deployment.authorities)
+    await deployment.start_node("site-02-r1")
+    await listener.expect_events((Peer("site-02", "site-02-r1"), True))
+    (relay,) = coordinator._site_port._relays
+    assert len(relay.connections) == 1
+    site.send_to_peer(COORDINATOR, b"direct")
+    await listener.expect_events((SITE, b"direct"))
 
 
 @run_in_loop

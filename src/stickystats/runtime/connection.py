@@ -9,7 +9,6 @@ import base64
 import contextlib
 import socket
 import ssl
-import struct
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple, cast
@@ -18,6 +17,7 @@ from urllib.parse import unquote, urlsplit
 import msgspec
 
 from stickystats.runtime.config import format_address, parse_address
+from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
 
 WIRE_VERSION = 1
 ADMIN_NAME = "admin"
@@ -31,9 +31,9 @@ MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 15.0
 UNACKNOWLEDGED_TIMEOUT_MS = 5000
+LISTEN_BACKLOG = 4096
 
 _MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
-_LENGTH = struct.Struct("<I")
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later; the `socket` module does not define it.
 
 Channel = Literal["replica", "peer", "rpc", "join"]
@@ -57,73 +57,42 @@ class HandshakeError(ConnectionError):
     """The remote end was reached, but one end refused the other."""
 
 
-class Connection(asyncio.Protocol):
+class Connection(FrameReceiver):
     """A framed connection. `authorize` raises `HandshakeError`, or sets the callbacks."""
 
     def __init__(
         self, authorize: Callable[["Connection"], None], dial_channel: Channel | None = None
     ) -> None:
+        super().__init__(self._receive_hello, MAX_HELLO_BYTES)
         self.channel: str = dial_channel or ""
         self.identity = Identity("", "", 0)
         self.certificate = b""  # The remote leaf, in DER.
-        self.on_frame: Callable[[bytes], None] = self._receive_hello
         self.on_established: Callable[[], None] | None = None
         self.on_close: Callable[[], None] | None = None
         self.close_reason = "the remote end closed the connection"
-        self.is_closed = False
         self.is_established = False
         self._loop = asyncio.get_running_loop()
         self._settled = asyncio.Event()
         self._authorize = authorize
         self._is_dialer = dial_channel is not None
-        self._transport: asyncio.Transport | None = None
+        self._transport: asyncio.WriteTransport | None = None
         self._hello_timer: asyncio.TimerHandle | None = None
-        self._max_frame_bytes = MAX_HELLO_BYTES
-        self._input_chunks: list[bytes] = []
-        self._missing_bytes = 0
         self._output_chunks: list[bytes] = []
         self._output_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        tls = transport.get_extra_info("ssl_object")
-        certificate = tls.getpeercert()
-        subject = dict(attribute for name in certificate["subject"] for attribute in name)
-        self.identity = Identity(
-            subject.get("organizationName", ""),
-            subject.get("commonName", ""),
-            int(certificate["serialNumber"], 16),
-        )
-        self.certificate = tls.getpeercert(binary_form=True)
+        self.open(cast(asyncio.WriteTransport, transport), *read_certificate(transport))
+
+    def open(
+        self, transport: asyncio.WriteTransport, identity: Identity, certificate: bytes
+    ) -> None:
+        """Start on a `transport` whose TLS handshake has verified `certificate`."""
+        self._transport, self.identity, self.certificate = transport, identity, certificate
         self._hello_timer = self._loop.call_later(
             HANDSHAKE_TIMEOUT_S, self.close, f"no hello within {HANDSHAKE_TIMEOUT_S} s"
         )
         if self._is_dialer:
             self._send_hello()
-
-    def data_received(self, data: bytes) -> None:
-        if self._input_chunks:
-            self._input_chunks.append(data)
-            self._missing_bytes -= len(data)
-            if self._missing_bytes > 0:
-                return
-            data = b"".join(self._input_chunks)
-            self._input_chunks.clear()
-        offset, size = 0, len(data)
-        while offset < size and not self.is_closed:
-            end = start = offset + _LENGTH.size
-            if start <= size:
-                (frame_bytes,) = _LENGTH.unpack_from(data, offset)
-                if frame_bytes > self._max_frame_bytes:
-                    self.close(f"frame of {frame_bytes} bytes exceeds {self._max_frame_bytes}")
-                    return
-                end += frame_bytes
-            if end > size:
-                self._input_chunks.append(data[offset:])
-                self._missing_bytes = end - size
-                return
-            offset = end
-            self.on_frame(data[start:end])
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(str(exc) if exc else self.close_reason)
@@ -143,8 +112,8 @@ class Connection(asyncio.Protocol):
             return False
         if not self._output_chunks:
             self._loop.call_soon(self.flush)
-        self._output_chunks += (_LENGTH.pack(len(payload)), payload)
-        self._output_bytes += _LENGTH.size + len(payload)
+        self._output_chunks += (FRAME_LENGTH.pack(len(payload)), payload)
+        self._output_bytes += FRAME_LENGTH.size + len(payload)
         return True
 
     def flush(self) -> None:
@@ -201,6 +170,33 @@ class Connection(asyncio.Protocol):
         self._settled.set()
         if self.on_established:
             self.on_established()
+
+
+def read_certificate(transport: asyncio.BaseTransport) -> tuple[Identity, bytes]:
+    """Return what the remote end's verified leaf names, and the leaf in DER."""
+    tls = transport.get_extra_info("ssl_object")
+    certificate = tls.getpeercert()
+    subject = dict(attribute for name in certificate["subject"] for attribute in name)
+    identity = Identity(
+        subject.get("organizationName", ""),
+        subject.get("commonName", ""),
+        int(certificate["serialNumber"], 16),
+    )
+    return identity, tls.getpeercert(binary_form=True)
+
+
+async def create_tls_server(
+    create_protocol: Callable[[], asyncio.Protocol], stream: socket.socket, context: ssl.SSLContext
+) -> asyncio.Server:
+    """Return a server on the bound `stream`. It listens after `start_serving`."""
+    return await asyncio.get_running_loop().create_server(
+        create_protocol,
+        sock=stream,
+        backlog=LISTEN_BACKLOG,
+        ssl=context,
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        start_serving=False,
+    )
 
 
 def create_tls_context(

@@ -20,13 +20,13 @@ from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP, ConfigError, NodeConfig
 from stickystats.runtime.connection import (
     ADMIN_NAME,
-    HANDSHAKE_TIMEOUT_S,
     Channel,
     Connection,
     HandshakeError,
     Identity,
     create_socket,
     create_tls_context,
+    create_tls_server,
     dial_connection,
 )
 from stickystats.runtime.joining import JoinServer
@@ -36,12 +36,12 @@ from stickystats.runtime.revocations import (
     RevocationStore,
 )
 from stickystats.runtime.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
+from stickystats.runtime.site_port import SitePort
 
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
 MAX_HANDSHAKE_RETRY_S = 2.0
 MAX_CONNECTIONS_PER_SITE = 16
-LISTEN_BACKLOG = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -67,18 +67,17 @@ class Transport:
         self._rpc_connections: set[Connection] = set()
         self._unflushed: set[Connection] = set()
         self._congested: set[Peer] = set()
-        self._servers: list[asyncio.Server] = []
+        self._group_server: asyncio.Server | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._is_closed = False
         self._site_authorities: dict[str, bytes] = {}
-        self._has_site_authorities = asyncio.Event()
         self._invitation_authorities: set[bytes] = set()
         self.join_server: JoinServer | None = None  # Set by a coordinator.
         self._revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
         self._revoked_serials: Mapping[str, Collection[int]] = self._revocations.get_all_serials()
         self._group_context = self._create_context(is_server=False)
-        self._site_port_context = (
-            create_tls_context(config.certificate_file, config.key_file, None, is_server=True)
+        self._site_port = (
+            SitePort(config, partial(self._create_inbound_connection, self._accept_site))
             if config.site_address
             else None
         )
@@ -92,15 +91,15 @@ class Transport:
         """Bind the ports and start dialing. Raises `ConfigError` if a port cannot be bound."""
         config = self._config
         self._listener = listener
-        group_server = await self._bind_server(
-            config.peers[config.name], self._create_context(is_server=True), self._accept_replica
+        self._group_server = await create_tls_server(
+            partial(self._create_inbound_connection, self._accept_replica),
+            await self._bind_socket(config.peers[config.name]),
+            self._create_context(is_server=True),
         )
-        await group_server.start_serving()
-        if config.site_address and self._site_port_context:
-            site_server = await self._bind_server(
-                config.site_address, self._site_port_context, self._accept_site
-            )
-            self._start_task(self._serve_sites(site_server))
+        await self._group_server.start_serving()
+        if config.site_address and self._site_port:
+            await self._site_port.bind(await self._bind_socket(config.site_address))
+            self._start_task(self._site_port.serve())
         for name, address in config.peers.items():
             if name > config.name:
                 peer = self._replica_peers[name]
@@ -121,8 +120,8 @@ class Transport:
         self._is_closed = True
         for task in self._tasks:
             task.cancel()
-        for server in self._servers:
-            server.close()
+        if self._group_server:
+            self._group_server.close()
         if self.join_server:
             self.join_server.close()
         self._rpc_server.close()
@@ -130,6 +129,8 @@ class Transport:
         for connection in (*self._links.values(), *self._rpc_connections):
             connection.flush()
             connection.close("the transport is closed")
+        if self._site_port:
+            self._site_port.close()
 
     def send_to_replica(self, name: str, payload: bytes) -> None:
         self.send_to_peer(self._replica_peers[name], payload)
@@ -177,34 +178,32 @@ class Transport:
         """Accept, for each site, the leaves issued by its PEM authority; disconnect the rest."""
         from stickystats.runtime.certificates import check_authority
 
-        assert self._site_port_context is not None
+        assert self._site_port is not None
         previous, self._site_authorities = self._site_authorities, {}
         for group, authority in authorities.items():
             if previous.get(group) != authority:
                 try:
                     check_authority(authority, group)
                     # A context cannot forget an authority, so `_check_site` is the real check.
-                    self._site_port_context.load_verify_locations(cadata=authority.decode())
+                    self._site_port.trust_authority(authority)
                 except (ValueError, ssl.SSLError) as error:
                     logger.error("invalid authority", extra={"group": group, "reason": error})
                     continue
             self._site_authorities[group] = authority
-        if self._site_authorities:
-            self._has_site_authorities.set()
+        self._site_port.set_site_count(len(self._site_authorities))
         for peer in self.get_connected_peers():
             if previous.get(peer.group) != self._site_authorities.get(peer.group):
                 self._recheck_connection(self._links[peer], self._check_site)
 
     def add_invitation_authorities(self, authorities: Iterable[bytes]) -> None:
         """Let their leaves finish the TLS handshake. Only `join_server` may then accept them."""
-        assert self._site_port_context is not None
+        assert self._site_port is not None
         for authority in set(authorities) - self._invitation_authorities:
             self._invitation_authorities.add(authority)
             try:
-                self._site_port_context.load_verify_locations(cadata=authority.decode())
+                self._site_port.trust_authority(authority)
             except (ValueError, ssl.SSLError) as error:
                 logger.error("invalid invitation authority", extra={"reason": error})
-            self._has_site_authorities.set()
 
     def set_revoked_serials(self, serials: Mapping[str, Collection[int]]) -> None:
         """Refuse and disconnect the certificates with these serial numbers, listed by group."""
@@ -266,9 +265,7 @@ class Transport:
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         self._tasks.append(asyncio.create_task(coroutine))
 
-    async def _bind_server(
-        self, address: str, context: ssl.SSLContext, authorize: Callable[[Connection], None]
-    ) -> asyncio.Server:
+    async def _bind_socket(self, address: str) -> socket.socket:
         loop = asyncio.get_running_loop()
         try:
             candidates = await loop.getaddrinfo(
@@ -279,21 +276,10 @@ class Transport:
             stream.bind(socket_address)
         except OSError as error:
             raise ConfigError(f"cannot listen on {address}: {error.strerror}") from error
-        server = await loop.create_server(
-            partial(Connection, partial(self._authorize_inbound, authorize)),
-            sock=stream,
-            backlog=LISTEN_BACKLOG,
-            ssl=context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-            start_serving=False,
-        )
-        self._servers.append(server)
-        return server
+        return stream
 
-    async def _serve_sites(self, server: asyncio.Server) -> None:
-        # Until then every handshake would fail, and sites would back off for longer.
-        await self._has_site_authorities.wait()
-        await server.start_serving()
+    def _create_inbound_connection(self, authorize: Callable[[Connection], None]) -> Connection:
+        return Connection(partial(self._authorize_inbound, authorize))
 
     async def _maintain_link(
         self, peer: Peer, address: str, context: ssl.SSLContext, proxy: str | None

@@ -1,0 +1,46 @@
+"""Length-prefixed frames on a stream."""
+
+import asyncio
+import struct
+from collections.abc import Callable
+
+FRAME_LENGTH = struct.Struct("<I")
+
+
+class FrameReceiver(asyncio.Protocol):
+    """Calls `on_frame` with each frame. A subclass implements `close`, which sets `is_closed`."""
+
+    def __init__(self, on_frame: Callable[[bytes], None], max_frame_bytes: int) -> None:
+        self.on_frame = on_frame
+        self.is_closed = False
+        self._max_frame_bytes = max_frame_bytes
+        self._input_chunks: list[bytes] = []
+        self._missing_bytes = 0
+
+    def close(self, reason: str) -> None:
+        raise NotImplementedError
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        # `bytes` copies a view, which would retain its whole buffer, and returns bytes unchanged.
+        if self._input_chunks:
+            self._input_chunks.append(bytes(data))
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                return
+            data = b"".join(self._input_chunks)
+            self._input_chunks.clear()
+        offset, size = 0, len(data)
+        while offset < size and not self.is_closed:
+            end = start = offset + FRAME_LENGTH.size
+            if start <= size:
+                (frame_bytes,) = FRAME_LENGTH.unpack_from(data, offset)
+                if frame_bytes > self._max_frame_bytes:
+                    self.close(f"frame of {frame_bytes} bytes exceeds {self._max_frame_bytes}")
+                    return
+                end += frame_bytes
+            if end > size:
+                self._input_chunks.append(bytes(data[offset:]))
+                self._missing_bytes = end - size
+                return
+            offset = end
+            self.on_frame(bytes(data[start:end]))
