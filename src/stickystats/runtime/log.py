@@ -1,6 +1,7 @@
 """Log segments as files."""
 
 import os
+import random
 import time
 from pathlib import Path
 
@@ -8,7 +9,9 @@ from stickystats.store.manifest import sync_path
 
 SEGMENT_SUFFIX = ".log"
 # A write into zero-filled blocks changes no metadata, so its sync needs no journal commit.
-PADDING_BYTES = 256 * 1024
+# Every site's log grows by the same entries. With one padding size, all would extend their segments
+# during the same release.
+PADDING_RANGE_BYTES = (16 * 1024, 64 * 1024)
 
 
 def create_directory(directory: Path) -> None:
@@ -60,7 +63,7 @@ class SegmentFiles:
     def write(self, number: int, offset: int, data: bytes) -> None:
         self._open_segment(number)
         if offset + len(data) > self._size_bytes:
-            data += bytes(PADDING_BYTES)
+            data += bytes(random.randint(*PADDING_RANGE_BYTES))
             self._size_bytes = offset + len(data)
         remaining = memoryview(data)
         while remaining:
