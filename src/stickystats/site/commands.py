@@ -1,9 +1,10 @@
 """The entries of a site's replicated log."""
 
 import msgspec
+import zstandard
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, Message, Policy, Position, Refusal
+from stickystats.protocol.messages import DatasetView, Message, Policy, Position, Refusal, encode
 from stickystats.protocol.roster import Roster
 from stickystats.store.source_files import SourceFile
 
@@ -178,7 +179,20 @@ AnyEntry = (
     | UnpinRosters
 )
 
-decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
+# Large entries hold small int64 values or repeated filters, and shrink severalfold.
+MIN_COMPRESSED_ENTRY_BYTES = 8192
+_entry_decoder: msgspec.msgpack.Decoder[AnyEntry] = msgspec.msgpack.Decoder(AnyEntry)
 decode_steward_command = msgspec.msgpack.Decoder(StewardCommand).decode
 # A genesis file is `messages.encode` of a list of steward commands.
 decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode
+
+
+def encode_entry(entry: AnyEntry) -> bytes:
+    """Return a MessagePack array, or a Zstandard frame that holds one."""
+    encoded = encode(entry)
+    return encoded if len(encoded) < MIN_COMPRESSED_ENTRY_BYTES else zstandard.compress(encoded, 1)
+
+
+def decode_entry(encoded: bytes) -> AnyEntry:
+    is_compressed = encoded.startswith(zstandard.FRAME_HEADER)
+    return _entry_decoder.decode(zstandard.decompress(encoded) if is_compressed else encoded)

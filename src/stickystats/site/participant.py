@@ -385,4 +385,4 @@ class Participant:
             self._outbox.add_reply(peer, reply, self._now_ms)
 
     def _propose(self, entry: commands.AnyEntry) -> None:
-        self._group.propose(encode(entry))
+        self._group.propose(commands.encode_entry(entry))
