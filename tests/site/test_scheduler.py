@@ -27,7 +27,7 @@ def test_analysts_take_turns():
             await asyncio.gather(*futures)
 
     uvloop.run(run_tasks())
-    assert order == ["a1", "a2", "b1", "c1", "a3", "b2", "a4"]
+    assert order == ["a1", "b1", "c1", "a2", "b2", "a3", "a4"]
 
 
 def test_light_task_does_not_wait_for_heavy_ones():
