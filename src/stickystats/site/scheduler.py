@@ -82,10 +82,6 @@ class Scheduler:
         self._is_dispatch_scheduled = False
         for lane in (self._light_lane, self._heavy_lane):
             while lane.queues and lane.free_slot_count and not self._is_closed:
-                if lane is self._light_lane:  # Experiment: this can block the loop.
-                    for task in lane.take_batch():
-                        task.complete(_run_task(task))
-                    continue
                 lane.free_slot_count -= 1
                 inbox = self._idle_inboxes.pop() if self._idle_inboxes else self._start_thread()
                 inbox.put((lane, lane.take_batch()))
