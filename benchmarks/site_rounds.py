@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from benchmarks import network
 from benchmarks.report import format_line, get_percentile, summarize_latencies
 from benchmarks.session import Session
-from benchmarks.traffic import DATASET, Request
+from benchmarks.traffic import DATASET, HEAVY_SHAPES, Request
 from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.processes import stop_cluster
 from stickystats.cluster.status import Node, list_nodes
@@ -165,8 +165,12 @@ async def run_load(
             await asyncio.sleep(0.01)
     usage = read_usage(pids) - initial_usage
     votes_s = [item.reply_times_s[driver.site_count - 1] - item.due_time_s for item in releases]
+    latencies_s = [item.reply_times_s[-1] - item.due_time_s for item in releases]
+    pairs = zip(requests, latencies_s, strict=True)
+    heavy_s = [latency_s for request, latency_s in pairs if request.shape in HEAVY_SHAPES]
     return {
-        **summarize_latencies([item.reply_times_s[-1] - item.due_time_s for item in releases]),
+        **summarize_latencies(latencies_s),
+        "heavy_mean_ms": 1000 * sum(heavy_s) / max(len(heavy_s), 1),
         "prepare_p50_ms": 1000 * get_percentile(votes_s, 50),
         **{
             f"site_{key}": total / len(releases) / driver.site_count for key, total in usage.items()
