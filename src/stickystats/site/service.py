@@ -9,6 +9,7 @@ from stickystats.consensus.interface import Group
 from stickystats.protocol.keys import SiteKeys, decode_site_keys
 from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
 from stickystats.runtime.host import Host
+from stickystats.runtime.memory import trim_heap_periodically
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.transport import Transport
 from stickystats.site.audit_server import AuditServer
@@ -93,6 +94,7 @@ def _start_services(
     task_group.create_task(operations.log_problems())
     task_group.create_task(reconciler.run())
     task_group.create_task(drift_monitor.run())
+    task_group.create_task(trim_heap_periodically())
     return host
 
 
