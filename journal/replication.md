@@ -70,12 +70,13 @@ doubles the cost of a checkpoint, which runs off the loop.
 | Growing the file | 549, 551 | 159, 160 |
 | **Into zero-filled blocks** | 208, 320 | 77, 75 |
 
-So a segment grows by 256 KiB of zeros at a time. Through a whole group the gain was within the noise
+So a segment grows by zeros (at first 256 KiB at a time). Through a whole group the gain was within the noise
 (commit p50 2.6 and 3.3 ms, against 4.2 and 3.1 ms).
 
 A round trip to the sync thread costs about 70 µs of CPU. Syncing on the loop instead was
 inconclusive in three alternating runs (follower CPU per unbatched entry 539, 375 and 709 µs, against
-678, 872 and 544 µs), and would let a slow disk delay heartbeats. The thread stays.
+678, 872 and 544 µs), and would let a slow disk delay heartbeats. The thread stayed at first;
+[site-latency.md](site-latency.md) measures this again on 40 groups, and reverses it for sites.
 
 ## Measured
 
