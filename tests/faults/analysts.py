@@ -10,14 +10,16 @@ from decimal import Decimal
 from pathlib import Path
 
 import aiohttp
+import msgspec
 
-from benchmarks.traffic import DATASET, Traffic
+from benchmarks.traffic import DATASET, HEAVY_SHAPES, Traffic
 from tests.faults.record import Call, Json, RecordWriter, Request
 
 RESPONSE_TIMEOUT_S = 12.0  # Beyond the `wait` of the call.
 RETRY_DELAY_S = 0.25
 MAX_CALLS_PER_SESSION = 8
 ADMINISTRATOR = "admin"
+REVOKED_ANALYST = "revoked"  # Only its calls may get 401.
 # A limited analyst's quota covers about this share of its first-time requests.
 QUOTA_COVERAGE = 0.4
 UNLIMITED_ANALYST_COUNT = 6
@@ -33,8 +35,16 @@ BEHAVIOUR_WEIGHTS = {
     "reuse_key": 6,
     "misuse_key": 2,
     "read_release": 10,
+    "request_heavy": 2,
+    "use_revoked_token": 1,
 }
 _WHERE_REWORDINGS = ("NOT (NOT ({}))", "({}) AND 1 = 1", "FALSE OR ({})", "({0}) AND ({0})")
+
+
+class _DocumentHead(msgspec.Struct):
+    id: str
+    roster: str
+    snapshot: str
 
 
 class Api:
@@ -98,6 +108,7 @@ class Analysts:
         self._names: list[str] = []
         self._requests: list[Request] = []
         self._keyed_calls: list[Call] = []
+        self._revocation_lock = asyncio.Lock()
         self._network_snapshots: dict[str, None] = {}
         self.release_ids: dict[str, None] = {}
         self.roster_ids: set[str] = set()
@@ -113,6 +124,8 @@ class Analysts:
             created = await self._api.fetch_json("/v1/analysts", "POST", json=fields)
             self._api.tokens[created["name"]] = created["token"]
             self._names.append(created["name"])
+        created = await self._api.fetch_json("/v1/analysts", "POST", json={"name": REVOKED_ANALYST})
+        self._api.tokens[REVOKED_ANALYST] = created["token"]
 
     async def run_load(self, rate_per_s: float, should_stop: asyncio.Event) -> None:
         """Start sessions at Poisson times, whatever the responses, until `should_stop` is set."""
@@ -165,6 +178,33 @@ class Analysts:
     async def read_release(self) -> None:
         if self.release_ids:
             await self.get_release(self._select_recent(list(self.release_ids)), wait_s=0)
+
+    async def request_heavy(self) -> None:
+        """A mean of 20,000 cells makes a document that is logged in parts, at 40 sites."""
+        (request,) = self._traffic.generate_requests(1, HEAVY_SHAPES)
+        statistics = json.loads(request.body)["statistics"]
+        if request.shape == "large_histogram":
+            statistics[0] |= {"kind": "mean", "column": "bmi", "lower": 15, "upper": 60}
+        await self._complete_request(self.create_request(statistics))
+
+    async def use_revoked_token(self) -> None:
+        """Fill each replica's caches with a token and a request, then replace the token."""
+        if self._revocation_lock.locked():
+            return
+        async with self._revocation_lock:
+            repeat = self.create_request()
+            await asyncio.gather(
+                *(self.post_request(repeat, REVOKED_ANALYST, url=url) for url in self._api.urls)
+            )
+            replaced = await self._api.fetch_json(f"/v1/analysts/{REVOKED_ANALYST}/token", "POST")
+            await asyncio.gather(
+                *(
+                    self.post_request(request, REVOKED_ANALYST, url=url, has_revoked_token=True)
+                    for request in (repeat, self.create_request())
+                    for url in self._api.urls
+                )
+            )
+            self._api.tokens[REVOKED_ANALYST] = replaced["token"]
 
     def create_request(self, statistics: list[Json] | None = None) -> Request:
         if statistics is None:
@@ -224,13 +264,13 @@ class Analysts:
             call.method, call.url + path, call.analyst, timeout_s, **options
         )
         call.end_s = self._writer.get_time_s()
-        fields = json.loads(body) if body else {}
         if call.status == 200:
+            fields = msgspec.structs.asdict(msgspec.json.decode(body, type=_DocumentHead))
             call.document_digest = self._writer.write_document(body)
             self.roster_ids.add(fields["roster"])
             self._network_snapshots[fields["snapshot"]] = None
         else:
-            call.fields = fields
+            call.fields = fields = json.loads(body) if body else {}
         if "id" in fields:
             call.release_id = call.release_id or fields["id"]
             self.release_ids[fields["id"]] = None

@@ -6,10 +6,14 @@ requests, through DuckDB; the product supplies only identities and signature ver
 
 import json
 import math
+import multiprocessing
+import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
+from functools import partial
+from itertools import product
 from pathlib import Path
 
 from benchmarks.checks.documents import check_structure
@@ -19,11 +23,12 @@ from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
 from stickystats.protocol.document import InvalidDocument, verify_document
 from tests.faults import ledger_checks
-from tests.faults.history import History, is_rejected
-from tests.faults.record import Call, Failure, Record
+from tests.faults.analysts import REVOKED_ANALYST
+from tests.faults.history import History, Release, is_forbidden, is_rejected
+from tests.faults.record import NETWORK, Call, Failure, Json, Record
 from tests.support import oracle
 
-ORACLE_THREAD_COUNT = 4
+MAX_ORACLE_PROCESS_COUNT = 8
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
@@ -49,8 +54,16 @@ def check_documents_are_complete(history: History) -> Iterator[str]:
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
-        if call.status not in _EXPECTED_STATUSES or call.fields.keys() - allowed_fields:
+        is_unauthenticated = call.status == 401 and call.analyst == REVOKED_ANALYST
+        is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated
+        if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"
+
+
+def check_revoked_tokens_are_refused(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if call.has_revoked_token and call.status not in (0, 401, 429, 503):
+            yield f"a revoked token was accepted: {call}"
 
 
 def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
@@ -135,8 +148,44 @@ def check_drift_refuses_new_releases(history: History) -> Iterator[str]:
     for release in history.releases.values():
         first_post_s = history.get_first_post_s(release.statistic_ids)
         for drift in drifts:
-            if drift.start_s < first_post_s and release.first_seen_s < drift.end_s:
+            is_during = drift.start_s < first_post_s and release.first_seen_s < drift.end_s
+            if is_during and drift.site in release.snapshots:
                 yield f"release {release.id} was requested and published during {drift}"
+
+
+def check_policies_are_enforced(history: History) -> Iterator[str]:
+    for release in history.releases.values():
+        interval_s = (history.get_first_post_s(release.statistic_ids), release.first_seen_s)
+        statistics = [history.statistics[item] for item in release.statistic_ids]
+        for site in release.snapshots:
+            changes = history.actions["policy", site]
+            if changes and changes[0].end_s < interval_s[0]:
+                policies = history.get_possible_values("policy", site, *interval_s)
+                if all(any(is_forbidden(x, y) for y in statistics) for x in policies):
+                    yield f"release {release.id} was published while {site} had {policies}"
+
+
+def check_roster_order(history: History) -> Iterator[str]:
+    """A release has the sites of an active roster, or those that stayed in it. Only a drop
+    redirects a release, and its successor has the same statistics.
+    """
+    for release in history.releases.values():
+        start_s, end_s = history.get_first_post_s(release.statistic_ids), release.first_seen_s
+        values = history.get_possible_values("roster", NETWORK, start_s, end_s)
+        rosters = {frozenset(value.split(",")) for value in values}
+        for _ in values:
+            rosters |= {first & second for first, second in product(rosters, rosters)}
+        if frozenset(release.snapshots) not in rosters:
+            yield f"release {release.id} has sites {list(release.snapshots)}; rosters: {values}"
+    drops = history.get_actions("drop")
+    for call in history.calls:
+        if call.status == 308:
+            posts, successor = history.get_posts(call), history.releases.get(call.fields["id"])
+            start_s = min((post.start_s for post in posts), default=0.0)
+            if not any(start_s < drop.end_s and drop.start_s < call.end_s for drop in drops):
+                yield f"no site was dropped, but: {call}"
+            if posts and successor and posts is not history.posts[successor.statistic_ids]:
+                yield f"release {successor.id} has other statistics than the request of {call}"
 
 
 def check_accepted_requests_finish(history: History) -> Iterator[str]:
@@ -156,6 +205,7 @@ def check_accepted_requests_finish(history: History) -> Iterator[str]:
 
 def check_snapshot_order(history: History) -> Iterator[str]:
     """A release is on the pinned snapshot, or on one that was current and is not retired."""
+    snapshots_by_id = {x.document["snapshot"]: x.snapshots for x in history.releases.values()}
     key_start_times_s: dict[tuple[str, str], float] = {}
     for call in sorted(history.calls, key=lambda call: call.start_s):
         release = history.releases.get(call.release_id)
@@ -164,7 +214,9 @@ def check_snapshot_order(history: History) -> Iterator[str]:
             start_s = key_start_times_s.setdefault((call.analyst, call.idempotency_key), start_s)
         if call.method != "POST" or release is None:
             continue
-        if call.snapshot not in (None, release.document["snapshot"]):
+        if call.snapshot not in (None, release.document["snapshot"]) and not _is_successor(
+            history, release, snapshots_by_id.get(call.snapshot, {})
+        ):
             yield f"release {release.id} is not on the pinned snapshot of {call}"
         for site, snapshot in release.snapshots.items() if call.snapshot is None else ():
             if snapshot not in history.get_possible_values("publish", site, start_s, call.end_s):
@@ -177,35 +229,52 @@ def check_snapshot_order(history: History) -> Iterator[str]:
                     yield f"release {release.id} was first requested after {action}"
 
 
+def _is_successor(history: History, release: Release, pinned: dict[str, str]) -> bool:
+    """Return whether `release` has the `pinned` snapshots, without those of a dropped site."""
+    is_dropped = any(
+        drop.site in pinned and drop.start_s < release.first_seen_s
+        for drop in history.get_actions("drop")
+    )
+    return is_dropped and all(pinned.get(site, x) == x for site, x in release.snapshots.items())
+
+
 def check_values(history: History, source_directory: Path) -> Iterator[str]:
     """Each value is within the noise bound of the true one, on the snapshot that it names."""
-    results_by_snapshot = defaultdict(dict)
+    draws_by_snapshot = defaultdict(dict)
     for release in history.releases.values():
         results = release.document["statistics"]
         for statistic_id, result in zip(release.statistic_ids, results, strict=True):
             for site, snapshot in release.snapshots.items():
                 if statistic_id in history.statistics and site in result["sites"]:
                     values = oracle.get_site_values(result, site)
-                    key = (statistic_id, values.tobytes())
-                    results_by_snapshot[snapshot][key] = (values, f"release {release.id} at {site}")
+                    _, draws = draws_by_snapshot[snapshot].setdefault(
+                        statistic_id, (history.statistics[statistic_id], {})
+                    )
+                    draws[values.tobytes()] = (values, f"release {release.id} at {site}")
+    process_count = min(len(os.sched_getaffinity(0)), MAX_ORACLE_PROCESS_COUNT)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        check_snapshot = partial(_check_snapshot, source_directory)
+        for violations in executor.map(
+            check_snapshot, *zip(*draws_by_snapshot.items(), strict=True)
+        ):
+            yield from violations
 
-    def check_snapshot(snapshot: str) -> list[str]:
-        violations = []
-        path = Source.parse_snapshot(snapshot).ensure_file(source_directory)
-        with closing(oracle.Oracle(SCHEMA_TEXT, path)) as evaluator:
-            evaluator.connection.execute("CREATE TABLE loaded AS FROM source")
-            for (statistic_id, _), (values, label) in results_by_snapshot[snapshot].items():
-                statistic = history.statistics[statistic_id]
-                true_values = evaluator.evaluate_statistic(statistic, "loaded")
+
+def _check_snapshot(
+    source_directory: Path, snapshot: str, statistics: dict[bytes, tuple[Json, dict]]
+) -> list[str]:
+    violations = []
+    path = Source.parse_snapshot(snapshot).ensure_file(source_directory)
+    with closing(oracle.Oracle(SCHEMA_TEXT, path)) as evaluator:
+        evaluator.connection.execute("CREATE TABLE loaded AS FROM source")
+        for statistic, draws in statistics.values():
+            true_values = evaluator.evaluate_statistic(statistic, "loaded")
+            for values, label in draws.values():
                 try:
                     oracle.check_values(COLUMNS, statistic, values, true_values, label)
                 except AssertionError as error:
                     violations.append(str(error))
-        return violations
-
-    with ThreadPoolExecutor(ORACLE_THREAD_COUNT) as executor:
-        for violations in executor.map(check_snapshot, results_by_snapshot):
-            yield from violations
+    return violations
 
 
 def check_no_failure_was_observed(history: History) -> Iterator[str]:
@@ -227,10 +296,13 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P4", check_refused_requests_stay_unpublished),
     ("P5", check_drift_refuses_new_releases),
     ("P6", check_other_responses_have_no_values),
+    ("API", check_revoked_tokens_are_refused),
     ("P7", check_accepted_requests_finish),
     ("P7", ledger_checks.check_no_reservation_remains),
     ("P7", check_no_failure_was_observed),
     ("P8", check_snapshot_order),
+    ("P8", check_roster_order),
+    ("P8", check_policies_are_enforced),
     ("P8", ledger_checks.check_ledgers_agree),
 ]
 

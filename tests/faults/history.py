@@ -1,6 +1,7 @@
 """Indexes of a record, shared by the checks of the promises."""
 
 import json
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from decimal import Decimal
@@ -53,6 +54,14 @@ def get_cost(statistic: Json) -> Decimal:
     return Decimal(statistic["epsilon"]) ** 2 / 2
 
 
+def is_forbidden(policy: str, statistic: Json) -> bool:
+    """`policy` is a key of `stewards.POLICY_CHANGES`."""
+    kind, _, value = policy.partition("=")
+    if kind == "forbid":
+        return bool(re.search(rf"\b{value}\b", json.dumps(statistic)))
+    return get_cost(statistic) > Decimal(value) if kind == "cap" else kind == "pause"
+
+
 def is_rejected(call: Call) -> bool:
     return 400 <= call.status < 500
 
@@ -78,12 +87,18 @@ class History:
         self.posts: dict[StatisticIds, list[Call]] = defaultdict(list)
         self.calls_by_release: dict[str, list[Call]] = defaultdict(list)
         self.releases: dict[str, Release] = {}
+        self.redirects = {x.release_id: x.fields["id"] for x in self.calls if x.status == 308}
         for call in self.calls:
             self._index_call(call)
 
     def get_posts(self, call: Call) -> list[Call]:
         """Return every POST of the statistics that `call` is about."""
-        for other in (call, *self.calls_by_release.get(call.release_id, ())):
+        ids = [call.release_id]
+        for release_id in ids:  # Grows by the ids that redirect to one of them.
+            ids += [
+                x for x, new_id in self.redirects.items() if new_id == release_id and x not in ids
+            ]
+        for other in (call, *(x for item in ids for x in self.calls_by_release.get(item, ()))):
             if other.method == "POST":
                 return self.posts[self.request_ids[other.request_number]]
         return []
@@ -112,19 +127,19 @@ class History:
         return values
 
     def get_actions(self, kind: str) -> list[Action]:
-        return [action for action in self.record.select_events(Action) if action.kind == kind]
+        return [x for key, actions in self.actions.items() if key[0] == kind for x in actions]
 
-    def get_interrupted_statistics(self) -> set[bytes]:
-        """Return the statistics of requests that can have been open during a site's rollback."""
+    def get_interrupted_statistics(self, actions: list[Action]) -> set[bytes]:
+        """Return the statistics of requests that can have been open during one of `actions`."""
         statistic_ids = set()
-        for rollback in self.get_actions("rollback"):
+        for action in actions:
             for call in self.calls:
-                if call.method == "POST" and call.start_s < rollback.end_s:
+                if call.method == "POST" and call.start_s < action.end_s:
                     outcomes = [call, *self.calls_by_release.get(call.release_id, ())]
                     if not any(
                         x.status in (200, 409) and call.start_s <= x.start_s
                         for x in outcomes
-                        if x.end_s < rollback.start_s
+                        if x.end_s < action.start_s
                     ):
                         statistic_ids.update(self.request_ids[call.request_number])
         return statistic_ids
@@ -143,7 +158,7 @@ class History:
         return statistic_ids
 
     def _index_call(self, call: Call) -> None:
-        if call.method == "POST":
+        if call.method == "POST" and call.status != 401:
             self.posts[self.request_ids[call.request_number]].append(call)
         if call.release_id is not None:
             self.calls_by_release[call.release_id].append(call)

@@ -11,6 +11,7 @@ import random
 import resource
 import shutil
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -20,6 +21,7 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
+from stickystats.cluster.backup import create_backup, restore_backup
 from tests.faults.record import Action, Failure, Fault, RecordWriter
 from tests.faults.stewards import AMPLE_BUDGET, Steward
 from tests.support.network import Network, run_command, wait_until
@@ -29,17 +31,25 @@ RECOVERY_TIMEOUT_S = 120.0
 CONCURRENT_FAULT_COUNT = 2
 FAULT_DURATION_RANGE_S = (0.1, 2.0)
 SMALL_DISK_SIZE = "256m"
+PASSPHRASE = "a passphrase for tests"
 
 
 class Injector:
     def __init__(
-        self, network: Network, writer: RecordWriter, stewards: dict[str, Steward], seed: int
+        self,
+        network: Network,
+        groups: Sequence[str],
+        writer: RecordWriter,
+        stewards: dict[str, Steward],
+        seed: int,
     ):
+        """`groups` run on this machine. At least CONCURRENT_FAULT_COUNT of them are sites."""
         self.stewards = stewards
         self.network = network
         self.writer = writer
         self.random = random.Random(seed)
-        self._free_groups = [*network.sites, "coordinator"]
+        self._free_groups = list(groups)
+        self._nodes = [node for group in groups for node in network.get_names(group)]
         self._lock = threading.Lock()
 
     def inject_faults(self, names: Sequence[str], duration_s: float, interval_s: float) -> None:
@@ -76,7 +86,7 @@ class Injector:
         self.writer.write_event(Fault(name, affected_nodes, start_s, self.writer.get_time_s()))
 
     def check_replicas(self) -> None:
-        self._report_crashes(list(self.network.nodes))
+        self._report_crashes(self._nodes)
 
     def start_group(self, group: str) -> None:
         nodes = self.network.get_names(group)
@@ -193,27 +203,48 @@ def lose_only_other_copy(injector: Injector, group: str) -> Iterator[list[str]]:
 
 @contextmanager
 def roll_back_site(injector: Injector, group: str) -> Iterator[list[str]]:
-    """Roll every disk back past a confirmed change; the site must stop until it is restored."""
-    network, writer, steward = injector.network, injector.writer, injector.stewards[group]
-    command = ("site", "restore", network.directory / group, "--yes")
-    with steward.action_lock:
-        start_s, disks = writer.get_time_s(), save_group(network, group)
-        injector.wait_randomly()
-        # A restore keeps the lower total, so this change leaves the same total either way.
-        steward.set_budget(Decimal(AMPLE_BUDGET + steward.budget_change_count))
-        with steward.sample_lock:
-            roll_back_group(network, disks)
-            wait_until_stopped(network, group)
-            injector.wait_randomly()
-            wait_until(
-                lambda: not run_command(*command, check=False).returncode,
-                RECOVERY_TIMEOUT_S,
-                f"{group} is restored",
-            )
-            writer.write_event(Action("rollback", group, "", start_s, writer.get_time_s()))
+    with injector.stewards[group].action_lock:
+        start_s, disks = injector.writer.get_time_s(), save_group(injector.network, group)
+        _restore_site(injector, group, disks, start_s)
     for directory in disks.values():
         shutil.rmtree(directory)
     yield list(disks)
+
+
+@contextmanager
+def restore_site_backup(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Replace every disk with a backup, which has no store, and publish the current rows again."""
+    network, writer, steward = injector.network, injector.writer, injector.stewards[group]
+    with steward.action_lock, tempfile.TemporaryDirectory() as name:
+        start_s, path, directory = writer.get_time_s(), Path(name, "backup"), Path(name, group)
+        create_backup(network.directory / group, path, PASSPHRASE)
+        restore_backup(path, directory, PASSPHRASE, confirm=lambda _: None)
+        disks = {node: directory / node / "data" for node in network.get_names(group)}
+        _restore_site(injector, group, disks, start_s)
+        steward.publish_source(steward.live_sources[-1])
+        for source in steward.live_sources[:-1]:
+            steward.retire_source(source)
+        writer.write_event(Action("store_loss", group, "", start_s, writer.get_time_s()))
+    yield list(disks)
+
+
+def _restore_site(injector: Injector, group: str, disks: dict[str, Path], start_s: float) -> None:
+    """Roll every disk back past a confirmed change; the site must stop until it is restored."""
+    network, writer, steward = injector.network, injector.writer, injector.stewards[group]
+    command = ("site", "restore", network.directory / group, "--yes")
+    injector.wait_randomly()
+    # A restore keeps the lower total, so this change leaves the same total either way.
+    steward.set_budget(Decimal(AMPLE_BUDGET + steward.budget_change_count))
+    with steward.sample_lock:
+        roll_back_group(network, disks)
+        wait_until_stopped(network, group)
+        injector.wait_randomly()
+        wait_until(
+            lambda: not run_command(*command, check=False).returncode,
+            RECOVERY_TIMEOUT_S,
+            f"{group} is restored",
+        )
+        writer.write_event(Action("rollback", group, "", start_s, writer.get_time_s()))
 
 
 @contextmanager
@@ -312,9 +343,10 @@ FAULTS: dict[str, Callable] = {
     "reboot_group": reboot_group,
     "lose_copy": lose_only_other_copy,
     "roll_back_site": roll_back_site,
+    "restore_backup": restore_site_backup,
     "damage_log": partial(damage_file, "log/*.log"),
     "damage_database": partial(damage_file, "records.sqlite*"),
     "damage_stores": damage_stores,
     "fill_disk": fill_disk,
 }
-SITE_FAULTS = {"damage_stores", "roll_back_site"}
+SITE_FAULTS = {"damage_stores", "roll_back_site", "restore_backup"}

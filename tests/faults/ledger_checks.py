@@ -6,8 +6,8 @@ from decimal import Decimal
 from itertools import pairwise, product
 
 from stickystats.query.identity import get_draw_id
-from tests.faults.history import History, is_rejected
-from tests.faults.record import Call, Json
+from tests.faults.history import History, is_forbidden, is_rejected
+from tests.faults.record import NETWORK, Call, Json
 
 Ledger = dict[str, tuple[str, str, str]]  # (snapshot, cost, state) by draw id.
 
@@ -72,11 +72,15 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
 def check_charges_match_documents(history: History) -> Iterator[str]:
     """A site has charged each draw of a published release once, at its cost, and nothing else.
 
-    The exception is a request that a site's rollback interrupted: values may have left, so sites
-    keep its charge even if it is then refused.
+    One exception is a request that a site's rollback interrupted: values may have left, so sites
+    keep its charge even if it is then refused. The other is a site that committed as it was
+    dropped, in which case the remaining sites have published the statistic.
     """
-    interrupted_ids = history.get_interrupted_statistics()
+    rolled_back_ids = history.get_interrupted_statistics(history.get_actions("rollback"))
+    published_ids = {x for release in history.releases.values() for x in release.statistic_ids}
     for site, samples in history.site_samples.items():
+        dropped_ids = history.get_interrupted_statistics(history.actions["drop", site])
+        interrupted_ids = rolled_back_ids | (dropped_ids & published_ids)
         expected = {
             draw: (release.snapshots[site], history.get_cost([statistic_id]))
             for release in history.releases.values()
@@ -154,11 +158,17 @@ def check_refusals_have_a_cause(history: History) -> Iterator[str]:
 
 def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) -> bool:
     start_s = min(post.start_s for post in posts)
-    cost = history.get_cost(history.request_ids[posts[0].request_number])
+    statistic_ids = history.request_ids[posts[0].request_number]
+    cost = history.get_cost(statistic_ids)
     code, sites = call.fields["code"], call.fields.get("sites", [])
-    if code == "site_policy":
-        rollbacks = history.get_actions("rollback")
-        return any(x.start_s < call.end_s and start_s < x.end_s for x in rollbacks)
+    if code == "site_policy" and any(
+        x.start_s < call.end_s and start_s < x.end_s for x in history.get_actions("rollback")
+    ):
+        return True
+    if code == "snapshot_retired" and not sites:  # The snapshot of an earlier roster.
+        is_bound = any(post.snapshot or post.idempotency_key for post in posts)
+        changes = history.actions["roster", NETWORK][1:]
+        return is_bound and any(change.start_s < call.end_s for change in changes)
     if code == "quota_exceeded":
         accounts = [history.coordinator_samples[-1].quotas[post.analyst] for post in posts]
         return any(
@@ -175,9 +185,12 @@ def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) ->
         if any(action.start_s < call.end_s for action in history.actions["retire", site]):
             causes.add("snapshot_retired")
         # The action's interval excludes the writes that begin and end the drift.
-        drifts = history.actions["drift", site]
+        drifts = history.actions["drift", site] + history.actions["store_loss", site]
         if any(x.start_s - 0.5 < call.end_s and start_s < x.end_s + 0.5 for x in drifts):
             causes.add("data_drift")
+        policies = history.get_possible_values("policy", site, start_s, call.end_s)
+        if any(is_forbidden(x, history.statistics[y]) for x, y in product(policies, statistic_ids)):
+            causes.add("site_policy")
         return causes
 
     causes = [get_causes(site) for site in sites]
@@ -200,7 +213,10 @@ def check_no_reservation_remains(history: History) -> Iterator[str]:
 def check_ledgers_agree(history: History) -> Iterator[str]:
     """Both ledgers show each confirmed change at once, and are equal in the end."""
     for site, samples in history.site_samples.items():
-        observations = [(x, "budget", x.budget["total"]) for x in samples]
+        first_change_s = history.actions["budget", site][0].end_s
+        observations = [
+            (x, "budget", x.budget["total"]) for x in samples if x.start_s > first_change_s
+        ]
         for sample in history.coordinator_samples:
             if (fields := sample.sites.get(site)) is not None:
                 observations.append((sample, "budget", fields["budget"]["total"]))
@@ -213,5 +229,5 @@ def check_ledgers_agree(history: History) -> Iterator[str]:
         final = history.coordinator_samples[-1]
         if not (final.is_final and samples[-1].is_final):
             yield f"the record lacks the final ledgers of {site}"
-        elif site in final.sites and final.sites[site]["budget"] != samples[-1].budget:
-            yield f"{site} has {samples[-1].budget}, the coordinator {final.sites[site]['budget']}"
+        elif (budget := final.sites.get(site, {}).get("budget")) != samples[-1].budget:
+            yield f"{site} has {samples[-1].budget}, the coordinator {budget}"

@@ -17,6 +17,7 @@ import zstandard
 RECORD_FORMAT = 1
 EVENTS_NAME = "events.jsonl"
 DOCUMENTS_NAME = "documents"
+NETWORK = "network"  # The `Action.site` of an operator's change.
 
 Json = dict[str, Any]
 
@@ -50,10 +51,11 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     document_digest: str | None = None
     fields: Json = {}  # The body of any response but a document.
     is_final: bool = False  # Made after the faults ended.
+    has_revoked_token: bool = False  # Its replacement was confirmed before `start_s`.
 
 
 class Action(msgspec.Struct, tag=True):
-    """A steward's change. It took effect, if at all, between `start_s` and `end_s`."""
+    """A steward's or operator's change. It applied, if at all, between `start_s` and `end_s`."""
 
     kind: str
     site: str

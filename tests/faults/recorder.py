@@ -1,6 +1,6 @@
 """Drives a new, running network with analysts and stewards, and records it. It injects no fault.
 
-It needs the cluster directory's `client.toml` and each site's steward credentials, and reaches the
+It needs the cluster directory's `client.toml` and each group's `admin` credentials, and reaches the
 replicas over the network alone.
 """
 
@@ -18,11 +18,14 @@ from stickystats.runtime.rpc import RpcError
 from tests.faults import stewards
 from tests.faults.analysts import ADMINISTRATOR, RETRY_DELAY_S, Analysts, Api
 from tests.faults.record import Catalogue, CoordinatorSample, Failure, RecordWriter
+from tests.faults.rosters import Operator
 
 SETTLE_TIMEOUT_S = 180.0
 SAMPLE_INTERVAL_S = 0.5
+MAX_LEDGER_SAMPLES_PER_S = 8  # Each reads a whole ledger.
 FINAL_READ_CONCURRENCY = 16
 SOURCES_NAME = "sources"
+ACTION_NAMES = (*stewards.ACTIONS, "roster")
 
 
 @dataclass(frozen=True)
@@ -31,7 +34,7 @@ class Options:
     duration_s: float = 60.0
     rate_per_s: float = 20.0
     action_interval_s: float = 1.5
-    actions: Sequence[str] = tuple(stewards.ACTIONS)
+    actions: Sequence[str] = ACTION_NAMES
 
 
 class Recorder:
@@ -40,7 +43,8 @@ class Recorder:
         self._source_directory = directory.absolute() / SOURCES_NAME
         self._options = options
         self.writer = RecordWriter(directory, options.seed)
-        self.stewards: dict[str, stewards.Steward] = {}
+        self._operator = Operator(cluster_directory, self.writer, options.seed)
+        self.stewards = self._operator.stewards
 
     def record_run(self, inject_faults: Callable[[], None] | None = None) -> None:
         """Apply load for the duration, and until `inject_faults` returns; then read everything."""
@@ -62,13 +66,16 @@ class Recorder:
                 tasks.create_task(self._analysts.run_load(options.rate_per_s, should_stop))
                 tasks.create_task(self._run_actions(should_stop))
                 tasks.create_task(self._repeat_sample(self._sample_coordinator, should_stop))
+                interval_s = max(SAMPLE_INTERVAL_S, len(self.stewards) / MAX_LEDGER_SAMPLES_PER_S)
                 for steward in self.stewards.values():
                     sample = lambda item=steward: asyncio.to_thread(item.sample_ledger)  # noqa: E731
-                    tasks.create_task(self._repeat_sample(sample, should_stop))
+                    tasks.create_task(self._repeat_sample(sample, should_stop, interval_s))
                 duration = tasks.create_task(asyncio.sleep(options.duration_s))
+                await asyncio.to_thread(self._operator.add_every_site)
                 await asyncio.to_thread(inject_faults or (lambda: None))
                 await duration
                 should_stop.set()
+            await asyncio.to_thread(self._operator.add_every_site)
             await self._read_final_state()
 
     async def _prepare_network(self) -> None:
@@ -76,45 +83,54 @@ class Recorder:
         dataset = await self._api.fetch_json(f"/v1/datasets/{DATASET}")
         if dataset["snapshot"] is not None:
             raise ValueError("the network already has a snapshot; the recorder needs a new one")
-        for site in dataset["sites"]:
-            self.stewards[site["name"]] = stewards.Steward(
-                self._cluster_directory / site["name"],
+        for site in (await asyncio.to_thread(self._operator.client.get_overview)).sites:
+            self.stewards[site.name] = stewards.Steward(
+                self._cluster_directory / site.name,
                 self._source_directory,
                 self.writer,
                 options.seed,
             )
-        await self._run_on_every_site(stewards.raise_budget)
-        await self._run_on_every_site(stewards.rotate_snapshot)
+        await self._run_on_every_site(
+            lambda x: self._operator.is_member(x.site) and stewards.prepare_site(x)
+        )
         await self._analysts.create_accounts(options.rate_per_s * options.duration_s)
 
     async def _run_on_every_site(self, function: Callable[[stewards.Steward], object]) -> None:
         await asyncio.gather(*(asyncio.to_thread(function, x) for x in self.stewards.values()))
 
     async def _run_actions(self, should_stop: asyncio.Event) -> None:
-        def run_action(name: str, steward: stewards.Steward) -> None:
+        def run_action(name: str, actor: stewards.Steward | Operator) -> None:
             try:
-                stewards.ACTIONS[name](steward)
+                stewards.ACTIONS.get(name, Operator.change_roster)(actor)
             except TimeoutError as error:
-                self.writer.write_event(Failure(f"action {name} at {steward.site}: {error}"))
+                self.writer.write_event(Failure(f"action {name}: {error}"))
             finally:
-                steward.action_lock.release()
+                actor.action_lock.release()
 
-        source, names = random.Random(self._options.seed), []
+        source, names, actions = random.Random(self._options.seed), [], self._options.actions
         async with asyncio.TaskGroup() as tasks:
-            while self._options.actions and not should_stop.is_set():
-                steward = source.choice(list(self.stewards.values()))
-                if steward.action_lock.acquire(blocking=False):
-                    names = names or source.sample(
-                        self._options.actions, len(self._options.actions)
-                    )
-                    tasks.create_task(asyncio.to_thread(run_action, names.pop(), steward))
+            while actions and not should_stop.is_set():
+                name = (names := names or source.sample(actions, len(actions))).pop()
+                actors = [
+                    steward
+                    for steward in self.stewards.values()
+                    if steward.live_sources and (name != "drift" or steward.can_read_sources)
+                ]
+                actors = [self._operator] if name == "roster" else actors
+                for actor in source.sample(actors, len(actors)):
+                    if actor.action_lock.acquire(blocking=False):
+                        tasks.create_task(asyncio.to_thread(run_action, name, actor))
+                        break
                 await asyncio.sleep(source.uniform(0.5, 1.5) * self._options.action_interval_s)
 
-    async def _repeat_sample(self, take_sample: Callable, should_stop: asyncio.Event) -> None:
+    async def _repeat_sample(
+        self, take_sample: Callable, should_stop: asyncio.Event, interval_s=SAMPLE_INTERVAL_S
+    ) -> None:
+        await asyncio.sleep(random.uniform(0, interval_s))
         while not should_stop.is_set():
             with suppress(RpcError, TimeoutError):
                 await take_sample()
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            await asyncio.sleep(interval_s)
 
     async def _sample_coordinator(self, is_final: bool = False) -> None:
         start_s = self.writer.get_time_s()
@@ -152,6 +168,7 @@ class Recorder:
         await self._run_on_every_site(
             lambda steward: stewards.retry_command(lambda: steward.sample_ledger(is_final=True))
         )
+        await self._run_on_every_site(lambda steward: stewards.retry_command(steward.audit_site))
 
     async def _wait_for_pending_releases(self) -> int:
         deadline_s = self.writer.get_time_s() + SETTLE_TIMEOUT_S

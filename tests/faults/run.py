@@ -5,8 +5,8 @@
     python -m tests.faults.run --check RECORD         only check an earlier record
 
 A network for `--cluster` is new, and has the schema src/stickystats/cluster/patients.schema.toml
-and a budget in rho. Faults must end before `--duration` does. Leave `drift` out of `--actions`
-unless the replicas see this machine's files. The exit status is 1 if a promise is violated.
+and a budget in rho. Faults must end before `--duration` does. Two more sites join it from this
+machine, and `--faults` and drift apply to those. The exit status is 1 if a promise is violated.
 """
 
 import argparse
@@ -16,16 +16,21 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+from benchmarks.traffic import DATASET
+from stickystats.cluster import processes
+from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults.checker import check_record
-from tests.faults.injector import FAULTS, Injector
+from tests.faults.injector import CONCURRENT_FAULT_COUNT, FAULTS, Injector
 from tests.faults.record import Action, Call, Fault, Record, SiteSample, read_record
-from tests.faults.recorder import SOURCES_NAME, Options, Recorder
-from tests.faults.stewards import ACTIONS
-from tests.support.network import start_network
+from tests.faults.recorder import ACTION_NAMES, SOURCES_NAME, Options, Recorder
+from tests.support.network import Network, start_network
+from tests.support.organisations import add_site
 
 RECORD_NAME = "record"
 MAX_PRINTED_VIOLATIONS = 5
 CALL_FAULT_RATE = 0.005
+REPLICA_COUNT = 3
+REMOTE_FAULT_INTERVAL_S = 10.0  # Leaves time for the faults that are injected from outside.
 
 
 def record_local_run(
@@ -38,15 +43,49 @@ def record_local_run(
     """Run a network in `directory`, and return the directory of its record."""
     with start_network(directory, site_count, fault_rate=CALL_FAULT_RATE) as network:
         network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
-        recorder = Recorder(network.directory, directory / RECORD_NAME, options)
-        injector = Injector(network, recorder.writer, recorder.stewards, options.seed)
-
-        def inject_faults() -> None:
-            injector.inject_faults(faults, options.duration_s, fault_interval_s)
-            injector.check_replicas()
-
-        recorder.record_run(inject_faults if faults else None)
+        groups = [*network.sites, *join_sites(network, 1), COORDINATOR_GROUP]
+        record_run(network, groups, directory, options, faults, fault_interval_s)
     return directory / RECORD_NAME
+
+
+def record_remote_run(
+    cluster_directory: Path, directory: Path, options: Options, faults: Sequence[str]
+) -> None:
+    site_count = len(list(cluster_directory.glob("site-*/group.toml")))
+    network = Network(cluster_directory, site_count, DATASET)
+    try:
+        groups = join_sites(network, CONCURRENT_FAULT_COUNT)
+        record_run(network, groups, directory, options, faults, REMOTE_FAULT_INTERVAL_S)
+    finally:
+        for site in network.sites[site_count:]:
+            processes.stop_cluster(cluster_directory / site)
+            processes.remove_witnesses(cluster_directory / site)
+
+
+def join_sites(network: Network, site_count: int) -> list[str]:
+    """Invite and start more sites on this machine. The recorder adds them to the roster."""
+    for _ in range(site_count):
+        add_site(network, site := f"site-{len(network.sites) + 1:02d}", REPLICA_COUNT)
+        network.sites.append(site)
+    return network.sites[-site_count:]
+
+
+def record_run(
+    network: Network,
+    local_groups: Sequence[str],
+    directory: Path,
+    options: Options,
+    faults: Sequence[str],
+    fault_interval_s: float,
+) -> None:
+    recorder = Recorder(network.directory, directory / RECORD_NAME, options)
+    injector = Injector(network, local_groups, recorder.writer, recorder.stewards, options.seed)
+
+    def inject_faults() -> None:
+        injector.inject_faults(faults, options.duration_s, fault_interval_s)
+        injector.check_replicas()
+
+    recorder.record_run(inject_faults if faults else None)
 
 
 def summarize_record(record: Record) -> dict[str, Counter]:
@@ -91,8 +130,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=Options.seed)
     parser.add_argument("--duration", type=float, default=Options.duration_s, help="in seconds")
     parser.add_argument("--rate", type=float, default=Options.rate_per_s, help="sessions a second")
-    parser.add_argument("--sites", type=int, default=3)
-    parser.add_argument("--actions", nargs="*", choices=ACTIONS, default=list(ACTIONS))
+    parser.add_argument("--sites", type=int, default=3, help="one more joins during the run")
+    parser.add_argument("--actions", nargs="*", choices=ACTION_NAMES, default=ACTION_NAMES)
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
     return parser.parse_args()
 
@@ -105,7 +144,7 @@ def main() -> bool:
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
         if arguments.cluster:
-            Recorder(arguments.cluster, directory / RECORD_NAME, options).record_run()
+            record_remote_run(arguments.cluster, directory, options, arguments.faults)
         else:
             record_local_run(directory, options, arguments.faults, arguments.sites)
         return report_record(directory / RECORD_NAME)

@@ -16,8 +16,11 @@ from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.rpc import RpcError
+from stickystats.site import commands
 from stickystats.site import steward as site_commands
-from tests.faults.record import Action, RecordWriter, SiteSample
+from stickystats.site.audit_check import verify_site
+from stickystats.site.reconciliation import compare_ledgers
+from tests.faults.record import Action, Failure, RecordWriter, SiteSample
 
 COMMAND_TIMEOUT_S = 180.0
 SAMPLE_TIMEOUT_S = 5.0
@@ -25,6 +28,15 @@ RETRY_DELAY_S = 0.25
 AMPLE_BUDGET = 1_000_000
 # Consecutive snapshots of a site differ by far more rows than any count's noise bound.
 ROW_COUNTS = (3000, 4500, 3500, 5000, 4000)
+# Sites beyond this count reuse other sites' rows, which bounds the oracle's work.
+DISTINCT_SITE_COUNT = 5
+POLICY_CHANGES = {
+    "pause": commands.UpdatePolicy(DATASET, is_paused=True),
+    "forbid=sex": commands.UpdatePolicy(DATASET, forbidden_columns=("sex",)),
+    "cap=0.1": commands.UpdatePolicy(DATASET, statistic_cap="0.1"),
+    "none": commands.UpdatePolicy(DATASET, False, "", allowed_columns=("sex",)),
+}
+_SOURCE_LOCK = threading.Lock()
 
 
 class Steward:
@@ -37,13 +49,14 @@ class Steward:
         self.sample_lock = threading.Lock()
         self.source_directory = source_directory
         self.live_sources: list[Source] = []
+        self.can_read_sources = False  # Whether the replicas see this machine's files.
         self.publication_count = 0
         self.budget_change_count = 0
         self._ledger: dict[str, tuple[str, str, str]] = {}
 
     def get_published_path(self, source: Source) -> Path:
         """Return the copy that the site watches, which `drift_source` changes."""
-        return self.source_directory / f"published-{source.snapshot}.parquet"
+        return self.source_directory / f"{self.site}-{source.snapshot}.parquet"
 
     def run_command(self, kind: str, value: str, command: Callable[[], object]) -> RpcError | None:
         """Repeat `command` until it succeeds or is refused, and return the refusal."""
@@ -55,6 +68,48 @@ class Steward:
         end_s = self.writer.get_time_s()
         self.writer.write_event(Action(kind, self.site, value, start_s, end_s, refusal is None))
         return refusal
+
+    def get_budget(self) -> dict[str, str]:
+        return site_commands.get_budget(self.site_directory, DATASET)
+
+    def publish_source(self, source: Source, retire_previous: bool = False) -> None:
+        def publish_snapshot() -> None:
+            paths = [self.get_published_path(source)]
+            self.can_read_sources = site_commands.publish_snapshot(
+                self.site_directory,
+                DATASET,
+                source.snapshot,
+                paths,
+                retire_previous=retire_previous,
+            ).can_leader_read_sources
+
+        self.run_command("publish", source.snapshot, publish_snapshot)
+
+    def retire_source(self, source: Source) -> None:
+        self.live_sources.remove(source)
+        self.run_command(
+            "retire",
+            source.snapshot,
+            lambda: site_commands.retire_snapshot(self.site_directory, DATASET, source.snapshot),
+        )
+
+    def change_policy(self, name: str) -> None:
+        def submit_change() -> None:
+            with site_commands.StewardClient(self.site_directory) as client:
+                client.wait_for_coordinator(client.submit_command(POLICY_CHANGES[name]), name)
+
+        self.run_command("policy", name, submit_change)
+
+    def audit_site(self) -> None:
+        """Record what `site audit --verify` and `cluster reconcile` would report."""
+        with site_commands.StewardClient(self.site_directory) as client:
+            verification = verify_site(client)
+            if verification.unreachable_replicas:
+                raise RpcError(f"unverified replicas: {verification.unreachable_replicas}")
+            with compare_ledgers(client) as comparison:
+                differences = list(comparison.iterate_differences("coordinator", "site"))
+        for error in (*verification.errors, *differences):
+            self.writer.write_event(Failure(f"audit of {self.site}: {error}"))
 
     def set_budget(self, total: Decimal) -> RpcError | None:
         cost = parse_cost(f"rho={total}")
@@ -94,18 +149,19 @@ def retry_command(command: Callable[[], object]) -> object:
             time.sleep(RETRY_DELAY_S)
 
 
-def rotate_snapshot(steward: Steward) -> None:
+def prepare_site(steward: Steward) -> None:
+    raise_budget(steward)
+    rotate_snapshot(steward)
+
+
+def rotate_snapshot(steward: Steward, retire_previous: bool = False) -> None:
     number = steward.publication_count = steward.publication_count + 1
-    site_index = int(steward.site.rpartition("-")[2])
+    site_index = int(steward.site.rpartition("-")[2]) % DISTINCT_SITE_COUNT
     source = Source(ROW_COUNTS[number % len(ROW_COUNTS)], site_index, number)
-    path = steward.get_published_path(source)
-    shutil.copyfile(source.ensure_file(steward.source_directory), path)
-    directory = steward.site_directory
-    steward.run_command(
-        "publish",
-        source.snapshot,
-        lambda: site_commands.publish_snapshot(directory, DATASET, source.snapshot, [path]),
-    )
+    with _SOURCE_LOCK:
+        path = source.ensure_file(steward.source_directory)
+    shutil.copyfile(path, steward.get_published_path(source))
+    steward.publish_source(source, retire_previous)
     steward.live_sources.append(source)
 
 
@@ -113,16 +169,20 @@ def retire_snapshot(steward: Steward) -> None:
     """Retire the previous snapshot, so that requests in progress on it race the retirement."""
     if len(steward.live_sources) < 2 or steward.random.random() < 0.5:
         rotate_snapshot(steward)
-    snapshot = steward.live_sources.pop(-2).snapshot
-    steward.run_command(
-        "retire",
-        snapshot,
-        lambda: site_commands.retire_snapshot(steward.site_directory, DATASET, snapshot),
-    )
+    steward.retire_source(steward.live_sources[-2])
+
+
+def withdraw_rows(steward: Steward) -> None:
+    """Publish, and retire every other snapshot in the same command."""
+    writer, start_s = steward.writer, steward.writer.get_time_s()
+    rotate_snapshot(steward, retire_previous=True)
+    while len(steward.live_sources) > 1:
+        snapshot = steward.live_sources.pop(0).snapshot
+        writer.write_event(Action("retire", steward.site, snapshot, start_s, writer.get_time_s()))
 
 
 def drift_source(steward: Steward) -> None:
-    """Change the current source, then restore it. The replicas must see the recorder's files."""
+    """Change the current source, then restore it."""
     source, writer = steward.live_sources[-1], steward.writer
     path = steward.get_published_path(source)
     with path.open("ab") as file:
@@ -134,11 +194,17 @@ def drift_source(steward: Steward) -> None:
 
 
 def tighten_budget(steward: Steward) -> None:
-    budget = retry_command(lambda: site_commands.get_budget(steward.site_directory, DATASET))
+    budget = retry_command(steward.get_budget)
     slack = Decimal(steward.random.choice(["0", "0.5", "2", "5"]))
     steward.set_budget(Decimal(budget["charged"]) + Decimal(budget["reserved"]) + slack)
     time.sleep(steward.random.uniform(0.5, 1.5))
     raise_budget(steward)
+
+
+def restrict_policy(steward: Steward) -> None:
+    steward.change_policy(steward.random.choice([x for x in POLICY_CHANGES if x != "none"]))
+    time.sleep(steward.random.uniform(0.3, 1.2))
+    steward.change_policy("none")
 
 
 def raise_budget(steward: Steward) -> None:
@@ -151,4 +217,6 @@ ACTIONS: dict[str, Callable[[Steward], None]] = {
     "retire": retire_snapshot,
     "drift": drift_source,
     "budget": tighten_budget,
+    "policy": restrict_policy,
+    "withdraw": withdraw_rows,
 }

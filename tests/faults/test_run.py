@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tests.faults.checker import CHECKS, check_record
 from tests.faults.injector import FAULTS
 from tests.faults.record import (
+    NETWORK,
     Action,
     Call,
     Catalogue,
@@ -43,6 +44,8 @@ def test_promises_hold_under_every_fault(record_directory, original_record):
     summary = summarize_record(original_record)
     assert {fault.kind for fault in original_record.select_events(Fault)} == FAULTS.keys()
     assert summary["actions"].keys() >= {"publish", "retire", "drift", "budget", "rollback"}
+    assert summary["actions"].keys() >= {"policy", "store_loss"}
+    assert summary["actions"]["roster"] > 1
     assert summary["calls"].keys() >= {"200", "202", "quota_exceeded"}
 
 
@@ -215,6 +218,30 @@ def use_retired_snapshot(record):
     record.events.append(Action("retire", SITE, document["sites"][0]["snapshot"], 0.0, 0.0))
 
 
+def ignore_policy(record):
+    start_s = get_probe(record).start_s
+    record.events.insert(0, Action("policy", SITE, "none", 0.0, 0.0))
+    record.events.append(Action("policy", SITE, "pause", start_s - 0.002, start_s - 0.001))
+
+
+def refuse_for_policy(record):
+    add_later_refusal(record, "site_policy")
+
+
+def use_stale_roster(record):
+    start_s = get_probe(record).start_s
+    record.events.append(Action("roster", NETWORK, SITE, start_s - 0.002, start_s - 0.001))
+
+
+def redirect_without_drop(record):
+    fields = {"id": "another"}
+    add_later_call(record, get_probe(record), method="GET", status=308, fields=fields)
+
+
+def accept_revoked_token(record):
+    get_probe(record).has_revoked_token = True
+
+
 def diverge_ledgers(record):
     record.select_events(CoordinatorSample)[-1].sites[SITE]["budget"]["charged"] = "1000"
 
@@ -244,6 +271,11 @@ EXPECTED_CHECKS = {
     use_stale_snapshot: "P8 check_snapshot_order",
     ignore_pin: "P8 check_snapshot_order",
     use_retired_snapshot: "P8 check_snapshot_order",
+    ignore_policy: "P8 check_policies_are_enforced",
+    refuse_for_policy: "P4 check_refusals_have_a_cause",
+    use_stale_roster: "P8 check_roster_order",
+    redirect_without_drop: "P8 check_roster_order",
+    accept_revoked_token: "API check_revoked_tokens_are_refused",
     diverge_ledgers: "P8 check_ledgers_agree",
 }
 
