@@ -1,0 +1,119 @@
+# Years of history
+
+## Problem
+
+Latency, memory and restart time at 1,000,000 saved releases should be within 1.2x of those at
+100,000, and the tools that read the whole history must stay usable. Nothing had run past a few
+thousand releases. All figures are from a 32-core machine at a load average of 15 to 45 from other
+work.
+
+## Getting a million releases
+
+Through the API, a network of 3 sites drained 73 releases a second with the DuckDB store, so a
+million would have taken hours. `benchmarks.history` instead stops the network and drives the
+production state machines and checkpoints directly: 2,800 releases a second, 6 minutes in all. The
+fill is counts on one site, each cohort at 8 privacy costs, each with an idempotency key. Afterwards
+`site audit --verify` and `cluster reconcile` pass on it, and sampled old documents read back with
+the digests that they had when they were built. The fill bypasses the Raft log, so only the timed
+traffic exercises log compaction.
+
+## 100,000 against 1,000,000
+
+@LATENCY@
+
+## What grows: checkpoint writes
+
+A site's checkpoints of 1,000 releases of the traffic mix, alone in a process:
+
+| Saved releases | CPU per release, µs | Written per release, KB | With compression: CPU; KB | Lookup of an absent key, µs |
+|---|---|---|---|---|
+| Under 8,000 | 81 | 16 | 78; 7 | 10 |
+| 100,000 | 143 | 39 | 146; 34 | 14 |
+| 1,000,000 | 215 | 75 | 249; 67 | 17 |
+
+A random key dirties one page in each of two indexes, and each page is written to the WAL and then to
+the database: 16 KB a key once the indexes are much larger than a checkpoint. That is a ceiling, not
+a slope, and a million releases is already near it: about 7 MB a second at 100 releases a second. It
+is off the event loop, and it is **not fixed**.
+
+| Option | Result |
+|---|---|
+| A 32 MB page cache for the writer | 210 µs and 70 KB, against 215 and 75 |
+| Copying the WAL every 80 MB instead of every 4 MB | 234 µs and 70 KB |
+| A small index of recent keys, swept into the large one (arithmetic only) | Under 2x at a million releases, nothing at ten million, and twice the cost of each lookup |
+| One index whose rows name the next key, in place of two (not built) | Halves the ceiling, with four seeks a key instead of two, in the code that guards against a double charge |
+
+The checkpoint thread used to checksum every row before its first statement, holding the GIL
+throughout. It now encodes 128 rows at a time. That change was not timed alone.
+
+## Bytes
+
+The traffic mix, 4,000 releases on one site, whole database file per release:
+
+| | Plain | Values of 512 bytes or more compressed |
+|---|---|---|
+| Site replica | 4,606 | **2,136** |
+| Coordinator replica | 4,828 | **3,782** |
+
+Compression (zstd level 1, on the checkpoint thread) takes about 22 µs a release at a site. It finds
+the cohort that each statistic of a release repeats, and the zero bytes of int64 values. A threshold
+of 128 bytes would save 23 more bytes at a site, and one of 2,048 would lose 348. A count alone takes
+1,107 bytes at a site and 1,862 at the coordinator, the same at 20,000 releases as at a million.
+
+Documents, from `benchmarks.document_sizes`, for sites of 2 to 20 million rows:
+
+| Stored bytes (JSON bytes) | 1 site | 40 sites | 200 sites |
+|---|---|---|---|
+| Count | 595 (975) | 3,682 (10,000) | 15,686 (47,022) |
+| 20,000 cells | 112 K (772 K) | 988 K (3.1 M) | 4.5 M (12.3 M) |
+| Mean of the mix | 2,033 (10,426) | 15,344 (46,783) | 67,800 (193,491) |
+| With the coordinator's other 1,934 bytes | 4.0 KB | 17.3 KB | 69.7 KB |
+| Projected to 10 million, per replica | 40 GB | 173 GB | 697 GB |
+
+A site replica projects to 21 GB, whatever the site count; its figure is from a site of 200,000 rows,
+and larger counts compress less. The 1% of large histograms are two thirds of the documents' bytes.
+
+A binary form of the document was not built. Signatures are 2,560 of a count's 3,682 bytes at 40
+sites and do not compress, a large histogram already takes 1.2 bytes a value, and every read would
+have to render the JSON again.
+
+**Idempotency records** stay forever, because the interface gives a key no expiry. One has a 70-byte
+value and a 33-byte key that is stored three times, so about 230 bytes. The figures above include one
+per release. Each unpinned repeat through the client adds another, 2.3 GB per 10 million; an
+analyst's rate limit is the only bound.
+
+## Memory after large entries
+
+After checkpoints of 1 to 2 MB values, a process that began at 10 MB stayed at 61. Wrong guess: that
+the allocator held all of it. `malloc_trim` left 37 MB; the rest was SQLite's prepared statements,
+each of which keeps a copy of its last parameters. With no statement cache on the writer, 54 MB
+remain, and 16 after a trim. A replica trims once a disk thread has been idle for 20 s.
+
+## An emptied replica
+
+One million releases, 50 first-time releases a second throughout, no error:
+
+| | Trusted after | p50 | p99 | Maximum | Its memory |
+|---|---|---|---|---|---|
+| No transfer | | 28 ms | 63 ms | 81 ms | |
+| Site follower, 1.1 GB | 64 s | 32 ms | 152 ms | 238 ms | 68 MB |
+| Coordinator follower, 1.9 GB | 115 s | 31 ms | 343 ms | 1,179 ms | 87 MB |
+
+All replicas share one disk here. With the DuckDB store, the site's transfer took 132 s and gave a
+p99 of 2.8 s. That looked like a reason to pace the transfer, but it went away with the bitmap store
+and the other changes of the same hour, and the transfer is still unpaced.
+
+## Tools
+
+@TOOLS@
+
+**Search.** A term is matched against descriptions, and rendering one costs about 80 µs, on every
+search. Storing them in the replicated records would put that cost on the apply loop and freeze the
+text. A full-text index would change substring matches into token matches. So each coordinator
+replica keeps a derived file of compressed descriptions, 128 releases a segment, which a worker skims.
+Every hit is confirmed against the records, a gap or a bad checksum deletes the file, and an emptied
+replica rebuilds it in the background, in a few minutes for a million.
+
+**`audit --last`** reads a suffix of the chain, eight times longer at each try, until it holds the
+last records, their requests and every pending attempt. Other filters, `--verify` and `reconcile`
+read everything, so they project to ten times these durations at 10 million.
