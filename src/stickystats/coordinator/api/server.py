@@ -9,12 +9,12 @@ from contextlib import asynccontextmanager
 
 from aiohttp import web
 
+from stickystats.coordinator.api.listener import Listener
 from stickystats.coordinator.api.responses import PROBLEM_CONTENT_TYPE, convert_error_response
 from stickystats.runtime.config import ConfigError, NodeConfig, is_loopback
 
 logger = logging.getLogger(__name__)
 
-LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 120.0
 SHUTDOWN_TIMEOUT_S = 0.1  # Accepted requests are durable, so long-polls need not drain.
 
@@ -84,15 +84,15 @@ async def serve_application(
             auto_decompress=False,
         )
 
+    listener = Listener(create_handler, tls_context)
     try:
-        server = await loop.create_server(
-            create_handler, host, port, ssl=tls_context, backlog=LISTEN_BACKLOG
-        )
+        listener.listen(host, port)
     except OSError as error:
+        listener.close()
         reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
         raise ConfigError(f"cannot listen on {config.api_address}: {reason}") from error
     try:
         yield
     finally:
-        server.close()
+        listener.close()
         await runner.cleanup()

@@ -1,0 +1,73 @@
+"""Accepts the API's connections in batches.
+
+uvloop's own server accepts one connection per loop iteration. On a busy replica, whose iterations
+take tens of milliseconds, new connections then wait seconds in the kernel, out of reach of load
+shedding.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import ExitStack
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 4096
+MAX_ACCEPTS_PER_ITERATION = 128
+ERROR_DELAY_S = 0.1
+
+
+class Listener:
+    def __init__(
+        self, create_protocol: Callable[[], asyncio.Protocol], tls_context: ssl.SSLContext | None
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._create_protocol = create_protocol
+        self._tls_context = tls_context
+        self._resources = ExitStack()
+        self._handshakes: set[asyncio.Task[None]] = set()
+
+    def listen(self, host: str, port: int) -> None:
+        """Listen on every address of `host`. Raises `OSError`."""
+        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+        for family, _, _, _, address in dict.fromkeys(addresses):
+            server = socket.create_server(address, family=family, backlog=LISTEN_BACKLOG)
+            self._resources.enter_context(server)
+            server.setblocking(False)
+            self._start_accepting(server)
+            self._resources.callback(self._loop.remove_reader, server)
+
+    def close(self) -> None:
+        self._resources.close()
+        for task in self._handshakes:
+            task.cancel()
+
+    def _start_accepting(self, server: socket.socket) -> None:
+        if server.fileno() >= 0:
+            self._loop.add_reader(server, self._accept_connections, server)
+
+    def _accept_connections(self, server: socket.socket) -> None:
+        for _ in range(MAX_ACCEPTS_PER_ITERATION):
+            try:
+                connection, _address = server.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                # Out of descriptors: the socket stays readable, so retrying at once would spin.
+                logger.warning("cannot accept an API connection: %s", error)
+                self._loop.remove_reader(server)
+                self._loop.call_later(ERROR_DELAY_S, self._start_accepting, server)
+                return
+            task = self._loop.create_task(self._start_protocol(connection))
+            self._handshakes.add(task)
+            task.add_done_callback(self._handshakes.discard)
+
+    async def _start_protocol(self, connection: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(
+                self._create_protocol, connection, ssl=self._tls_context
+            )
+        except OSError:
+            connection.close()  # The client disconnected, or failed the TLS handshake.
