@@ -103,8 +103,8 @@ time for 20,000 cells from 4.1 to 5.6 ms to 1.9 to 3.1 ms at 40 sites, and from 
 
 Wrong guess: that 40 signatures on 4 threads would take a quarter of the time. They took 1.8 to 2.1
 ms instead of 2.2. Waking a thread took 100 to 500 µs on this virtual machine, and each 50 µs check
-must take the GIL again. Threads pay only for large documents and large rosters, and they cost a
-quarter more CPU time or worse, so a light job gets them only in an idle pool.
+must take the GIL again. Threads pay only for large documents and large rosters, and they cost 10 to
+60% more CPU time, so a light job gets them only in an idle pool.
 
 Not built:
 
