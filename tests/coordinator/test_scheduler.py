@@ -95,3 +95,12 @@ def test_floor_includes_superseded_attempts():
     assert queue.backlog.get_floor("patients") == first.attempt
     queue.close(successor)
     assert queue.backlog.get_floor("patients") == second.attempt
+
+
+@pytest.mark.parametrize(("waited_ms", "expected_count"), [(0, 2), (limits.AGING_THRESHOLD_MS, 50)])
+def test_an_old_burst_gets_a_fixed_share_among_many_analysts(waited_ms, expected_count):
+    queue = Queue()
+    for analyst in ["burst"] * 100 + [f"analyst-{index}" for index in range(198)]:
+        queue.add(analyst)
+    queue.now_ms = waited_ms
+    assert [request.analyst for request in queue.start_all()[:200]].count("burst") == expected_count

@@ -7,6 +7,7 @@ them leaves the sites and the coordinator free for other analysts' light ones.
 import math
 from collections import Counter, OrderedDict
 from dataclasses import dataclass
+from itertools import chain
 
 from stickystats.coordinator.state import Request
 from stickystats.protocol.seal import get_reply_size
@@ -27,6 +28,10 @@ LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT = 6
 # A site remembers every attempt since the oldest open one, and drops prepares at 50,000. If more
 # could overtake a queued attempt, its own prepare would be dropped for ever.
 MAX_OVERTAKING_ATTEMPTS = 16_384
+# Among hundreds of busy analysts, round-robin alone would take minutes over one analyst's burst.
+# So one start in this many is offered to the oldest queued attempt, once it has waited this long.
+AGING_PERIOD = 4
+AGING_THRESHOLD_MS = 3000.0
 
 
 def is_heavy(request: Request) -> bool:
@@ -52,6 +57,8 @@ class Scheduler:
         self._heavy_counts: Counter[str] = Counter()
         self._last_analyst: str | None = None
         self._shared_until_ms = -math.inf
+        self._queued: OrderedDict[int, tuple[float, str]] = OrderedDict()  # Since when, and whose.
+        self._start_count = 0
 
     def has_queued(self) -> bool:
         return bool(self._queues)
@@ -61,6 +68,7 @@ class Scheduler:
             self._shared_until_ms = now_ms + ANALYST_PRESENCE_MS
         self._last_analyst = request.analyst
         self._queues.setdefault(request.analyst, OrderedDict())[request.attempt] = request
+        self._queued[request.attempt] = (now_ms, request.analyst)
 
     def remove(self, request: Request) -> None:
         """Forget a queued or an active attempt."""
@@ -79,8 +87,8 @@ class Scheduler:
         if heavy.count < MAX_ACTIVE_HEAVY_ATTEMPTS and heavy.size_bytes < MAX_ACTIVE_BYTES:
             heavy_limit = 1 if now_ms < self._shared_until_ms else SOLE_ANALYST_HEAVY_ATTEMPTS
             heavy_limit += light.count // LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT
-        for analyst, queue in self._queues.items():
-            request = next(iter(queue.values()))
+        for analyst in chain(self._find_overdue_analysts(now_ms), self._queues):
+            request = next(iter(self._queues[analyst].values()))
             if request.attempt_index - oldest.attempt_index <= MAX_OVERTAKING_ATTEMPTS and (
                 self._heavy_counts[analyst] < heavy_limit
                 if is_heavy(request)
@@ -90,6 +98,7 @@ class Scheduler:
         return None
 
     def start(self, request: Request, site_count: int) -> None:
+        self._start_count += 1
         self._queues.move_to_end(request.analyst)
         self._dequeue(request)
         reply_bytes = get_reply_size(site_count, request.value_count)
@@ -97,7 +106,14 @@ class Scheduler:
         self._active_bytes[request.attempt] = size_bytes
         self._update_usage(request, 1, size_bytes)
 
+    def _find_overdue_analysts(self, now_ms: float) -> list[str]:
+        if self._start_count % AGING_PERIOD or not self._queued:
+            return []
+        queued_ms, analyst = next(iter(self._queued.values()))
+        return [analyst] if now_ms - queued_ms >= AGING_THRESHOLD_MS else []
+
     def _dequeue(self, request: Request) -> None:
+        del self._queued[request.attempt]
         queue = self._queues[request.analyst]
         del queue[request.attempt]
         if not queue:
