@@ -90,3 +90,34 @@ each. After a backlog of 600 heavy releases a leader had 81 MB and a follower 45
 coordinator's window bypassed (1,800 heavy releases, seconds of backlog) a leader kept 141 MB; periodic
 `malloc_trim` brought that to 123 MB only. The rest was not traced. The record scrubber adds up to 2%
 of a core while its daily pass runs.
+
+## Publishing under load
+
+A log sync waits for every write queued before it. With three copies of 500 MiB on one disk, the
+longest log sync took 379, 174 and 128 ms when each copy was synced at its end, and 41, 79 and 28 ms
+when each 2 MiB chunk was synced and followed by a pause of twice its duration (busy; 11 to 52 ms with
+no copy). The copies take 4 to 7 s instead of 1 to 3. The publisher's own store is no longer synced.
+
+## Whole releases
+
+With the real coordinator, 40 sites of tiny stores and a fault rate of 0.005, at `217d7da`. The
+benchmark was modified to rotate one site to 20 million rows and to skip its answer checks. No request
+failed and no election took place.
+
+| | Three runs |
+|---|---|
+| p50; p99 at 10 a second, ms | 40.6, 37.4, 38.8; 98, 132, 105 |
+| p99 during the rotation, ms | 136, 97, 102 |
+| `site publish` of 20 million rows, s | 40, 32, 33 |
+| p99 of small counts alone; beside a flood, ms | 72, 71, 69; 138, 144, 106 |
+
+Failover, one checked run on 4 sites at 20 a second (busy), slowest request: 155 ms when a site's
+leader is killed and 949 ms when it is paused; 127 and 1,057 ms for the coordinator's leader. A request
+sent to the paused coordinator itself waits until that resumes.
+
+## What remains
+
+The aims of a whole release under 20 ms and of 1 ms of CPU per site were missed. A saturated site
+uses 2.8 ms when calls arrive one by one, and about 2 ms behind the batching coordinator (busy). No
+single step is left to remove, so the next gain needs the per-entry path in native code, or fewer
+replicas per core.
