@@ -19,6 +19,8 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from stickystats.runtime.memory import retain_freed_memory
+
 logger = logging.getLogger(__name__)
 
 MAX_WORKER_COUNT = 12
@@ -28,12 +30,7 @@ MAX_JOB_ATTEMPTS = 2
 IDLE_TIMEOUT_S = 300.0
 RESTART_DELAY_S = 1.0
 _STREAM_BUFFER_BYTES = 4 << 20
-_WORKER_ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",
-    # glibc then reuses a large job's memory, instead of mapping and faulting it in again.
-    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(48 << 20),
-}
+_WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
 _LENGTH = struct.Struct("<Q")
 
 
@@ -229,6 +226,7 @@ def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
     """The main loop of a worker process. Returns when the parent exits."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
     gc.freeze()
+    retain_freed_memory()
     with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:
         reply = b""  # The first frame tells the parent that the imports have finished.
         try:

@@ -1,10 +1,13 @@
-"""Returns freed heap memory to the kernel, which glibc otherwise keeps after a burst of load."""
+"""Controls when glibc returns freed heap memory to the kernel."""
 
 import asyncio
 import ctypes
 import random
 
 TRIM_INTERVAL_S = 10.0
+MMAP_THRESHOLD_BYTES = 16 << 20
+TRIM_THRESHOLD_BYTES = 48 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
 
 
 async def trim_heap_periodically() -> None:
@@ -13,3 +16,10 @@ async def trim_heap_periodically() -> None:
     while malloc_trim is not None:
         await asyncio.sleep(TRIM_INTERVAL_S * random.uniform(0.5, 1.5))
         await asyncio.to_thread(malloc_trim, ctypes.c_size_t(0))
+
+
+def retain_freed_memory() -> None:
+    """Make glibc reuse freed buffers, instead of unmapping them and faulting them in again."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)

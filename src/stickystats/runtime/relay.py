@@ -28,6 +28,7 @@ from stickystats.runtime.connection import (
     read_certificate,
 )
 from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
+from stickystats.runtime.memory import retain_freed_memory
 
 BATCH_BYTES = 192 * 2**10
 CHANNEL_BUFFER_BYTES = 4 * 2**20
@@ -167,4 +168,5 @@ async def _run_relay(listener: socket.socket, certificate_file: Path, key_file: 
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
+    retain_freed_memory()
     uvloop.run(_run_relay(socket.socket(fileno=int(sys.argv[1])), *map(Path, sys.argv[2:])))

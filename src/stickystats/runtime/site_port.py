@@ -19,6 +19,7 @@ from stickystats.runtime.connection import (
     create_tls_context,
     create_tls_server,
 )
+from stickystats.runtime.memory import retain_freed_memory
 from stickystats.runtime.relay import Channel, Kind
 
 SITES_PER_RELAY = 64
@@ -77,6 +78,7 @@ class SitePort:
                     await self._server.start_serving()
                     continue
                 self._server.close()
+                retain_freed_memory()
                 for _ in range(started_count, self._relay_count):
                     tasks.create_task(self._maintain_relay())
                 started_count = self._relay_count
