@@ -2,6 +2,8 @@
 
 from random import Random
 
+from msgspec.structs import replace
+
 from stickystats.coordinator import commands
 from stickystats.coordinator.archive import RefusedRelease
 from stickystats.coordinator.coordinator import Coordinator
@@ -119,6 +121,7 @@ class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
         self._document_parts = {}
+        self._follower_replies = {}  # By replica, attempt and site.
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -132,11 +135,32 @@ class CoordinatorGroup(Group):
             handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
         )
         coordinator.models = world.models
+        collected = self._follower_replies[node.name] = {}
+
+        def collect_replies(site, replies):
+            for reply in replies:
+                if isinstance(reply, messages.Committed):
+                    collected.setdefault((reply.attempt, site), reply.sealed)
+
+        def select_assembler(attempt, site_count):
+            name = self.nodes[attempt % len(self.nodes)].name
+            return "" if name == node.name else name
+
+        coordinator.on_follower_replies = collect_replies
+        coordinator.select_assembler = select_assembler
         return coordinator
 
     def _run_assembly(self, node, attempt, job):
         world = self.world
-        if world.is_faulty and world.random.random() < world.profile.failure_rate / 2:
+        if job.assembler:
+            collected = self._follower_replies.get(job.assembler, {})
+            pairs = zip(job.roster.site_names, job.replies, strict=True)
+            replies = [sealed or collected.get((attempt, site), b"") for site, sealed in pairs]
+            job = replace(job, replies=replies)
+            world.counters["follower assembled" if all(replies) else "follower lacked replies"] += 1
+        if not all(job.replies):
+            node.application.fail_assembly(attempt)
+        elif world.is_faulty and world.random.random() < world.profile.failure_rate / 2:
             world.counters["assembly failed"] += 1
             node.application.fail_assembly(attempt)
         else:

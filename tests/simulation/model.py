@@ -208,7 +208,8 @@ class Model:
         elif isinstance(reply, messages.Committed):
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
-            self._check_sealed_reply(site, attempt, reply.sealed)
+            if reply.sealed:  # Else it went to a follower, in a message that is checked too.
+                self._check_sealed_reply(site, attempt, reply.sealed)
         elif isinstance(reply, messages.Aborted) and reply.is_in_doubt:
             attempt.in_doubt_sites.add(site)
         elif isinstance(reply, messages.Aborted) and not reply.is_charged:

@@ -26,6 +26,8 @@ EXPECTED_COVERAGE = {
         for name in ("ApproveSchemas", "RetireSnapshot", "RestoreCharges", "Resume")
     ),
     "assembly failed",
+    "follower assembled",
+    "follower lacked replies",
     "attempt numbers skipped",
     "attempt superseded",
     "boot from checkpoint",

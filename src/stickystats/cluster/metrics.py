@@ -46,6 +46,7 @@ GAUGES = {
     "site_commit_round_trip_seconds": "The smoothed round trip of a commit call to the site.",
 }
 COUNTERS = {
+    "assembled_documents": "Documents that the coordinator replica assembled.",
     "elections": "Elections that the replica started.",
     "state_transfers": "Checkpoints that the replica installed from a leader.",
     "http_responses": "Responses of the API. Status 499: the client closed the connection.",

@@ -76,6 +76,9 @@ class Coordinator:
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
+        # For assembly on followers: see `Driver.select_assembler` and assembly.py.
+        self.select_assembler: Callable[[int, int], str] = lambda number, site_count: ""
+        self.on_follower_replies: Callable[[str, list[messages.AnyReply]], None] | None = None
 
     def submit(
         self, command: commands.Command, callback: Callable[[Outcome], None]
@@ -185,6 +188,7 @@ class Coordinator:
             self._start_assembly,
             self._now_ms,
         )
+        self.driver.select_assembler = self.select_assembler
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         link = self._links.get(peer.group)
@@ -221,6 +225,8 @@ class Coordinator:
                 outcomes = settlement.get_outcomes(site, message.replies)
                 if outcomes and link.take_log_credit(len(payload), self._now_ms):
                     self._propose(commands.SettleAttempts(link.name, message.position, outcomes))
+        elif self.on_follower_replies is not None:
+            self.on_follower_replies(link.name, message.replies)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         if self._now_ms >= self._submission_check_ms:

@@ -58,6 +58,7 @@ class Attempt:
     charged_sites: list[str] = field(default_factory=list)
     in_doubt_count: int = 0
     has_sent_commit: bool = False
+    assembler: str = ""  # The follower that gets the sealed replies.
 
 
 def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
@@ -102,6 +103,8 @@ class Driver:
         self.outbox = outbox
         self.publisher = publisher
         self.now_ms = now_ms
+        # Takes an attempt number and its site count.
+        self.select_assembler: Callable[[int, int], str] = lambda number, site_count: ""
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add(request)
@@ -198,9 +201,13 @@ class Driver:
             self.publisher.publish(Publish(attempt.request.release_id, number, positions, document))
 
     def fail_assembly(self, number: int) -> None:
-        """Ask every site for its reply again, after a pause."""
+        """Ask every site for its reply again: at once if a follower failed, else after a pause."""
         attempt = self._active.get(number)
-        if attempt is not None and attempt.phase == "assembling":
+        if attempt is None or attempt.phase != "assembling":
+            return
+        if attempt.assembler:
+            self._start_commit(attempt, "")
+        else:
             attempt.phase = "committing"
             attempt.round = Round(attempt.round.call, attempt.links, attempt.round.is_large)
             attempt.round.set_max_backoff(self.now_ms)
@@ -243,6 +250,11 @@ class Driver:
         is_large = request.size_bytes > MAX_RESENT_DEFINITION_BYTES
         self._start_round(attempt, "preparing", call, is_large)
 
+    def _start_commit(self, attempt: Attempt, assembler: str) -> None:
+        request, attempt.assembler = attempt.request, assembler
+        call = messages.Commit(request.dataset, request.attempt, assembler)
+        self._start_round(attempt, "committing", call, request.value_count > MAX_RESENT_VALUES)
+
     def _start_round(
         self, attempt: Attempt, phase: Phase, call: messages.AnyCall, is_large: bool = False
     ) -> None:
@@ -255,8 +267,7 @@ class Driver:
         if attempt.phase == "preparing" and attempt.refusals:
             self._start_abort(attempt)
         elif attempt.phase == "preparing":
-            call = messages.Commit(request.dataset, request.attempt)
-            self._start_round(attempt, "committing", call, request.value_count > MAX_RESENT_VALUES)
+            self._start_commit(attempt, self.select_assembler(request.attempt, len(attempt.links)))
         elif attempt.phase == "committing":
             job = self._create_assembly_job(attempt)
             attempt.phase, attempt.sealed = "assembling", {}
@@ -302,7 +313,8 @@ class Driver:
             if (refusal := reply.refusal) is not None:
                 attempt.refusals[link.name] = Refusal(refusal.code, refusal.detail[:1000])
         elif type(reply) is messages.Committed and phase == "committing":
-            if len(reply.sealed) > attempt.max_sealed_bytes:
+            min_sealed_bytes = 0 if attempt.assembler else 1
+            if not min_sealed_bytes <= len(reply.sealed) <= attempt.max_sealed_bytes:
                 return False
             attempt.sealed[link] = reply.sealed
         elif type(reply) is messages.Aborted and phase == "aborting":
@@ -353,4 +365,5 @@ class Driver:
             as_of=list(record.as_of),
             definitions=list(request.definitions),
             replies=[attempt.sealed[link] for link in attempt.links],
+            assembler=attempt.assembler,
         )

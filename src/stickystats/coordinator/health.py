@@ -9,6 +9,7 @@ from math import inf
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from stickystats.coordinator.assembly import Assembler
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
@@ -19,7 +20,8 @@ CLIENT_CLOSED_STATUS = 499
 
 
 class CoordinatorHealth:
-    def __init__(self, host: Host[Coordinator]) -> None:
+    def __init__(self, host: Host[Coordinator], assembler: Assembler) -> None:
+        self._assembler = assembler
         self._host = host
         self._response_counts: Counter[tuple[str, int]] = Counter()  # By route and status.
         self._bucket_counts: Counter[tuple[str, int]] = Counter()  # By route and bucket index.
@@ -67,6 +69,7 @@ class CoordinatorHealth:
         state = coordinator.machine.state
         yield Sample("pending_releases", len(state.requests))
         yield Sample("catalogue_entries", state.catalogue_size)
+        yield Sample("assembled_documents_total", self._assembler.document_count)
         yield from self._list_request_samples()
         if coordinator.driver is None:
             return

@@ -16,12 +16,13 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.indexing import CatalogueIndex
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
+from stickystats.coordinator.assembly import Assembler
 from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.coordinator.health import CoordinatorHealth
 from stickystats.coordinator.membership import MembershipServer
 from stickystats.coordinator.pool import WorkerError, WorkerPool
-from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
+from stickystats.coordinator.worker import WORKER_MODULE
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.host import Host
@@ -44,13 +45,14 @@ class CoordinatorService:
         self._tasks: set[asyncio.Task[None]] = set()
         self._pool = WorkerPool(WORKER_MODULE)
         self._transport = Transport(config)
+        self._assembler = Assembler(self._pool, self._transport)
         self._host = Host(
             config,
             self._transport,
             self._create_coordinator,
             overrides_quorum=lifecycle.overrides_quorum,
         )
-        self._health = CoordinatorHealth(self._host)
+        self._health = CoordinatorHealth(self._host, self._assembler)
         self._operations = OperationsServer(
             config, self._host, self._transport, self._health, lifecycle
         )
@@ -68,6 +70,8 @@ class CoordinatorService:
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
         self._start_task(index.run())
+        for name in self._config.peers.keys() - {self._config.name}:
+            self._start_task(self._assembler.monitor_follower(name))
         try:
             # The API stops first, because its handlers read the host's records.
             async with serve_application(application, self._config):
@@ -92,6 +96,8 @@ class CoordinatorService:
         # Deferred, because closing a connection calls back into the coordinator.
         loop = asyncio.get_running_loop()
         coordinator.on_registry_change = lambda: loop.call_soon(update_site_authorities)
+        coordinator.select_assembler = self._assembler.select_follower
+        coordinator.on_follower_replies = self._assembler.collector.add_replies
         return coordinator
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
@@ -119,7 +125,7 @@ class CoordinatorService:
 
     async def _assemble_document(self, attempt: int, job: AssemblyJob) -> None:
         try:
-            document = await run_assembly(self._pool, job)
+            document = await self._assembler.assemble_document(attempt, job)
         except WorkerError as error:
             extra = {"release": job.release_id.hex(), "reason": str(error)}
             logger.error("document assembly failed", extra=extra)
@@ -134,6 +140,7 @@ class CoordinatorService:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             await self._backend.check_long_polls()
+            self._assembler.collector.remove_expired(time.monotonic())
             if self._host.get_state() == "recovering":
                 continue
             # Starting a worker takes far longer than a release. So the leader starts its workers

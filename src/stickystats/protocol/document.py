@@ -51,6 +51,7 @@ class AssemblyJob(msgspec.Struct, frozen=True):
     as_of: list[str | None]
     definitions: list[bytes]
     replies: list[bytes]
+    assembler: str = ""  # The replica that has the replies which are empty here.
 
 
 class _Site(msgspec.Struct, gc=False):

@@ -107,7 +107,7 @@ class Prepare(Call, frozen=True, tag=1):
 
 
 class Commit(Call, frozen=True, tag=2):
-    pass
+    assembler: Name = ""  # The coordinator replica to send the sealed reply to, if not the caller.
 
 
 class Abort(Call, frozen=True, tag=3):
@@ -127,7 +127,7 @@ class Vote(Reply, frozen=True, tag=1):
 
 
 class Committed(Reply, frozen=True, tag=2):
-    sealed: bytes
+    sealed: bytes  # Empty if it was sent to `Commit.assembler`.
 
 
 class Aborted(Reply, frozen=True, tag=3):

@@ -114,7 +114,7 @@ class Participant:
             key = (_CALL_TYPES[type(entry)], entry.dataset, entry.attempt)
             call, peer = self._calls.pop(key, (None, None))
             if call is not None and self.machine.is_serving:
-                self._send_reply(peer, self._get_answer(call))
+                self._send_answer(peer, call, self._get_answer(call))
             return
         self.reporter.request_status()
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
@@ -283,7 +283,7 @@ class Participant:
             return
         answer = self._get_answer(call)
         if answer is not None:
-            return self._send_reply(peer, answer)
+            return self._send_answer(peer, call, answer)
         dataset = self.machine.state.datasets[call.dataset]
         if self._is_overloaded(dataset, call):
             return
@@ -379,6 +379,16 @@ class Participant:
 
     def _create_sealer(self, roster_id: bytes) -> Sealer:
         return Sealer(self._get_roster(roster_id), self._site_name, self._keys)
+
+    def _send_answer(
+        self, peer: Peer | None, call: messages.AnyCall, answer: messages.AnyReply | None
+    ) -> None:
+        if peer and isinstance(call, messages.Commit) and isinstance(answer, messages.Committed):
+            assembler = Peer(peer.group, call.assembler)
+            if assembler != peer and assembler in self._coordinators:
+                self._send_reply(assembler, answer)
+                answer = messages.Committed(call.attempt, b"")
+        self._send_reply(peer, answer)
 
     def _send_reply(self, peer: Peer | None, reply: messages.AnyReply | None) -> None:
         if peer is not None and reply is not None:
