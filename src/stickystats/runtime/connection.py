@@ -34,7 +34,15 @@ UNACKNOWLEDGED_TIMEOUT_MS = 5000
 LISTEN_BACKLOG = 4096
 
 _MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
-_TCP_RTO_MAX_MS = 44  # Linux 6.15 and later; the `socket` module does not define it.
+# Linux 6.15 and later; the `socket` module does not define these.
+_TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 44, 45
+# Set where the kernel permits. On a lossy long path, CUBIC's window stays so small that one large
+# reply blocks its connection for many round trips. See journal/scale.md.
+_OPTIONAL_TCP_OPTIONS: dict[int, int | bytes] = {
+    socket.TCP_CONGESTION: b"bbr",
+    _TCP_RTO_MAX_MS: 1000,
+    _TCP_RTO_MIN_US: 50_000,
+}
 
 Channel = Literal["replica", "peer", "rpc", "join"]
 
@@ -226,8 +234,9 @@ def create_socket(family: int) -> socket.socket:
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
-    with contextlib.suppress(OSError):
-        stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
+    for option, value in _OPTIONAL_TCP_OPTIONS.items():
+        with contextlib.suppress(OSError):
+            stream.setsockopt(socket.IPPROTO_TCP, option, value)
     return stream
 
 
