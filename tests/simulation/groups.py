@@ -142,8 +142,8 @@ class CoordinatorGroup(Group):
                 if isinstance(reply, messages.Committed):
                     collected.setdefault((reply.attempt, site), reply.sealed)
 
-        def select_assembler(attempt, site_count):
-            name = self.nodes[attempt % len(self.nodes)].name
+        def select_assembler(site_count):
+            name = world.random.choice(self.nodes).name
             return "" if name == node.name else name
 
         coordinator.on_follower_replies = collect_replies

@@ -8,6 +8,7 @@ commit call without a follower. Nothing here is replicated. See journal/scale.md
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import Counter
 from collections.abc import Collection, Sequence
@@ -102,17 +103,18 @@ class Assembler:
         self._pool = pool
         self._transport = transport
         self._is_needed = asyncio.Event()
+        self._selection_numbers = itertools.count()
         # For each follower in use, a future that is resolved when it fails.
         self._failures: dict[str, asyncio.Future[None]] = {}
         transport.register_method(ASSEMBLE_METHOD, self._handle_call)
 
-    def select_follower(self, attempt: int, site_count: int) -> str:
-        """Return the follower that is to assemble the attempt's document, or "" for none."""
+    def select_follower(self, site_count: int) -> str:
+        """Return the follower that is to assemble the next document, or "" for none."""
         if site_count < MIN_DELEGATING_SITE_COUNT:
             return ""
         self._is_needed.set()
         names = [name for name, failure in self._failures.items() if not failure.done()]
-        return names[attempt % len(names)] if names else ""
+        return names[next(self._selection_numbers) % len(names)] if names else ""
 
     async def assemble_document(self, attempt: int, job: AssemblyJob) -> bytes:
         """Return the stored form of the document. Raises `WorkerError`."""

@@ -76,8 +76,8 @@ class Coordinator:
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
-        # For assembly on followers: see `Driver.select_assembler` and assembly.py.
-        self.select_assembler: Callable[[int, int], str] = lambda number, site_count: ""
+        # For assembly on followers: see assembly.py.
+        self.select_assembler: Callable[[int], str] = lambda site_count: ""
         self.on_follower_replies: Callable[[str, list[messages.AnyReply]], None] | None = None
 
     def submit(

@@ -103,8 +103,7 @@ class Driver:
         self.outbox = outbox
         self.publisher = publisher
         self.now_ms = now_ms
-        # Takes an attempt number and its site count.
-        self.select_assembler: Callable[[int, int], str] = lambda number, site_count: ""
+        self.select_assembler: Callable[[int], str] = lambda site_count: ""
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add(request)
@@ -267,7 +266,7 @@ class Driver:
         if attempt.phase == "preparing" and attempt.refusals:
             self._start_abort(attempt)
         elif attempt.phase == "preparing":
-            self._start_commit(attempt, self.select_assembler(request.attempt, len(attempt.links)))
+            self._start_commit(attempt, self.select_assembler(len(attempt.links)))
         elif attempt.phase == "committing":
             job = self._create_assembly_job(attempt)
             attempt.phase, attempt.sealed = "assembling", {}
