@@ -23,9 +23,11 @@ file, so no replica holds a history in memory.
   replicated write per release. Asking the other sites during the restore races with a delayed
   commit. Chosen: the site only reserves these attempts, as *in doubt*. If one is refused, the abort
   round shows whether every other site had committed. If not, the seal never opened, and a second
-  round refunds the site. A roster's only site has nobody to ask, and keeps the charge. So does a
-  site that was dropped meanwhile; refunding it would need the other sites to report, and the
-  coordinator to log, whether they had committed the superseded attempt.
+  round refunds the site. A roster's only site has nobody to ask, and keeps the charge. At first so did a
+  site that was dropped meanwhile. Now each vote on the successor says whether that site aborted every
+  superseded attempt without a commit, the closing entry logs it, and the settlement waits for that
+  entry. The charge still stays if no site remains to vote, or if a second drop superseded a successor
+  that had been committed: one bit per vote cannot tell the two predecessors apart.
 - **Releases in flight.** A site charges first, while the attempt is open at the coordinator. So the
   command reads the coordinator, the site, and the coordinator's additions, and needs no pause.
 - **Found on review, after the first tests passed.** A second rollback between the comparison and the

@@ -78,9 +78,14 @@ made 31,688 releases, 401 coordinator rollbacks, 280 overrides, 479 returns and 
 | A rollback between the proposal and the application of an event could hide behind a later position. Never reproduced. | The link records the event's position at once. |
 
 Still open: a hostile coordinator grows a site's audit trail with each refused prepare, and a hostile
-site grows the coordinator's archive at the token bucket's rate. A site that is both rolled back
-and dropped keeps the charge of each attempt in doubt, which exceeded a lowered total in 2 of 1,000
-`membership` seeds; the audit allows that case. No value leaves for such a charge.
+site grows the coordinator's archive at the token bucket's rate.
+
+A site that was both rolled back and dropped kept the charge of each attempt in doubt, which exceeded a
+lowered total in 2 of 1,000 `membership` seeds, and the audit exempted such a site. It is now refunded
+([recovery.md](recovery.md)), and each settlement is checked in both directions. With the refund
+disabled, 16 of 100 `dropped_doubts` seeds fail. Removing the exemption showed two cases that no
+protocol avoids: a charge that no remaining site can disprove (seed 476), and true charges above a
+total that was set while the ledger lacked them (`dropped_doubts`, 2 of 700 in an earlier form).
 
 ## Mistakes in the checks
 

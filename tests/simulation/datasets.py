@@ -111,8 +111,10 @@ class DatasetRun:
         amounts = [dataset.charged, coordinator_dataset.accounts[name].charged]
         charged = [convert_amount(amount) for amount in amounts]
         require(charged == [expected] * 2, f"P8: ledgers of {name} say {charged}, not {expected}")
-        # It then keeps the charge of every attempt in doubt, even above a total lowered meanwhile.
-        is_dropped_after_rollback = site.is_rolled_back and name not in self.members
-        is_within_total = dataset.charged <= dataset.total or is_dropped_after_rollback
-        require(is_within_total, f"P4: {name} is overspent")
+        spent = site.get_cost(site.recorded_draws - (site.undecidable_draws - site.sent_draws))
+        totals = [convert_amount(dataset.total)]
+        if site.is_rolled_back and name not in self.members:
+            # Its total was restored or set without the lost charges, and no probe has reset it.
+            totals += [change.value for change in site.total.changes]
+        require(spent <= max(totals), f"P4: {name} is overspent")
         require(dataset.total == coordinator_dataset.totals[name], f"P8: totals of {name} differ")

@@ -186,12 +186,17 @@ class CoordinatorGroup(Group):
         return self.world.models[self.world.attempt_datasets[entry.attempt]]
 
     def _record_settlement(self, archive, entry):
-        for number in [number for number, is_charged in entry.outcomes.items() if is_charged]:
+        for number, is_charged in entry.outcomes.items():
             attempt = archive.get_unsettled_attempt(number)
             network = archive.get_network(attempt.network_snapshot_id)
             snapshot = network.snapshots_by_site[entry.site]
-            self._record_draws(network.record.dataset, entry.site, snapshot, attempt.definitions)
-            self.world.counters["charge of a dropped site settled"] += 1
+            model = self.world.models[network.record.dataset]
+            roster = archive.get_roster(network.record.roster_id)
+            draws = {(snapshot, definition) for definition in attempt.definitions}
+            model.check_settlement(entry.site, number, roster, draws, is_charged)
+            if is_charged:
+                model.sites[entry.site].recorded_draws |= draws
+                self.world.counters["charge of a dropped site settled"] += 1
 
     def _record_draws(self, dataset, site, snapshot, definitions):
         site_model = self.world.models[dataset].sites[site]

@@ -63,8 +63,11 @@ class SiteModel:
         self.is_retired = defaultdict(lambda: Setting(False))
         self.sent_draws = set()  # Their sealed values left the site.
         self.recorded_draws = set()  # The coordinator's log charged them.
+        # Charged after a rollback and a drop, because no site could show that they stay sealed.
+        self.undecidable_draws = set()
         # After a rollback any earlier setting may return, and any vote may be forgotten.
         self.is_rolled_back = False
+        self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
     def get_cost(self, draws):
         return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
@@ -154,9 +157,9 @@ class Model:
         self.rollback_count += 1
         self.is_coordinator_behind = True
 
-    def _get_dropped_sites(self, attempt):
-        later = [item for item in self.active_rosters if item.version > attempt.roster.version]
-        return {site for item in later for site in attempt.snapshots if site not in item.site_names}
+    def _get_dropped_sites(self, roster):
+        later = [item for item in self.active_rosters if item.version > roster.version]
+        return {site for item in later for site in roster.site_names if site not in item.site_names}
 
     def record_conflict(self, number):
         self._counters["conflicting calls"] += 1
@@ -166,9 +169,9 @@ class Model:
         if isinstance(call, messages.Prepare):
             return self._record_prepare(call)
         attempt = self.attempts.get(call.attempt)
-        if isinstance(call, messages.Abort) and call.keeps_charge:
+        if isinstance(call, messages.Abort):
             is_dropped = any(site not in roster.site_names for roster in self.active_rosters)
-            if is_dropped and (attempt is None or site in self._get_dropped_sites(attempt)):
+            if is_dropped and (attempt is None or site in self._get_dropped_sites(attempt.roster)):
                 return self._counters.update(["settlement requested"])
         if isinstance(call, messages.Commit):
             require(
@@ -239,7 +242,7 @@ class Model:
         # A site forgets a closed attempt, and then acknowledges any late abort of it.
         number = attempt.call.attempt
         is_forgotten = number in self.closed_numbers or number in self.superseded_numbers
-        is_forgotten |= bool(self.rollback_count or self._get_dropped_sites(attempt))
+        is_forgotten |= bool(self.rollback_count or self._get_dropped_sites(attempt.roster))
         require(
             is_final or is_forgotten or self.sites[site].is_rolled_back,
             f"P4: {site} both committed and aborted attempt {attempt.call.attempt}",
@@ -280,7 +283,7 @@ class Model:
         """Return the attempt, or `None` if the log has already closed or superseded it."""
         attempt, was_closed = self.attempts[number], number in self.closed_numbers
         self.closed_numbers.add(number)
-        return None if was_closed or self._get_dropped_sites(attempt) else attempt
+        return None if was_closed or self._get_dropped_sites(attempt.roster) else attempt
 
     def check_publish(self, number, stored_document):
         if (attempt := self._close_attempt(number)) is None:
@@ -343,6 +346,33 @@ class Model:
         if list(attempt.outcomes.values()).count(True) == len(attempt.snapshots):
             is_paid = attempt.in_doubt_sites <= set(charged_sites)
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
+
+    def check_settlement(self, site, number, roster, draws, is_charged):
+        """A dropped site pays if its values could be opened, and is refunded if another site of
+        `roster` can show that they could not.
+        """
+        attempt = self.attempts.get(number)
+        commit_count = list(attempt.outcomes.values()).count(True) if attempt else 0
+        is_unaware = self.sites[site].is_rolled_back and not self.sites[site].is_rollback_detected
+        is_paid = is_charged or commit_count < len(roster.site_names) or is_unaware
+        require(is_paid, f"P4: {site} was refunded for attempt {number}, whose values opened")
+        if not is_charged or (attempt and attempt.is_unanimous()):
+            return
+        chain = {number}.union(
+            *(
+                item.call.supersedes
+                for item in self.attempts.values()
+                if number in item.call.supersedes
+            )
+        )
+        is_undecidable = (
+            self._get_dropped_sites(roster) == set(roster.site_names)
+            or any(self.attempts[item].is_unanimous() for item in chain & self.attempts.keys())
+            or not self.conflicted_numbers.isdisjoint(chain)
+        )
+        require(is_undecidable, f"P4: {site} paid for attempt {number}, which nobody committed")
+        self._counters["undecidable charge kept"] += 1
+        self.sites[site].undecidable_draws |= draws
 
     def _record_charges(self, attempt, sites):
         for site in sites:

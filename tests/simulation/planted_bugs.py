@@ -120,6 +120,9 @@ PLANTED_BUGS = {
     "dropped_site_not_settled": PlantedBug(
         "drops", "P[48]", admission, "add_unsettled_attempt", lambda *arguments: None
     ),
+    "dropped_site_in_doubt_charged": PlantedBug(
+        "dropped_doubts", "P4", admission, "record_sealed_attempts", lambda *arguments: None
+    ),
     "attempt_in_doubt_charged": PlantedBug(
         "doubts", "P4", Driver, "_resolve_doubt", charge_every_attempt_in_doubt
     ),

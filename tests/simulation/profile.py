@@ -189,6 +189,16 @@ PRESETS = {
         "duration_ms": 3000,
         "forbids_smoker": True,
     },
+    "dropped_doubts": _PROTOCOL
+    | {
+        "rollback_target": "site",
+        "site_replica_counts": (1, 1),
+        "roster_changes": ("drop",),
+        "fault_names": ("crash_process",),
+        "fault_interval_ms": 250,
+        "request_count": 40,
+        "query_count": 36,
+    },
     "coordinator_rollback": _PROTOCOL
     | {
         "rollback_target": "coordinator",

@@ -200,6 +200,7 @@ class Steward:
             yield 2 * POLL_INTERVAL_MS
             if self._get_missing_position():
                 require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
+                self._model.is_rollback_detected = True
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
                 continue

@@ -23,7 +23,7 @@ from stickystats.coordinator.commands import (
 )
 from stickystats.coordinator.ledger import Demand, Ledger
 from stickystats.coordinator.registry import Registry
-from stickystats.coordinator.settlement import add_unsettled_attempt
+from stickystats.coordinator.settlement import add_unsettled_attempt, record_sealed_attempts
 from stickystats.coordinator.state import CoordinatorState, Refused, Request, Requester
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal
@@ -140,6 +140,8 @@ class Admission:
         request = self._state.requests.get(entry.release_id)
         if request is None or request.attempt != entry.attempt:
             return
+        if isinstance(entry, Publish | Refuse) and entry.are_predecessors_sealed:
+            record_sealed_attempts(self._state, request.supersedes)
         if isinstance(entry, Publish):
             self.ledger.publish(request)
             number = self._add_to_catalogue(request, entry.release_id, request.network_snapshot_id)

@@ -165,6 +165,7 @@ class CloseAttempt(Message, frozen=True):
 class Publish(CloseAttempt, frozen=True, tag=4):
     document: bytes  # In its stored form, without the parts that precede it.
     part_keys: tuple[bytes, ...] = ()
+    are_predecessors_sealed: bool = False  # As in some site's `Vote`.
 
 
 class SaveDocumentPart(Message, frozen=True, tag=6):
@@ -181,6 +182,7 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
 
     refusal: Refusal
     charged_sites: tuple[str, ...]
+    are_predecessors_sealed: bool = False  # As in some site's `Vote`.
 
 
 class SettleAttempts(Message, frozen=True, tag=20):

@@ -280,19 +280,21 @@ class Coordinator:
         output = []
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
+                site = state.sites[link.name]
                 acknowledgement = messages.Acknowledgement(
                     self._get_position(link),
-                    state.sites[link.name].event_number,
+                    site.event_number,
                     oldest_versions,
                     state.offer_version,
                     None
                     if offer_version == state.offer_version
                     else registry.get_offers(link.name),
-                    floors,
+                    settlement.lower_floors(site, floors),
                     link.get_status_delay_ms(self._now_ms),
                 )
                 output.append((link.peer, encode(acknowledgement)))
-                if aborts := settlement.create_aborts(state.sites[link.name]):
+                if site.unsettled_attempts:
+                    aborts = settlement.create_aborts(state, site)
                     calls = messages.Calls(acknowledgement.position, aborts)
                     output.append((link.peer, encode(calls)))
         self._unacknowledged.clear()

@@ -58,6 +58,7 @@ class Attempt:
     charged_sites: list[str] = field(default_factory=list)
     in_doubt_count: int = 0
     has_sent_commit: bool = False
+    are_predecessors_sealed: bool = False
 
 
 def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
@@ -195,7 +196,8 @@ class Driver:
         if attempt is not None and attempt.phase == "assembling":
             attempt.phase = "closing"
             positions = self._get_new_positions(attempt)
-            self.publisher.publish(Publish(attempt.request.release_id, number, positions, document))
+            release_id, is_sealed = attempt.request.release_id, attempt.are_predecessors_sealed
+            self.publisher.publish(Publish(release_id, number, positions, document, (), is_sealed))
 
     def fail_assembly(self, number: int) -> None:
         """Ask every site for its reply again, after a pause."""
@@ -292,6 +294,7 @@ class Driver:
                 self._get_new_positions(attempt),
                 combine_refusals(attempt.refusals),
                 tuple(sorted(attempt.charged_sites)),
+                attempt.are_predecessors_sealed,
             )
         )
 
@@ -299,6 +302,7 @@ class Driver:
         """Return whether `reply` answers the attempt's current call."""
         phase = attempt.phase
         if type(reply) is messages.Vote and phase == "preparing":
+            attempt.are_predecessors_sealed |= reply.are_predecessors_sealed
             if (refusal := reply.refusal) is not None:
                 attempt.refusals[link.name] = Refusal(refusal.code, refusal.detail[:1000])
         elif type(reply) is messages.Committed and phase == "committing":

@@ -3,6 +3,9 @@
 Such a site may have committed an attempt, or may still get a delayed commit. Only its answer to an
 abort is final, so the coordinator keeps each attempt until the site, whenever it next connects, has
 given one. Until then the site cannot return to the dataset's roster.
+
+A site that was also rolled back cannot tell whether it committed. It keeps the charge unless one of
+the remaining sites, in its vote on the successor, shows that the attempt can never be opened.
 """
 
 from collections.abc import Iterator
@@ -31,10 +34,28 @@ def add_unsettled_attempt(
             state.sites[name].unsettled_attempts[number] = request.dataset
 
 
-def create_aborts(site: Site) -> list[messages.AnyCall | messages.Probe]:
-    # The remaining sites may have committed, so a site that cannot tell keeps the charge.
-    attempts = islice(site.unsettled_attempts.items(), MAX_ABORTS_PER_STATUS)
-    return [messages.Abort(dataset, number, keeps_charge=True) for number, dataset in attempts]
+def record_sealed_attempts(state: CoordinatorState, numbers: list[int]) -> None:
+    for site in state.sites.values():
+        site.sealed_attempts |= dict.fromkeys(n for n in numbers if n in site.unsettled_attempts)
+
+
+def create_aborts(state: CoordinatorState, site: Site) -> list[messages.AnyCall | messages.Probe]:
+    """An attempt stays in doubt while its successor is open."""
+    undecided = {number for request in state.requests.values() for number in request.supersedes}
+    return [
+        messages.Abort(
+            name, number, None if number in undecided else number not in site.sealed_attempts
+        )
+        for number, name in islice(site.unsettled_attempts.items(), MAX_ABORTS_PER_STATUS)
+    ]
+
+
+def lower_floors(site: Site, floors: dict[str, int]) -> dict[str, int]:
+    """Keep the unsettled attempts open: a site charges one that is in doubt below its floor."""
+    floors = floors.copy()
+    for number, name in site.unsettled_attempts.items():
+        floors[name] = min(floors[name], number)
+    return floors
 
 
 def get_outcomes(site: Site, replies: list[messages.AnyReply]) -> dict[int, bool]:
@@ -54,6 +75,7 @@ def settle_attempts(
     """Forget the attempts of `entry`, and yield the charges that the site has kept."""
     for number, is_charged in entry.outcomes.items():
         dataset = state.sites[entry.site].unsettled_attempts.pop(number, None)
+        state.sites[entry.site].sealed_attempts.pop(number, None)
         if dataset is not None and is_charged:
             record = archive.get_unsettled_attempt(number)
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]

@@ -35,6 +35,7 @@ class Site(msgspec.Struct):
     position: Position | None = None
     datasets: dict[str, DatasetView] = {}
     unsettled_attempts: dict[int, str] = {}  # The dataset, by attempt number; see `settlement`.
+    sealed_attempts: dict[int, None] = {}  # The unsettled attempts that can never be opened.
 
 
 class Invitation(msgspec.Struct):

@@ -124,6 +124,8 @@ class Reply(Message, frozen=True):
 
 class Vote(Reply, frozen=True, tag=1):
     refusal: Refusal | None
+    # The site aborted every superseded attempt without a commit, so none of them can be opened.
+    are_predecessors_sealed: bool = False
 
 
 class Committed(Reply, frozen=True, tag=2):

@@ -343,6 +343,9 @@ class Participant:
             return messages.Vote(call.attempt, refusal)
         if attempt.refusal is None and attempt.release_id != call.release_id:
             return messages.Vote(call.attempt, REUSED_REFUSAL)
+        if call.supersedes and dataset is not None:
+            is_sealed = dataset.are_attempts_sealed(call.supersedes, call.attempt)
+            return messages.Vote(call.attempt, attempt.refusal, is_sealed)
         return messages.Vote(call.attempt, attempt.refusal)
 
     def _start_prepare(self, dataset: Dataset, call: messages.Prepare) -> None:

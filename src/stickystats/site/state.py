@@ -63,6 +63,17 @@ class Dataset(msgspec.Struct):
         attempt = self.attempts.get(number)
         return attempt is not None and (attempt.state == "committed" or attempt.is_charge_inherited)
 
+    def are_attempts_sealed(self, numbers: tuple[int, ...], successor: int) -> bool:
+        """Return whether this site's shares of `numbers` have not left, and never will."""
+        attempts = [self.attempts.get(number) for number in (*numbers, successor)]
+        return all(
+            attempt is not None
+            and not attempt.is_charge_inherited
+            and number not in self.in_doubt_draws
+            and (attempt.state == "aborted" or number == successor)
+            for number, attempt in zip((*numbers, successor), attempts, strict=True)
+        )
+
     def list_unfinished_attempts(self, floor: int) -> list[int]:
         """Return the numbers below `floor` that still hold a reservation."""
         numbers = [number for number, item in self.attempts.items() if item.state == "prepared"]
