@@ -19,7 +19,26 @@ traffic exercises log compaction.
 
 ## 100,000 against 1,000,000
 
-@LATENCY@
+One site and the coordinator, 3 replicas each; 50 first-time releases a second of the traffic mix,
+and 500 repeats a second of old releases that no cache holds.
+
+Alternating the two networks gave first-time p50s of 19, 21 and 27 ms against 20, 47 and 28 ms: the
+machine's load changed more between runs than history changes anything. So the two then ran at the
+same time, four times:
+
+| | 100,000 | 1,000,000 | Median ratio |
+|---|---|---|---|
+| First-time p50, ms | 204, 23, 29, 30 | 203, 24, 30, 30 | 1.02 |
+| First-time p99, ms | 375, 414, 364, 101 | 364, 306, 399, 93 | 0.95 |
+| Old repeat p50, ms | 11.4, 11.3, 7.4, 6.7 | 11.1, 14.2, 8.0, 6.8 | 1.05 |
+| Old repeat p99, ms | 61, 181, 30, 22 | 42, 632, 33, 22 | 1.06 |
+| Coordinator leader's memory, mapped files aside, MB | 59 to 61 | 59 to 62 | 1.01 |
+| Site leader's memory, MB | 52 to 56 | 50 to 52 | 0.97 |
+| Restart of a coordinator follower, s | 1.07, 1.01, 1.36, 1.14 | 1.18, 1.02, 3.52, 1.33 | 1.13 |
+| Restart of a site follower, s | 0.83, 0.78, 2.54, 1.06 | 0.82, 0.74, 2.17, 0.86 | 0.90 |
+
+After 7,450 releases through the API on the smaller network, the logs held 3.9 MB at the coordinator
+and 1.8 MB at the site, and the site's bounded state, tombstones included, was 3 KB.
 
 ## What grows: checkpoint writes
 
@@ -105,10 +124,18 @@ and the other changes of the same hour, and the transfer is still unpaced.
 
 ## Tools
 
-@TOOLS@
+| A million releases, s | Before | Now |
+|---|---|---|
+| Search for a term that occurs nowhere | 84 | 1.4 |
+| `site audit --last 20` | 26 | 0.6 |
+| `site ledger --json` | 20 | 20 |
+| `site audit --verify`, 3 replicas | 161 | 166 |
+| `cluster reconcile`, one site | not run | 157 |
 
-**Search.** A term is matched against descriptions, and rendering one costs about 80 µs, on every
-search. Storing them in the replicated records would put that cost on the apply loop and freeze the
+A ledger page has since shrunk from 1,000 draws to 256, to hold the site's event loop for less time.
+
+**Search.** A term is matched against descriptions, and reading and rendering one cost about 80 µs,
+on every search. Storing them in the replicated records would put that cost on the apply loop and freeze the
 text. A full-text index would change substring matches into token matches. So each coordinator
 replica keeps a derived file of compressed descriptions, 128 releases a segment, which a worker skims.
 Every hit is confirmed against the records, a gap or a bad checksum deletes the file, and an emptied

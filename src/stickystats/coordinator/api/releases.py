@@ -25,6 +25,7 @@ from stickystats.coordinator.state import Refused, Request
 from stickystats.query.errors import InvalidRequest
 
 MAX_SCHEMA_RETRIES = 3
+LEADER_PROBE_WEIGHT = 5  # The leader's event loop can be what limits goodput.
 PROBE_TIMEOUT_S = 0.025  # Under overload, a body can wait seconds for a worker.
 
 
@@ -112,7 +113,8 @@ class ReleaseHandlers:
 
     async def _probe_for_repeat(self, caller: Caller, body: Body, key: str | None) -> bool:
         """Return whether `body` is found, cheaply and quickly, to need no work from the sites."""
-        if not self._shedder.acquire_probe(len(body.data)):
+        weight = 1 if self._backend.host.application.driver is None else LEADER_PROBE_WEIGHT
+        if not self._shedder.acquire_probe(weight * len(body.data)):
             return False
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
