@@ -132,6 +132,7 @@ def test_administration_is_forbidden_to_analysts(network):
         ("POST", "/v1/analysts"),
         ("GET", "/v1/analysts/admin"),
         ("PUT", "/v1/analysts/admin/quota"),
+        ("PATCH", "/v1/analysts/admin/quota"),
         ("POST", "/v1/analysts/admin/token"),
         ("DELETE", "/v1/analysts/admin/token"),
     ]:

@@ -99,6 +99,8 @@ def test_every_operation_succeeds_as_described(api):
     api.call_route("GET /v1/datasets/{name}", 200, "patients", query="delta=1e-8")
     api.call_route("POST /v1/analysts", 200, body={"name": "ada", "quota": {"patients": 1}})
     api.call_route("PUT /v1/analysts/{name}/quota", 200, "ada", {"patients": "0.5"})
+    api.call_route("PATCH /v1/analysts/{name}/quota", 200, "ada", {"patients": None})
+    api.call_route("PATCH /v1/analysts/{name}/quota", 200, "ada", {"patients": "0.5"})
     api.call_route("GET /v1/analysts/{name}", 200, "ada")
     api.call_route("POST /v1/analysts/{name}/token", 200, "ada")
     api.call_route("DELETE /v1/analysts/{name}/token", 200, "ada")

@@ -103,7 +103,7 @@ def show_analyst(
 
 
 @app.command("quota")
-def set_quota(
+def update_quota(
     name: Name,
     quota: Annotated[
         list[str], typer.Argument(metavar="DATASET=AMOUNT...", help="AMOUNT none removes a limit.")
@@ -112,12 +112,9 @@ def set_quota(
     config: ConfigOption = None,
 ) -> None:
     """Change an analyst's quotas. Those of other datasets stay as they are."""
-    changes = _parse_quota(quota)
+    changes = {key: None if text == "none" else text for key, text in _parse_quota(quota).items()}
     with open_client(config) as client:
-        current = client.get_analyst(name).quota
-        amounts = {key: f"{old.total:f}" for key, old in current.items() if old.total is not None}
-        amounts = {key: text for key, text in (amounts | changes).items() if text != "none"}
-        _print_analyst(client.set_quota(name, amounts), as_json)
+        _print_analyst(client.update_quota(name, changes), as_json)
 
 
 @app.command("token")

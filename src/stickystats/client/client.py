@@ -238,6 +238,10 @@ class Client:
         """Replace all quotas of `name`. A dataset that is not in `quota` has no limit."""
         return self._call("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
 
+    def update_quota(self, name: str, changes: Mapping[str, Number | None]) -> Analyst:
+        """Atomically change the quotas of the datasets in `changes`. `None` removes a limit."""
+        return self._call("PATCH", _build_path("analysts", name, "quota"), Analyst, dict(changes))
+
     def replace_token(self, name: str) -> Credentials:
         """Issue a new token to `name`, which revokes the previous one."""
         return self._call("POST", _build_path("analysts", name, "token"), Credentials)

@@ -41,6 +41,13 @@ class SetQuota(Message, frozen=True, tag=3):
     quota: dict[str, str]
 
 
+class UpdateQuota(Message, frozen=True, tag=9):
+    """Change the quotas of the datasets in `changes` only. `None` removes a limit."""
+
+    name: str
+    changes: dict[str, str | None]
+
+
 class SetToken(Message, frozen=True, tag=4):
     """Replace an analyst's token, or revoke it with `None`."""
 
@@ -124,6 +131,7 @@ Command = (
     Admit
     | CreateAnalyst
     | SetQuota
+    | UpdateQuota
     | SetToken
     | RegisterSite
     | CreateDataset

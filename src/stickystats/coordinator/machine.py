@@ -104,7 +104,7 @@ class CoordinatorMachine:
             return Outcome(refusal=error.refusal)
         except ValueError as error:
             return Outcome(refusal=Refusal("invalid_request", str(error)[:1000]))
-        if isinstance(command, commands.SetQuota):
+        if isinstance(command, commands.SetQuota | commands.UpdateQuota):
             self.admission.retry_waiting()
         elif isinstance(
             command, commands.CreateDataset | commands.ProposeRoster | commands.ChangeRoster

@@ -1,6 +1,7 @@
 """Analysts, sites, datasets and rosters in the coordinator's replicated state."""
 
 import re
+from collections.abc import Mapping
 
 from stickystats.coordinator import commands
 from stickystats.coordinator.archive import Archive, NetworkRecord
@@ -103,6 +104,8 @@ class Registry:
             case commands.SetQuota():
                 self.get_analyst(command.name).quota = self._parse_quota(command.quota)
                 return
+            case commands.UpdateQuota():
+                return self._update_quota(command)
             case commands.SetToken():
                 return self._set_token(command.name, command.token_hash)
             case commands.RegisterSite():
@@ -230,11 +233,16 @@ class Registry:
         if token_hash is not None:
             self.analysts_by_token[token_hash] = name
 
-    def _parse_quota(self, quota: dict[str, str]) -> dict[str, int]:
+    def _update_quota(self, command: commands.UpdateQuota) -> None:
+        analyst, changes = self.get_analyst(command.name), command.changes
+        unchanged = {name: total for name, total in analyst.quota.items() if name not in changes}
+        analyst.quota = unchanged | self._parse_quota(changes)
+
+    def _parse_quota(self, quota: Mapping[str, str | None]) -> dict[str, int]:
         for name in quota:
             if name not in self._state.datasets:
                 raise ValueError(f"the quota names the unknown dataset {name[:100]!r}")
-        return {name: parse_amount(amount) for name, amount in quota.items()}
+        return {name: parse_amount(text) for name, text in quota.items() if text is not None}
 
     def _create_dataset(self, command: commands.CreateDataset) -> None:
         name = decode_schema(command.schema).dataset

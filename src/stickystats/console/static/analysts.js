@@ -117,7 +117,12 @@ class AnalystsPage {
   #editQuota({ name, quota }) {
     const { fields, readQuota } = createQuotaFields(this.context.datasets, quota);
     const saveQuota = async () => {
-      const options = { method: "PUT", body: readQuota() };
+      // Only edited fields are sent, so another administrator's change to the others is kept.
+      const amounts = readQuota();
+      const changes = this.context.datasets
+        .map((dataset) => [dataset.name, amounts[dataset.name] ?? null])
+        .filter(([dataset, amount]) => amount !== (quota[dataset]?.total ?? null));
+      const options = { method: "PATCH", body: Object.fromEntries(changes) };
       dialog.close();
       await this.#applyChange(getPath(name, "quota"), options, () => `Saved the quota of ${name}.`);
     };

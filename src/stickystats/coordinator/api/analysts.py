@@ -10,7 +10,7 @@ from aiohttp import web
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.requests import Authenticator, read_json
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
-from stickystats.coordinator.commands import Command, CreateAnalyst, SetQuota, SetToken
+from stickystats.coordinator.commands import Command, CreateAnalyst, SetQuota, SetToken, UpdateQuota
 from stickystats.coordinator.state import Account
 from stickystats.coordinator.tokens import create_token, hash_token
 from stickystats.privacy.amounts import format_amount, parse_amount
@@ -57,6 +57,7 @@ class AnalystHandlers:
             web.post("/v1/analysts", self.create_analyst),
             web.get("/v1/analysts/{name:[^/]+}", self.get_analyst),
             web.put("/v1/analysts/{name:[^/]+}/quota", self.set_quota),
+            web.patch("/v1/analysts/{name:[^/]+}/quota", self.update_quota),
             web.post("/v1/analysts/{name:[^/]+}/token", self.replace_token),
             web.delete("/v1/analysts/{name:[^/]+}/token", self.revoke_token),
         ]
@@ -91,6 +92,16 @@ class AnalystHandlers:
         is_administrator = self._backend.machine.registry.get_analyst(name).is_administrator
         quota = _parse_quota(await read_json(request, dict[str, Any]), is_administrator)
         await self._apply_command(SetQuota(name, quota))
+        return create_json_response(self._describe_analyst(name))
+
+    async def update_quota(self, request: web.Request) -> web.Response:
+        await self._authenticator.authenticate_administrator(request)
+        name = request.match_info["name"]
+        is_administrator = self._backend.machine.registry.get_analyst(name).is_administrator
+        fields = await read_json(request, dict[str, Any])
+        limits = {dataset: amount for dataset, amount in fields.items() if amount is not None}
+        amounts = _parse_quota(limits, is_administrator)
+        await self._apply_command(UpdateQuota(name, {key: amounts.get(key) for key in fields}))
         return create_json_response(self._describe_analyst(name))
 
     async def replace_token(self, request: web.Request) -> web.Response:

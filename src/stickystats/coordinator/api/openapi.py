@@ -121,6 +121,8 @@ _OPERATIONS = (
                role="administrator"),
     _Operation("PUT /v1/analysts/{name}/quota", "setQuota", "Replace all quotas", "Analyst",
                (404,), body="Quota", role="administrator"),
+    _Operation("PATCH /v1/analysts/{name}/quota", "updateQuota", "Change some quotas", "Analyst",
+               (404,), body="QuotaChanges", role="administrator"),
     _Operation("POST /v1/analysts/{name}/token", "replaceToken", "Replace the token", "Token",
                (404,), role="administrator"),
     _Operation("DELETE /v1/analysts/{name}/token", "revokeToken", "Revoke the token", "Analyst",

@@ -89,6 +89,9 @@ _REQUEST_SCHEMAS = {
         ]
     },
     "Quota": _add_description(create_map(_DECIMAL), "By dataset. An absent one has no limit."),
+    "QuotaChanges": _add_description(
+        create_map(_allow_null(_DECIMAL)), "By dataset. Null removes a limit."
+    ),
     "NewAnalyst": create_object(
         {"quota": _allow_null(get_reference("Quota")), "is_administrator": BOOLEAN}, name=STRING
     ),
