@@ -24,7 +24,7 @@ from stickystats.client.statistics import (
     StatisticOptions,
     Variance,
 )
-from stickystats.client.tables import Value
+from stickystats.client.tables import Value, format_value
 
 app = typer.Typer()
 
@@ -205,8 +205,9 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
         print_json({"datasets": datasets})
         return
     for dataset in datasets:
-        print(f"{dataset.name}: snapshot {dataset.snapshot or 'not published by every site'}")
-        print(f"columns: {', '.join(dataset.schema['columns'])}")
+        snapshot = dataset.snapshot or "not published by every site"
+        print(format_value(f"{dataset.name}: snapshot {snapshot}"))
+        print(format_value(f"columns: {', '.join(dataset.schema['columns'])}"))
         header = ["site", "snapshot", "unit", "total", "charged", "reserved", "as (epsilon, delta)"]
         print_table(header, map(_describe_site, dataset.sites), text_count=3)
         print()

@@ -41,6 +41,7 @@ from stickystats.client.statistics import (
     Variance,
     encode_request,
 )
+from stickystats.client.tables import format_value
 
 CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
 # Long-polls stay short, because their length bounds the time to detect a paused coordinator.
@@ -63,7 +64,7 @@ class _Config(msgspec.Struct):
 def print_progress(pending: Pending) -> None:
     """The default progress callback: one line on standard error."""
     sites = ", ".join(pending.waiting_for) or "the coordinator"
-    print(f"release {pending.id[:12]} is waiting for {sites}", file=sys.stderr)
+    print(format_value(f"release {pending.id[:12]} is waiting for {sites}"), file=sys.stderr)
 
 
 class Client:
