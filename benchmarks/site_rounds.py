@@ -35,6 +35,7 @@ from stickystats.query import identity
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import load_schema
 from stickystats.query.statistic import encode_statistic
+from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.transport import Transport
 from stickystats.site.commands import decode_genesis
 
@@ -66,7 +67,7 @@ class RoundDriver:
         self._authorities = {
             item.group: item.authority_file.read_bytes() for item in configs if item.role == "site"
         }
-        roster = decode_genesis(nodes[-1].config.genesis_file.read_bytes())[0].roster
+        roster = decode_genesis(read_genesis(nodes[-1].config.genesis_file))[0].roster
         sites = session.deployment.get_sites()
         snapshots = tuple(sites[name]["snapshot"] for name in roster.site_names)
         roster_id = get_roster_id(roster)

@@ -156,3 +156,15 @@ def test_newer_format_is_refused(tmp_path):
         connection.execute("PRAGMA user_version = 3")
     with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 3"):
         database.open()
+
+
+def test_newer_format_is_unmodified_despite_a_damage_marker(tmp_path):
+    path = tmp_path / "records.sqlite"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA user_version = 3")
+    content = path.read_bytes()
+    with create_database(tmp_path) as database:
+        database.mark_damaged()
+        with pytest.raises(UnsupportedFormat, match="version 3"):
+            database.open()
+    assert path.read_bytes() == content

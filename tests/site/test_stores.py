@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.query.schema import parse_schema
 from stickystats.site import stores as stores_module
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
@@ -111,3 +112,14 @@ def test_erasure_waits_for_readers(installed, monkeypatch):
     assert not path.exists()
     with pytest.raises(StoreUnavailable):
         stores.verify(key)
+
+
+def test_newer_store_is_refused_and_a_damaged_one_is_not(installed):
+    stores, _, path = installed
+    manifest_path = path / "manifest.json"
+    content = manifest_path.read_bytes()
+    manifest_path.write_bytes(content[:-10])
+    stores.check_formats()
+    manifest_path.write_bytes(content.replace(b'"format":2', b'"format":3', 1))
+    with pytest.raises(UnsupportedFormat, match=r"has format 3.*upgrade stickystats"):
+        stores.check_formats()

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from stickystats.protocol.keys import encode_site_keys, generate_site_keys, get_member
-from stickystats.protocol.messages import Message, encode
+from stickystats.protocol.messages import Message
 from stickystats.protocol.roster import Member
 from stickystats.runtime.certificates import Credentials, create_authority, issue_certificate
 from stickystats.runtime.config import (
@@ -33,6 +33,7 @@ from stickystats.runtime.config import (
 )
 from stickystats.runtime.connection import ADMIN_NAME
 from stickystats.runtime.files import write_private_file
+from stickystats.runtime.genesis import encode_genesis
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
@@ -146,7 +147,7 @@ def read_authority(directory: Path) -> Credentials:
 
 def write_genesis(directory: Path, commands: Sequence[Message]) -> None:
     """Set the first commands of the group in `directory`, before its first start."""
-    write_private_file(directory / GENESIS_NAME, encode(tuple(commands)))
+    write_private_file(directory / GENESIS_NAME, encode_genesis(commands))
 
 
 def write_credentials(credentials: Credentials, certificate_file: Path, key_file: Path) -> None:

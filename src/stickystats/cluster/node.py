@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING
 
 import uvloop
 
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
 from stickystats.runtime.connection import create_tls_context
 from stickystats.runtime.logs import configure_logging
@@ -83,7 +83,8 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         time.sleep(RESTART_DELAY_S)
         next_override = False
     except Exception as error:
-        logger.critical("replica failed: %s", error, exc_info=not isinstance(error, ConfigError))
+        is_expected = isinstance(error, ConfigError | UnsupportedFormat)
+        logger.critical("replica failed: %s", error, exc_info=not is_expected)
         return 1
     if next_override is not None:
         logger.info("restarting", extra={"overrides_quorum": next_override})

@@ -29,7 +29,7 @@ class Batch(Compact):
     previous_index: int
     previous_term: int
     entries: list[Entry]
-    required_term: int = 0
+    required_term: int  # see `Raft.required_term`
 
     def get_last_position(self) -> tuple[int, int]:
         last_term = self.entries[-1].term if self.entries else self.previous_term

@@ -219,5 +219,4 @@ AnyEntry = (
 )
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
-# A genesis file is `messages.encode` of a list of commands.
 decode_genesis = msgspec.msgpack.Decoder(tuple[Command, ...]).decode

@@ -24,6 +24,7 @@ from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.worker import WORKER_MODULE, run_assembly
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.rpc import NotLeader, RpcError
@@ -85,7 +86,7 @@ class CoordinatorService:
         coordinator = Coordinator(
             group,
             os.urandom(ORIGIN_SIZE_BYTES),
-            decode_genesis(self._config.genesis_file.read_bytes()),
+            decode_genesis(read_genesis(self._config.genesis_file)),
             lambda attempt, job: self._start_task(self._assemble_document(attempt, job)),
             lambda: time.time_ns() // 1_000_000,
         )

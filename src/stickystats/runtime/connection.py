@@ -152,7 +152,10 @@ class Connection(FrameReceiver):
             if hello.error is not None:
                 raise HandshakeError(f"refused by the remote end: {hello.error}")
             if hello.version != WIRE_VERSION:
-                raise HandshakeError(f"wire version {hello.version} is not {WIRE_VERSION}")
+                raise HandshakeError(
+                    f"wire version {hello.version} is not {WIRE_VERSION}; "
+                    "both ends must run compatible versions of stickystats"
+                )
             if not self._is_dialer:
                 self.channel = hello.channel
             self._authorize(self)

@@ -130,20 +130,20 @@ class RecordDatabase:
         return connection
 
     def open(self) -> Checkpoint | None:
-        if self._marker_path.exists():
-            raise DamagedState(f"{self._path} was found damaged")
         self._path.touch(mode=0o600)
         with self._detect_damage():
             # A cached statement keeps a copy of its last parameters, which can be many megabytes.
             writer = self._writer = self._connect(cached_statements=0)
+            # Checked first, so that a newer database is neither modified nor set aside.
+            (version,) = writer.execute("PRAGMA user_version").fetchone()
+            check_format_version(str(self._path), version or DATABASE_VERSION, DATABASE_VERSION)
+            if self._marker_path.exists():
+                raise DamagedState(f"{self._path} was found damaged")
             writer.execute("PRAGMA journal_mode = WAL")
             writer.execute("PRAGMA synchronous = FULL")
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
-            (version,) = writer.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 writer.executescript(_SCHEMA)
-            else:
-                check_format_version(str(self._path), version, DATABASE_VERSION)
             # Syncs a transaction that a killed process left in the page cache.
             writer.execute("PRAGMA wal_checkpoint(FULL)")
             self._reader = self._connect()

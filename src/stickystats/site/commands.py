@@ -183,7 +183,6 @@ AnyEntry = (
 MIN_COMPRESSED_ENTRY_BYTES = 8192
 _entry_decoder: msgspec.msgpack.Decoder[AnyEntry] = msgspec.msgpack.Decoder(AnyEntry)
 decode_steward_command = msgspec.msgpack.Decoder(StewardCommand).decode
-# A genesis file is `messages.encode` of a list of steward commands.
 decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode
 
 

@@ -8,6 +8,7 @@ from functools import partial
 from stickystats.consensus.interface import Group
 from stickystats.protocol.keys import SiteKeys, decode_site_keys
 from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
+from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
 from stickystats.runtime.memory import trim_heap_periodically
 from stickystats.runtime.operations import Lifecycle, OperationsServer
@@ -54,7 +55,7 @@ def _start_services(
     task_group: asyncio.TaskGroup,
 ) -> Host[Participant]:
     keys = _load_keys(config)
-    genesis = decode_genesis(config.genesis_file.read_bytes())
+    genesis = decode_genesis(read_genesis(config.genesis_file))
     host_name, _ = parse_address(config.peers[config.name])
 
     def start_job(job: DrawJob) -> None:
@@ -72,9 +73,10 @@ def _start_services(
             config.fault_rate,
         )
 
+    stores = StoreDirectory(config.data_directory)
+    stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     replica = SiteReplica(host)
-    stores = StoreDirectory(config.data_directory)
     stores.discard_idle_uploads(idle_timeout_s=0)
     peers = {
         name: partial(transport.call_replica, name) for name in config.peers if name != config.name

@@ -18,12 +18,14 @@ from typing import Annotated
 
 import msgspec
 
+from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.query.identity import hash_fields
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     DamagedStore,
     Manifest,
     StoreMonitor,
+    UnsupportedStore,
     read_manifest,
     sync_path,
 )
@@ -81,6 +83,19 @@ class StoreDirectory:
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
         self._write_lock = threading.Lock()
+
+    def check_formats(self) -> None:
+        """Raise UnsupportedFormat if another version of stickystats installed a store.
+
+        Call it at boot: the reconciler would treat such a store as damaged, and replace it.
+        """
+        for directory in self._stores_directory.glob("*"):
+            try:
+                read_manifest(directory)
+            except UnsupportedStore as error:
+                raise UnsupportedFormat(f"{directory}: {error}; upgrade stickystats") from None
+            except DamagedStore:
+                continue  # The reconciler repairs it.
 
     @contextmanager
     def acquire(self, key: StoreKey) -> Iterator[Store]:
