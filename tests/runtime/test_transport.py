@@ -499,3 +499,15 @@ async def test_call_leader_skips_unresponsive_replica_and_retries(deployment):
     async with deployment.create_client("site-02") as client:
         with pytest.raises(RpcUnavailable, match="group site-02 has no reachable leader"):
             await client.call_leader("write", b"", 0.1)
+
+
+@run_in_loop
+async def test_failure_of_a_dialing_task_is_reported(deployment, monkeypatch):
+    async def raise_error(*_):
+        raise ValueError("invalid address")
+
+    monkeypatch.setattr("stickystats.runtime.transport.dial_connection", raise_error)
+    transport, _ = await deployment.start_node("site-01-r2")
+    failures = asyncio.Queue()
+    transport.on_failure = failures.put_nowait
+    assert str(await failures.get()) == "invalid address"

@@ -104,6 +104,7 @@ class Host(Generic[A]):
         )
         self.application = self._replica.application
         self.group: Group = self._replica
+        transport.on_failure = self._stop_with_error
         transport.register_method("status", self._handle_status)
         transport.register_method("transfer_leadership", self._handle_transfer_leadership)
 

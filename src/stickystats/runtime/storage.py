@@ -1,6 +1,5 @@
 """A replica's data directory: its lock, its files and the threads that sync them."""
 
-import ctypes
 import fcntl
 import hashlib
 import os
@@ -14,6 +13,7 @@ from stickystats.consensus.disk import Disk, DiskJob
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.log import SegmentFiles, create_directory
+from stickystats.runtime.memory import trim_heap
 from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.witness import WitnessFile
 
@@ -43,12 +43,6 @@ def open_disk(
     database = RecordDatabase(directory, directory / "damaged", on_damage)
     resources.callback(database.close)
     return Disk(segments, database, witness)
-
-
-def trim_heap() -> None:
-    """Return freed memory to the system. glibc keeps it if a live block follows it in the heap."""
-    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        malloc_trim(0)
 
 
 class DiskThread:

@@ -72,6 +72,8 @@ class Transport:
         self._is_closed = False
         self._site_authorities: dict[str, bytes] = {}
         self._invitation_authorities: set[bytes] = set()
+        # Called if a task that dials or accepts ends with an exception; nothing restarts it.
+        self.on_failure: Callable[[Exception], None] = partial(logger.error, "a task failed: %r")
         self.join_server: JoinServer | None = None  # Set by a coordinator.
         self._revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
         self._revoked_serials: Mapping[str, Collection[int]] = self._revocations.get_all_serials()
@@ -263,7 +265,13 @@ class Transport:
             ) from error
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        self._tasks.append(asyncio.create_task(coroutine))
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(self._report_task_failure)
+        self._tasks.append(task)
+
+    def _report_task_failure(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and isinstance(error := task.exception(), Exception):
+            self.on_failure(error)
 
     async def _bind_socket(self, address: str) -> socket.socket:
         loop = asyncio.get_running_loop()
