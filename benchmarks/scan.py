@@ -25,7 +25,7 @@ from stickystats.query.schema import parse_schema
 from stickystats.query.statistic import decode_statistic, encode_statistic
 from stickystats.site.methods import CHUNK_SIZE_BYTES
 from stickystats.store import snapshot, splitting
-from stickystats.store.ingest import build_store
+from stickystats.store.ingest import load_snapshot
 from tests.support.oracle import Oracle
 
 EVICTION_BYTES = 96 << 20
@@ -115,7 +115,7 @@ def prepare_store(
             write_site(source, TYPICAL_SITE_INDEX, row_count, seed=1)
     if not store_directory.exists():
         started_s, started_cpu_s = time.perf_counter(), time.process_time()
-        build_store(parse_schema(schema_text), [source], directory / "built")
+        load_snapshot(parse_schema(schema_text), [source], directory / "built")
         elapsed_s, cpu_s = time.perf_counter() - started_s, time.process_time() - started_cpu_s
         print(f"built in {elapsed_s:.1f} s ({cpu_s:.1f} CPU s)")
         # A replica writes its copy in chunks, whose size decides the page size of the mapping.

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.traffic import DATASET
-from stickystats.cluster.layout import CLIENT_CONFIG_NAME
+from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.runtime.rpc import RpcError
 from tests.faults import stewards
 from tests.faults.analysts import ADMINISTRATOR, RETRY_DELAY_S, Analysts, Api

@@ -20,6 +20,7 @@ from stickystats.site import commands
 from stickystats.site import steward as site_commands
 from stickystats.site.audit_check import verify_site
 from stickystats.site.reconciliation import compare_ledgers
+from stickystats.site.steward_client import StewardClient
 from tests.faults.record import Action, Failure, RecordWriter, SiteSample
 
 COMMAND_TIMEOUT_S = 180.0
@@ -95,14 +96,14 @@ class Steward:
 
     def change_policy(self, name: str) -> None:
         def submit_change() -> None:
-            with site_commands.StewardClient(self.site_directory) as client:
+            with StewardClient(self.site_directory) as client:
                 client.wait_for_coordinator(client.submit_command(POLICY_CHANGES[name]), name)
 
         self.run_command("policy", name, submit_change)
 
     def audit_site(self) -> None:
         """Record what `site audit --verify` and `cluster reconcile` would report."""
-        with site_commands.StewardClient(self.site_directory) as client:
+        with StewardClient(self.site_directory) as client:
             verification = verify_site(client)
             if verification.unreachable_replicas:
                 raise RpcError(f"unverified replicas: {verification.unreachable_replicas}")

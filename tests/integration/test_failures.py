@@ -15,7 +15,7 @@ from stickystats.protocol.messages import encode
 from stickystats.runtime.config import load_group_config
 from stickystats.runtime.rpc import GroupClient
 from stickystats.site.commands import PinRoster
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 from tests.support.api import (
     build_count,
     check_answers,

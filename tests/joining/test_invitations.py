@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from stickystats.cluster import processes
 from stickystats.cluster.joining import JoinError, init_site, load_invitation, read_member
 from stickystats.cluster.network import OperatorClient, init_network
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.status import get_cluster_status, list_nodes
 from stickystats.protocol.joining import encode_invitation
 from stickystats.protocol.keys import get_member
 from stickystats.protocol.roster import get_key_fingerprint
@@ -137,7 +137,7 @@ def test_join_survives_the_loss_of_the_coordinator_leader(
     operator, coordinator_directory, tmp_path
 ):
     invitation = operator.invite_site("failover", tmp_path / "invitation.json")
-    statuses = processes.get_cluster_status(coordinator_directory)
+    statuses = get_cluster_status(coordinator_directory)
     leader = next(status.name for status in statuses if status.state == "leader")
     processes.stop_cluster(coordinator_directory, node=leader)
     try:

@@ -17,14 +17,8 @@ from stickystats.protocol.document import (
     verify_document,
 )
 from stickystats.protocol.seal import InvalidReply
-from stickystats.query.statistic import (
-    CasesAxis,
-    CategorySet,
-    EdgesAxis,
-    Measure,
-    Statistic,
-    ValuesAxis,
-)
+from stickystats.query.predicate import CategorySet
+from stickystats.query.statistic import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis
 from tests.support.documents import create_assembly_job, create_roster
 
 GOLDEN_PATH = Path(__file__).with_name("golden_document.json")

@@ -9,9 +9,9 @@ from stickystats.query import limits
 from stickystats.query.description import format_where
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.parser import parse_where
+from stickystats.query.predicate import HasCode, Predicate
 from stickystats.query.schema import parse_schema
 from stickystats.query.simplify import Simplifier
-from stickystats.query.statistic import HasCode, Predicate
 from tests.support.query import PATIENTS, build_statistic
 
 CUSTOM_SCHEMA = parse_schema("""

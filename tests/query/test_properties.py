@@ -7,16 +7,10 @@ from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 
 from stickystats.query.description import format_where, get_axis_labels
+from stickystats.query.predicate import FALSE, TRUE, And, CategorySet, Constant, HasCode, Or
 from stickystats.query.schema import normalize_code, parse_schema
 from stickystats.query.statistic import (
-    FALSE,
-    TRUE,
-    And,
     CasesAxis,
-    CategorySet,
-    Constant,
-    HasCode,
-    Or,
     ValuesAxis,
     check_statistic,
     decode_statistic,

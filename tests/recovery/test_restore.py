@@ -3,11 +3,11 @@ import pytest
 from stickystats.coordinator import history
 from stickystats.protocol.messages import Policy
 from stickystats.runtime.rpc import RpcError
-from stickystats.site import commands
 from stickystats.site.reconciliation import compare_ledgers
 from stickystats.site.restore import RestorePlan
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 from tests.support import ages, organisations
+from tests.support.api import set_policy
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import (
     roll_back_group,
@@ -21,12 +21,6 @@ from tests.support.recovery import (
 @pytest.fixture
 def network(create_network, tmp_path):
     return start_ages_network(create_network, tmp_path, coordinator_count=1)
-
-
-def set_policy(network, site, policy):
-    with StewardClient(network.directory / site) as client:
-        event_number = client.submit_command(commands.SetPolicy(network.dataset, policy))
-        client.wait_for_coordinator(event_number, "the policy")
 
 
 def test_rolled_back_site_stops_until_its_steward_restores_it(network):

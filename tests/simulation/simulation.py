@@ -5,7 +5,6 @@ from collections import Counter
 from random import Random
 
 from stickystats.protocol.messages import Policy
-from stickystats.site.commands import SetPolicy
 from tests.simulation import fixtures
 from tests.simulation.analysts import ANALYST_NAMES
 from tests.simulation.datasets import DatasetRun
@@ -17,6 +16,7 @@ from tests.simulation.membership import Operator
 from tests.simulation.model import Model, SiteModel
 from tests.simulation.profile import draw_profile
 from tests.simulation.scheduler import Scheduler, require, wait_until
+from tests.support.policies import create_policy_command
 
 RECOVERY_TIMEOUT_MS = 30_000
 
@@ -68,7 +68,7 @@ class Simulation:
             if name in members:
                 roster = fixtures.create_roster(members, dataset=dataset)
                 genesis += fixtures.create_join_commands(name, roster, profile.unit, total)
-                genesis += (SetPolicy(dataset, policy),)
+                genesis += (create_policy_command(dataset, policy),)
             self.models[dataset].sites[name] = SiteModel(
                 self.scheduler, profile.unit, total, policy
             )

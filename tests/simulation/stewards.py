@@ -13,6 +13,7 @@ from tests.simulation.fixtures import DATASET, create_join_commands, create_publ
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
+from tests.support.policies import create_policy_command
 
 POLL_INTERVAL_MS = 50
 
@@ -160,7 +161,7 @@ class Steward:
         yield from self.set_policy(self._random.choice(policies))
 
     def set_policy(self, policy):
-        command = commands.SetPolicy(self._dataset, policy)
+        command = create_policy_command(self._dataset, policy, previously_forbidden=["smoker"])
         return (yield from self.submit_command(command, (self._model.policy, policy)))
 
     def remove_refusal_causes(self):

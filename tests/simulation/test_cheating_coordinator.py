@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol import messages
 from stickystats.protocol.keys import get_member
-from stickystats.protocol.messages import Abort, Aborted, Commit, Committed, NotPrepared, Policy
+from stickystats.protocol.messages import Abort, Aborted, Commit, Committed, NotPrepared
 from stickystats.protocol.seal import Sealer
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site import commands, participant
@@ -226,14 +226,14 @@ def test_refunded_draw_is_paid_for_again(site):
 def test_inheritance_ends_with_an_abort_in_the_same_batch(site):
     """The leader sees an inheritable vote, which is gone when the entry applies."""
     site.send_calls(create_prepare(1, [FIRST]))
-    site.submit(commands.SetPolicy(DATASET, Policy(is_paused=True)))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
     _, vote = site.send_calls(Abort(DATASET, 1), create_prepare(2, [FIRST], supersedes=[1]))
     assert vote.refusal.code == "site_policy"
 
 
 def test_supersedes_inherits_a_vote_only_for_the_same_draws(site):
     site.send_calls(create_prepare(1, [FIRST]), create_prepare(2, [SECOND]))
-    site.submit(commands.SetPolicy(DATASET, Policy(is_paused=True)))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
     assert (
         get_refusal(site, create_prepare(3, [FIRST, THIRD], supersedes=[1])).code == "site_policy"
     )

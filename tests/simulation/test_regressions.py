@@ -4,7 +4,7 @@ from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
 from stickystats.coordinator.commands import ProposeRoster
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
-from stickystats.site.commands import PinRoster, SetBudget, SetPolicy
+from stickystats.site.commands import PinRoster, SetBudget, UpdatePolicy
 from tests.simulation.direct import HonestCoordinator, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
 from tests.support.raft_cluster import start_group
@@ -65,7 +65,7 @@ def test_charge_of_a_site_that_committed_just_before_its_drop_is_recorded():
 
 def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     coordinator = HonestCoordinator()
-    coordinator.sites["site-b"].submit(SetPolicy(DATASET, messages.Policy(is_paused=True)))
+    coordinator.sites["site-b"].submit(UpdatePolicy(DATASET, is_paused=True))
     release_id = coordinator.admit_request(FIRST).release_id
     coordinator.restart()  # A new leader cannot know whether its predecessor sent a commit.
     coordinator.exchange_messages(1000, "site-c")

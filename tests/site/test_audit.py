@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from stickystats.protocol.messages import encode
 from stickystats.runtime.records import _compute_checksum
-from stickystats.site import commands, steward
+from stickystats.site import commands
 from stickystats.site.audit import AUDIT_PREFIX, AuditEvent, get_chain_hash
 from stickystats.site.audit_check import Anchor, InvalidChain, parse_anchor, verify_chain
 from stickystats.site.audit_report import merge_events
 from stickystats.site.audit_server import PAGE_EVENT_COUNT, AuditHead, ReadAudit
+from stickystats.site.steward_client import StewardClient
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
@@ -132,7 +133,7 @@ def test_records_filters_values_and_escaping(network):
 
 
 def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
-    with steward.StewardClient(network.directory / "site-01") as client:
+    with StewardClient(network.directory / "site-01") as client:
         for index in range(2 * PAGE_EVENT_COUNT):
             client.submit_command(commands.SetBudget("people", "epsilon", str(1000 + index)))
         assert len(client.call_leader(ReadAudit(0))) == PAGE_EVENT_COUNT

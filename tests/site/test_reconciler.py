@@ -8,7 +8,7 @@ import pytest
 
 from stickystats.runtime.rpc import RpcError
 from stickystats.site.reconciler import UNBOUND_STORE_TIMEOUT_S
-from stickystats.store.manifest import DamagedStore, verify_store
+from stickystats.store.manifest import DamagedStore
 from tests.support.ages import (
     assert_refused,
     corrupt_store,
@@ -20,6 +20,7 @@ from tests.support.ages import (
     request_new_counts,
 )
 from tests.support.network import wait_until
+from tests.support.stores import verify_store
 
 
 def count_intact_stores(network, name):

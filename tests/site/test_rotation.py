@@ -9,6 +9,7 @@ import pytest
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.rpc import RpcError
 from stickystats.site import steward
+from stickystats.site.steward_client import CoordinatorTimeout
 from tests.support.ages import (
     assert_refused,
     create_new_count,
@@ -141,7 +142,7 @@ def test_budget_changes_apply_to_the_next_request(network):
 
 def test_publication_reaches_a_coordinator_that_was_down(network):
     network.kill_node(*network.get_names("coordinator"))
-    with pytest.raises(steward.CoordinatorTimeout, match="site-01 has saved snapshot s2"):
+    with pytest.raises(CoordinatorTimeout, match="site-01 has saved snapshot s2"):
         publish_rows(network, "site-01", "s2", 11, timeout_s=2)
     network.start_all()
     wait_until(lambda: request_new_counts(network)["site-01"] == ("s2", 11))

@@ -10,8 +10,8 @@ from stickystats.query.schema import parse_schema
 from stickystats.site import stores as stores_module
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
 from stickystats.store import source_files
-from stickystats.store.ingest import build_store
 from tests.support.ages import SCHEMA_TEXT, corrupt_store, write_rows
+from tests.support.stores import build_store
 
 UPLOAD_ID = bytes(16)
 

@@ -6,7 +6,8 @@ import pytest
 
 from stickystats.query.schema import parse_schema
 from stickystats.runtime.rpc import RpcError
-from stickystats.site import commands, methods, steward
+from stickystats.site import commands, methods
+from stickystats.site.steward_client import StewardClient
 from stickystats.site.stores import StoreKey
 from stickystats.store.ingest import load_snapshot
 from tests.support import ages
@@ -15,7 +16,7 @@ from tests.support.network import run_command, wait_until
 
 @pytest.fixture
 def client(network):
-    with steward.StewardClient(network.directory / "site-01") as client:
+    with StewardClient(network.directory / "site-01") as client:
         yield client
 
 

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stickystats.store.columns import ScalarNormalizer
-from stickystats.store.ingest import LoadError
+from stickystats.store.options import LoadError
 from stickystats.store.values import Conventions
 from tests.support.loading import create_schema, load_column
 

@@ -2,7 +2,8 @@ import gzip
 
 import pytest
 
-from stickystats.store.ingest import LoadError, validate_sources
+from stickystats.store.ingest import validate_sources
+from stickystats.store.options import LoadError
 from tests.support.loading import CLEAN_CSV, SCHEMA, validate_csv, write_csv
 
 HEADER, *ROWS = CLEAN_CSV.splitlines()

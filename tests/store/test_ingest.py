@@ -7,14 +7,8 @@ import pytest
 
 from stickystats.query.schema import parse_schema
 from stickystats.store.draft import draft_schema
-from stickystats.store.ingest import (
-    LoadError,
-    LoadOptions,
-    build_store,
-    load_snapshot,
-    validate_sources,
-)
-from stickystats.store.manifest import verify_store
+from stickystats.store.ingest import load_snapshot, validate_sources
+from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.snapshot import open_store
 from stickystats.store.source_files import SourceMonitor
 from tests.support.loading import (
@@ -26,6 +20,7 @@ from tests.support.loading import (
     write_csv,
     write_parquet,
 )
+from tests.support.stores import build_store, verify_store
 
 NHANES_PATH = Path(__file__).parents[3] / "shared" / "data" / "NHANES.csv"
 BOOLEAN_SCHEMA = create_schema('type = "boolean"')

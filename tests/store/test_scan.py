@@ -16,13 +16,13 @@ from hypothesis import strategies as st
 
 from stickystats.query.schema import parse_schema
 from stickystats.store import _scan, clustering, indexing, snapshot, writer
-from stickystats.store.ingest import build_store
 from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore
 from stickystats.store.planner import compile_program
 from stickystats.store.snapshot import open_store
 from tests.support import strategies
 from tests.support.oracle import Oracle
+from tests.support.stores import build_store
 
 LINE_ROWS, BLOCK_ROWS = _scan.LINE_ROWS, _scan.BLOCK_ROWS
 ROW_COUNTS = [LINE_ROWS, LINE_ROWS + 1, 5000, BLOCK_ROWS - 1, BLOCK_ROWS, 2 * BLOCK_ROWS + 77]

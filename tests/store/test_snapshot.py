@@ -12,8 +12,7 @@ from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import load_schema, parse_schema
 from stickystats.store import _scan
-from stickystats.store.ingest import build_store
-from stickystats.store.manifest import DamagedStore, UnsupportedStore, verify_store
+from stickystats.store.manifest import DamagedStore, UnsupportedStore
 from stickystats.store.snapshot import open_store
 from tests.support.loading import (
     CLEAN_CSV,
@@ -25,6 +24,7 @@ from tests.support.loading import (
     write_parquet,
 )
 from tests.support.oracle import Oracle
+from tests.support.stores import build_store, verify_store
 
 SITE_SCHEMA = load_schema(SCHEMA_PATH)
 FILTERS = [

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from stickystats.store import _scan, splitting
-from stickystats.store.ingest import build_store
 from stickystats.store.snapshot import open_store
 from stickystats.store.splitting import WORK_PER_THREAD, ScanSplitter
 from tests.support.loading import create_schema, create_statistics, write_parquet
+from tests.support.stores import build_store
 
 
 @pytest.fixture(autouse=True)

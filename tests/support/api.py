@@ -7,10 +7,11 @@ from decimal import Decimal
 
 from stickystats.client.verification import decode_roster
 from stickystats.cluster.synthetic import SCHEMA_PATH
-from stickystats.site.commands import SetPolicy
-from stickystats.site.steward import StewardClient
+from stickystats.site.methods import GetDataset
+from stickystats.site.steward_client import StewardClient
 from tests.support.network import wait_until
 from tests.support.oracle import Oracle, check_document
+from tests.support.policies import create_policy_command
 
 
 def build_count(minimum_age, rho="0.01"):
@@ -79,7 +80,9 @@ def fetch_estimate(network, statistics, snapshot=None, **options):
 def set_policy(network, site, policy):
     """Set a site's policy, and wait until the coordinator knows it."""
     with StewardClient(network.directory / site) as client:
-        event_number = client.submit_command(SetPolicy(network.dataset, policy))
+        forbidden = client.call_leader(GetDataset(network.dataset)).policy.forbidden_columns
+        command = create_policy_command(network.dataset, policy, forbidden)
+        event_number = client.submit_command(command)
         client.wait_for_coordinator(event_number, "the policy")
 
 

@@ -7,8 +7,8 @@ import pyarrow.parquet as pq
 
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.store.ingest import LoadOptions, validate_sources
-from stickystats.store.options import ignore_progress
+from stickystats.store.ingest import validate_sources
+from stickystats.store.options import LoadOptions, ignore_progress
 from stickystats.store.readers import open_sources
 from stickystats.store.table import KEY_COLUMN, build_table
 

@@ -25,9 +25,10 @@ from urllib.parse import urlsplit
 
 from stickystats.client.client import Client
 from stickystats.cluster import processes, synthetic
-from stickystats.cluster.layout import CLIENT_CONFIG_NAME, get_site_names, init_cluster
+from stickystats.cluster.layout import get_site_names, init_cluster
+from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.cluster.node import get_node_pid
-from stickystats.cluster.status import is_paused, list_nodes
+from stickystats.cluster.status import get_cluster_status, is_paused, list_nodes
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.schema import load_schema
 from stickystats.site import steward
@@ -110,7 +111,7 @@ class Network:
 
     def get_states(self, group=None):
         directory = self.directory / group if group else self.directory
-        return {status.name: status.state for status in processes.get_cluster_status(directory)}
+        return {status.name: status.state for status in get_cluster_status(directory)}
 
     def get_leader(self, group):
         """Wait until exactly one replica of `group` leads, and return its name."""

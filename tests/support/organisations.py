@@ -13,6 +13,7 @@ from stickystats.cluster.status import list_nodes
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import parse_address
 from stickystats.site import steward
+from stickystats.site.steward_client import StewardClient
 
 
 def stop_groups(base_directory):
@@ -37,7 +38,7 @@ def add_site(network, name, replica_count=1):
 
 
 def list_approvals(site_directory):
-    with steward.StewardClient(site_directory) as client:
+    with StewardClient(site_directory) as client:
         return client.list_approvals()
 
 

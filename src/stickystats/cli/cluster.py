@@ -43,7 +43,8 @@ def create_cluster(
     ] = 0.0,
 ) -> None:
     """Create the keys, certificates and configuration of a cluster, and client.toml."""
-    from stickystats.cluster.layout import CLIENT_CONFIG_NAME, init_cluster
+    from stickystats.cluster.layout import init_cluster
+    from stickystats.cluster.network import CLIENT_CONFIG_NAME
     from stickystats.privacy.amounts import parse_cost
 
     init_cluster(

@@ -11,16 +11,16 @@ from pathlib import Path
 from stickystats.cli.output import print_release
 from stickystats.client.client import CONFIG_VARIABLE, Client
 from stickystats.client.statistics import Count, Edges, Histogram, Mean, Statistic
-from stickystats.cluster.layout import CLIENT_CONFIG_NAME, get_site_names, init_cluster
+from stickystats.cluster.layout import get_site_names, init_cluster
+from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.cluster.processes import (
     ClusterError,
-    get_cluster_status,
     remove_witnesses,
     signal_node,
     start_cluster,
     stop_cluster,
 )
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.status import get_cluster_status, list_nodes
 from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes, write_site
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import COORDINATOR_GROUP

@@ -24,7 +24,7 @@ def restore_ledger(
     """After a rollback or loss of the whole site: show what its ledger lacks, and restore it."""
     from stickystats.site.reconciliation import compare_ledgers
     from stickystats.site.restore import RestorePlan
-    from stickystats.site.steward import StewardClient
+    from stickystats.site.steward_client import StewardClient
 
     with (
         StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
@@ -80,7 +80,7 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
     from stickystats.privacy.amounts import format_amount
     from stickystats.site.reconciliation import Source, compare_ledgers
     from stickystats.site.restore import repair_coordinator
-    from stickystats.site.steward import StewardClient
+    from stickystats.site.steward_client import StewardClient
 
     if repairs:
         with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:

@@ -21,6 +21,7 @@ from stickystats.cli.output import print_json, print_table
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.query.schema import load_schema
 from stickystats.site import steward
+from stickystats.site.steward_client import DEFAULT_TIMEOUT_S
 from stickystats.store.options import LoadOptions
 
 if TYPE_CHECKING:
@@ -51,7 +52,7 @@ def publish_snapshot(
         bool,
         typer.Option("--retire-previous", help="Retire and erase every other snapshot, for good."),
     ] = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Validate the rows, store them on the replicas, and make them the current snapshot."""
     with show_progress() as progress:
@@ -97,7 +98,7 @@ def validate_sources(
         Path | None,
         typer.Option("--schema", metavar="FILE", help="Use this schema; needs no running site."),
     ] = None,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Run every check of `site publish`, and store nothing."""
     from stickystats.store import ingest
@@ -127,7 +128,7 @@ def retire_snapshot(
     site_directory: SiteDirectory,
     dataset: DatasetOption,
     snapshot: SnapshotOption,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Refuse new releases on an old snapshot and erase its rows. Saved releases stay readable."""
     with tolerate_coordinator_timeout():
@@ -142,7 +143,7 @@ def list_snapshots(
     site_directory: SiteDirectory,
     dataset: DatasetOption,
     as_json: JsonOption = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """List the snapshots, and show whether the sources of the current one have drifted."""
     status = steward.get_dataset_status(site_directory, dataset, timeout_s)
@@ -168,7 +169,7 @@ def show_budget(
         typer.Option("--set", metavar="UNIT=AMOUNT", help="The new total, such as epsilon=20."),
     ] = None,
     as_json: JsonOption = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show the budget from the site's own ledger, or change its total."""
     if total is not None:
@@ -188,7 +189,7 @@ def show_budget(
 def show_ledger(
     site_directory: SiteDirectory,
     as_json: JsonLinesOption = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """List every draw with its cost and state."""
     entries = steward.read_ledger(site_directory, timeout_s)

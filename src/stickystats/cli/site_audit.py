@@ -13,7 +13,7 @@ from stickystats.cli.options import CsvOption, JsonLinesOption, SiteDirectory, T
 from stickystats.cli.output import print_json, print_table
 from stickystats.client.tables import escape_formula, format_value, shorten_text
 from stickystats.site.methods import GetDataset
-from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.site.steward_client import DEFAULT_TIMEOUT_S, StewardClient
 
 if TYPE_CHECKING:
     from stickystats.site.audit_report import AuditRecord

@@ -10,7 +10,7 @@ from stickystats.cli.output import print_json, print_table
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.site.commands import UpdatePolicy
 from stickystats.site.methods import DatasetStatus, GetDataset
-from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.site.steward_client import DEFAULT_TIMEOUT_S, StewardClient
 
 app = typer.Typer()
 

@@ -24,6 +24,7 @@ from stickystats.protocol.roster import Roster, get_key_fingerprint, get_roster_
 from stickystats.query.schema import decode_schema, encode_schema
 from stickystats.site import steward
 from stickystats.site.offers import Approval
+from stickystats.site.steward_client import DEFAULT_TIMEOUT_S, StewardClient
 
 app = typer.Typer()
 
@@ -74,10 +75,10 @@ def show_fingerprint(site_directory: SiteDirectory) -> None:
 def list_offers(
     site_directory: SiteDirectory,
     as_json: JsonOption = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show the datasets, rosters and schema versions that await this site's approval."""
-    with steward.StewardClient(site_directory, timeout_s) as client:
+    with StewardClient(site_directory, timeout_s) as client:
         approvals = client.list_approvals()
     offers = []
     for approval in approvals:
@@ -104,7 +105,7 @@ def approve_offer(
         str | None,
         typer.Option(metavar="UNIT=AMOUNT", help="This site's budget for a new dataset."),
     ] = None,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Approve exactly the offer that has this digest."""
     total = None if budget is None else parse_cost(budget)
@@ -122,7 +123,7 @@ def show_rosters(
     site_directory: SiteDirectory,
     dataset: DatasetOption,
     as_json: JsonOption = False,
-    timeout_s: TimeoutOption = steward.DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show the roster that this site serves, with the id that `verify --roster-id` takes."""
     pinned = steward.get_dataset_status(site_directory, dataset, timeout_s).rosters

@@ -21,8 +21,6 @@ from stickystats.query.schema import Schema, load_schema
 from stickystats.runtime.config import COORDINATOR_GROUP, GROUP_CONFIG_NAME
 from stickystats.site.offers import Approval
 
-__all__ = ["CLIENT_CONFIG_NAME", "get_site_names", "init_cluster"]
-
 
 def get_site_names(site_count: int) -> list[str]:
     return [f"site-{index:02d}" for index in range(1, site_count + 1)]

@@ -18,12 +18,9 @@ from stickystats.cluster.status import (
     Node,
     NodeStatus,
     StatusClient,
-    get_cluster_status,
     is_paused,
     list_nodes,
 )
-
-__all__ = ["NodeStatus", "get_cluster_status", "remove_witnesses", "start_cluster", "stop_cluster"]
 
 START_TIMEOUT_S = 120.0
 START_TIMEOUT_PER_NODE_S = 1.0

@@ -23,12 +23,10 @@ from stickystats.query.limits import (
     MAX_CANONICALIZATION_STEPS,
     MAX_CASES,
     MAX_CELLS,
-    MAX_CODE_PATTERNS,
     MAX_EXPECTED_COUNT,
     MAX_PURPOSE_LENGTH,
     MAX_REQUEST_DEFINITION_BYTES,
     MAX_STATISTICS,
-    MAX_WHERE_BYTES,
 )
 from stickystats.query.margins import resolve_cost
 from stickystats.query.parser import parse_where
@@ -49,19 +47,6 @@ from stickystats.query.statistic import (
     encode_statistic,
 )
 from stickystats.query.units import BOOLEAN_VALUES, convert_to_units, format_units
-
-__all__ = [
-    "MAX_BODY_BYTES",
-    "MAX_CELLS",
-    "MAX_CODE_PATTERNS",
-    "MAX_STATISTICS",
-    "MAX_WHERE_BYTES",
-    "Pooling",
-    "ReleaseRequest",
-    "canonicalize_request",
-    "decode_request",
-    "read_expected_count",
-]
 
 _KINDS = get_args(Kind)
 _COUNT_FIELDS = ("kind", "where", "by", "epsilon", "rho", "margin")

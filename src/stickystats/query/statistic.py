@@ -17,11 +17,8 @@ from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
 from stickystats.query.predicate import (
-    FALSE,
     TRUE,
-    And,
     CategorySet,
-    Constant,
     HasCode,
     Or,
     Predicate,
@@ -45,31 +42,6 @@ from stickystats.query.units import (
     format_units,
     parse_units,
 )
-
-__all__ = [
-    "COST_DECIMAL_PLACES",
-    "FALSE",
-    "TRUE",
-    "And",
-    "Axis",
-    "CasesAxis",
-    "CategorySet",
-    "Constant",
-    "EdgesAxis",
-    "HasCode",
-    "Kind",
-    "Measure",
-    "Or",
-    "Predicate",
-    "RangeSet",
-    "Statistic",
-    "ValuesAxis",
-    "check_invariants",
-    "check_statistic",
-    "decode_statistic",
-    "encode_statistic",
-    "get_columns",
-]
 
 Kind = Literal["count", "histogram", "mean", "variance"]
 

@@ -71,9 +71,6 @@ class Administration:
                 kind, detail = "approve_schema", self._approve_schemas(dataset, command.schemas)
             case commands.SetBudget():
                 kind, detail = "set_budget", self._set_budget(dataset, command)
-            case commands.SetPolicy():
-                dataset.policy = command.policy
-                kind, detail = "set_policy", describe_policy(dataset.policy)
             case commands.UpdatePolicy():
                 dataset.policy = update_policy(dataset, command)
                 kind, detail = "set_policy", describe_policy(dataset.policy)

@@ -16,7 +16,7 @@ from stickystats.runtime.rpc import RpcError
 from stickystats.site.audit import HASH_SIZE_BYTES, decode_audit_event, get_chain_hash
 from stickystats.site.audit_report import get_charge, iterate_events
 from stickystats.site.audit_server import AuditHead, GetAuditHead, StoredEvent
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 
 
 class InvalidChain(ValueError):

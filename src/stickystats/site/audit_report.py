@@ -13,7 +13,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.statistic import decode_statistic
 from stickystats.site.audit import AuditEvent, decode_audit_event
 from stickystats.site.audit_server import GetAuditHead, ReadAudit, ReadReleasedValues, StoredEvent
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 
 # The kind of a request's record, by the event that ended it or, for "prepare", is its latest.
 REQUEST_KINDS = {"commit": "release", "refuse": "refusal", "abort": "abort", "prepare": "pending"}

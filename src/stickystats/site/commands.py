@@ -4,7 +4,7 @@ import msgspec
 import zstandard
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, Message, Policy, Position, Refusal, encode
+from stickystats.protocol.messages import DatasetView, Message, Position, Refusal, encode
 from stickystats.protocol.roster import Roster
 from stickystats.store.source_files import SourceFile
 
@@ -35,10 +35,6 @@ class ApproveSchemas(DatasetCommand, frozen=True, tag=3):
 class SetBudget(DatasetCommand, frozen=True, tag=4):
     unit: Unit
     total: str
-
-
-class SetPolicy(DatasetCommand, frozen=True, tag=5):
-    policy: Policy
 
 
 class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
@@ -96,7 +92,6 @@ StewardCommand = (
     | PinRoster
     | ApproveSchemas
     | SetBudget
-    | SetPolicy
     | UpdatePolicy
     | PublishSnapshot
     | RetireSnapshot

@@ -11,7 +11,7 @@ from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
 from stickystats.site.commands import RestoreCharges, RestoredCharge
 from stickystats.site.history_server import GetLocalState, LocalState, ReadHistory
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 
 # Where a draw is charged: "open" is an attempt that the coordinator may have committed.
 Source = Literal["coordinator", "open", "site"]

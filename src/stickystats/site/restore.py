@@ -13,7 +13,7 @@ from stickystats.site.audit_report import iterate_events
 from stickystats.site.audit_server import GetAuditHead
 from stickystats.site.history_server import GetLocalState, ReadHistory
 from stickystats.site.reconciliation import Comparison, Source
-from stickystats.site.steward import StewardClient
+from stickystats.site.steward_client import StewardClient
 
 # A command's definitions become one audit event, and in a repair one report, as a request's do.
 CHARGES_PER_COMMAND = 50

@@ -13,7 +13,6 @@ from stickystats.store.manifest import Manifest, write_manifest
 from stickystats.store.options import (
     LoadError,
     LoadOptions,
-    Progress,
     ProgressCallback,
     ignore_progress,
 )
@@ -21,16 +20,6 @@ from stickystats.store.readers import open_sources
 from stickystats.store.source_files import SourceFile, SourceMonitor
 from stickystats.store.table import NormalizedTable, build_table
 from stickystats.store.writer import write_store
-
-__all__ = [
-    "LoadError",
-    "LoadOptions",
-    "LoadReport",
-    "Progress",
-    "build_store",
-    "load_snapshot",
-    "validate_sources",
-]
 
 
 class LoadReport(msgspec.Struct, frozen=True):
@@ -83,17 +72,6 @@ def load_snapshot(
         manifest = write_manifest(store_directory, schema, table.row_count, report.fingerprint)
         store_directory.rename(output_directory)
     return manifest, report
-
-
-def build_store(
-    schema: Schema,
-    sources: Sequence[Path],
-    output_directory: Path,
-    options: LoadOptions | None = None,
-    on_progress: ProgressCallback | None = None,
-) -> Manifest:
-    """`load_snapshot` for callers that do not need the report."""
-    return load_snapshot(schema, sources, output_directory, options, on_progress)[0]
 
 
 @contextlib.contextmanager

@@ -127,10 +127,3 @@ class StoreMonitor:
             except OSError as error:
                 raise DamagedStore(f"cannot read {monitor.path}: {error.strerror}") from error
         return sum(monitor.version for monitor in self._monitors)
-
-
-def verify_store(directory: Path) -> Manifest:
-    """Hash every file of the store and return its manifest. Raises DamagedStore."""
-    manifest = read_manifest(directory)
-    StoreMonitor(directory, manifest).verify_files()
-    return manifest
