@@ -9,9 +9,10 @@ from unittest.mock import MagicMock
 import pytest
 import typer
 
-from stickystats.cli import ledgers
+from stickystats.cli import ledgers, requests
 from stickystats.cli.client_options import EXIT_REFUSED, open_client
 from stickystats.cli.output import print_json, print_release
+from stickystats.client.client import print_progress
 from stickystats.client.errors import SitePolicy
 from stickystats.client.release import Release
 from tests.support.network import run_command
@@ -62,3 +63,16 @@ def test_restore_plan_has_one_line_per_change(tmp_path, monkeypatch, capsys):
     output = capsys.readouterr().out
     assert_escaped(output)
     assert "\nforged line" not in output
+
+
+def test_progress_line_is_escaped(capsys):
+    print_progress(SimpleNamespace(id="0" * 64, waiting_for=[TEXT]))
+    assert_escaped(capsys.readouterr().err)
+
+
+def test_dataset_list_is_escaped(monkeypatch, capsys):
+    dataset = SimpleNamespace(name=TEXT, snapshot=TEXT, schema={"columns": [TEXT]}, sites=[])
+    client = SimpleNamespace(list_datasets=lambda: [dataset])
+    monkeypatch.setattr(requests, "open_client", lambda config: nullcontext(client))
+    requests.list_datasets()
+    assert_escaped(capsys.readouterr().out)

@@ -40,7 +40,8 @@ def restore_ledger(
         unbound_datasets = plan.apply(client)
     print(f"Restored {client.site_name}.")
     for dataset in unbound_datasets:
-        print(f"The rows of {dataset} were lost: publish its current snapshot again, or a new one.")
+        name = format_value(dataset)
+        print(f"The rows of {name} were lost: publish its current snapshot again, or a new one.")
     print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")
 
 

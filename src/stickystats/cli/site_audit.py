@@ -156,5 +156,5 @@ def _verify_chain(client: StewardClient, heads: list[str]) -> None:
         print_warning("the coordinator has reported no position, so none was compared")
     print(f"The chain is intact on {', '.join(result.verified_replicas)}.")
     for dataset, charged in result.head.charged.items():
-        print(f"Its charges to {dataset} equal the ledger's: {charged}.")
+        print(format_value(f"Its charges to {dataset} equal the ledger's: {charged}."))
     print(f"Head: {result.head.sequence}:{result.head.chain_hash.hex()}")
