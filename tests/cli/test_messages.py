@@ -9,9 +9,10 @@ from unittest.mock import MagicMock
 import pytest
 import typer
 
-from stickystats.cli import ledgers
+from stickystats.cli import ledgers, requests
 from stickystats.cli.client_options import EXIT_REFUSED, open_client
 from stickystats.cli.output import print_json, print_release
+from stickystats.client.client import print_progress
 from stickystats.client.errors import SitePolicy
 from stickystats.client.release import Release
 from tests.support.network import run_command
@@ -55,10 +56,23 @@ def test_identifiers_of_a_saved_document_are_escaped(capsys):
 
 def test_restore_plan_has_one_line_per_change(tmp_path, monkeypatch, capsys):
     plan = SimpleNamespace(changes=[f"{TEXT}\nforged line"], apply=lambda client: [])
-    monkeypatch.setattr("stickystats.site.steward.StewardClient", MagicMock())
+    monkeypatch.setattr("stickystats.site.steward_client.StewardClient", MagicMock())
     monkeypatch.setattr("stickystats.site.reconciliation.compare_ledgers", nullcontext)
     monkeypatch.setattr("stickystats.site.restore.RestorePlan", lambda comparison: plan)
     ledgers.restore_ledger(tmp_path, is_confirmed=True)
     output = capsys.readouterr().out
     assert_escaped(output)
     assert "\nforged line" not in output
+
+
+def test_progress_line_is_escaped(capsys):
+    print_progress(SimpleNamespace(id="0" * 64, waiting_for=[TEXT]))
+    assert_escaped(capsys.readouterr().err)
+
+
+def test_dataset_list_is_escaped(monkeypatch, capsys):
+    dataset = SimpleNamespace(name=TEXT, snapshot=TEXT, schema={"columns": [TEXT]}, sites=[])
+    client = SimpleNamespace(list_datasets=lambda: [dataset])
+    monkeypatch.setattr(requests, "open_client", lambda config: nullcontext(client))
+    requests.list_datasets()
+    assert_escaped(capsys.readouterr().out)

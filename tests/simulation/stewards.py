@@ -13,6 +13,7 @@ from tests.simulation.fixtures import DATASET, create_join_commands, create_publ
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
+from tests.support.policies import create_policy_command
 
 POLL_INTERVAL_MS = 50
 
@@ -160,7 +161,7 @@ class Steward:
         yield from self.set_policy(self._random.choice(policies))
 
     def set_policy(self, policy):
-        command = commands.SetPolicy(self._dataset, policy)
+        command = create_policy_command(self._dataset, policy, previously_forbidden=["smoker"])
         return (yield from self.submit_command(command, (self._model.policy, policy)))
 
     def remove_refusal_causes(self):
@@ -200,6 +201,7 @@ class Steward:
             yield 2 * POLL_INTERVAL_MS
             if self._get_missing_position():
                 require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
+                self._model.is_rollback_detected = True
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
                 continue

@@ -24,7 +24,7 @@ def restore_ledger(
     """After a rollback or loss of the whole site: show what its ledger lacks, and restore it."""
     from stickystats.site.reconciliation import compare_ledgers
     from stickystats.site.restore import RestorePlan
-    from stickystats.site.steward import StewardClient
+    from stickystats.site.steward_client import StewardClient
 
     with (
         StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
@@ -40,7 +40,8 @@ def restore_ledger(
         unbound_datasets = plan.apply(client)
     print(f"Restored {client.site_name}.")
     for dataset in unbound_datasets:
-        print(f"The rows of {dataset} were lost: publish its current snapshot again, or a new one.")
+        name = format_value(dataset)
+        print(f"The rows of {name} were lost: publish its current snapshot again, or a new one.")
     print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")
 
 
@@ -80,7 +81,7 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
     from stickystats.privacy.amounts import format_amount
     from stickystats.site.reconciliation import Source, compare_ledgers
     from stickystats.site.restore import repair_coordinator
-    from stickystats.site.steward import StewardClient
+    from stickystats.site.steward_client import StewardClient
 
     if repairs:
         with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:

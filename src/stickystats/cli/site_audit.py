@@ -13,7 +13,7 @@ from stickystats.cli.options import CsvOption, JsonLinesOption, SiteDirectory, T
 from stickystats.cli.output import print_json, print_table
 from stickystats.client.tables import escape_formula, format_value, shorten_text
 from stickystats.site.methods import GetDataset
-from stickystats.site.steward import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.site.steward_client import DEFAULT_TIMEOUT_S, StewardClient
 
 if TYPE_CHECKING:
     from stickystats.site.audit_report import AuditRecord
@@ -156,5 +156,5 @@ def _verify_chain(client: StewardClient, heads: list[str]) -> None:
         print_warning("the coordinator has reported no position, so none was compared")
     print(f"The chain is intact on {', '.join(result.verified_replicas)}.")
     for dataset, charged in result.head.charged.items():
-        print(f"Its charges to {dataset} equal the ledger's: {charged}.")
+        print(format_value(f"Its charges to {dataset} equal the ledger's: {charged}."))
     print(f"Head: {result.head.sequence}:{result.head.chain_hash.hex()}")

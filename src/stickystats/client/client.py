@@ -41,6 +41,7 @@ from stickystats.client.statistics import (
     Variance,
     encode_request,
 )
+from stickystats.client.tables import format_value
 
 CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
 # Long-polls stay short, because their length bounds the time to detect a paused coordinator.
@@ -63,7 +64,7 @@ class _Config(msgspec.Struct):
 def print_progress(pending: Pending) -> None:
     """The default progress callback: one line on standard error."""
     sites = ", ".join(pending.waiting_for) or "the coordinator"
-    print(f"release {pending.id[:12]} is waiting for {sites}", file=sys.stderr)
+    print(format_value(f"release {pending.id[:12]} is waiting for {sites}"), file=sys.stderr)
 
 
 class Client:
@@ -237,6 +238,10 @@ class Client:
     def set_quota(self, name: str, quota: Mapping[str, Number]) -> Analyst:
         """Replace all quotas of `name`. A dataset that is not in `quota` has no limit."""
         return self._call("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
+
+    def update_quota(self, name: str, changes: Mapping[str, Number | None]) -> Analyst:
+        """Atomically change the quotas of the datasets in `changes`. `None` removes a limit."""
+        return self._call("PATCH", _build_path("analysts", name, "quota"), Analyst, dict(changes))
 
     def replace_token(self, name: str) -> Credentials:
         """Issue a new token to `name`, which revokes the previous one."""

@@ -41,6 +41,13 @@ class SetQuota(Message, frozen=True, tag=3):
     quota: dict[str, str]
 
 
+class UpdateQuota(Message, frozen=True, tag=9):
+    """Change the quotas of the datasets in `changes` only. `None` removes a limit."""
+
+    name: str
+    changes: dict[str, str | None]
+
+
 class SetToken(Message, frozen=True, tag=4):
     """Replace an analyst's token, or revoke it with `None`."""
 
@@ -124,6 +131,7 @@ Command = (
     Admit
     | CreateAnalyst
     | SetQuota
+    | UpdateQuota
     | SetToken
     | RegisterSite
     | CreateDataset
@@ -165,6 +173,7 @@ class CloseAttempt(Message, frozen=True):
 class Publish(CloseAttempt, frozen=True, tag=4):
     document: bytes  # In its stored form, without the parts that precede it.
     part_keys: tuple[bytes, ...] = ()
+    are_predecessors_sealed: bool = False  # As in some site's `Vote`.
 
 
 class SaveDocumentPart(Message, frozen=True, tag=6):
@@ -181,6 +190,7 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
 
     refusal: Refusal
     charged_sites: tuple[str, ...]
+    are_predecessors_sealed: bool = False  # As in some site's `Vote`.
 
 
 class SettleAttempts(Message, frozen=True, tag=20):
@@ -209,5 +219,4 @@ AnyEntry = (
 )
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
-# A genesis file is `messages.encode` of a list of commands.
 decode_genesis = msgspec.msgpack.Decoder(tuple[Command, ...]).decode
