@@ -75,3 +75,35 @@ failing back to back while reservations fell, which fits a backlog whose snapsho
 after the faults. A seed fixes the traffic and the order of faults, not their timing.
 
 `pytest tests/faults` took 50 s on 4 of 32 busy cores, and 155 s pinned to 2 cores.
+
+## The second check
+
+The promises were listed again from the README and `docs/`. The first checker lacked these:
+
+| Promise | Now |
+|---|---|
+| A roster change fails no request, a release never gains a site, only a drop redirects, and a dropped site's last charges reach the coordinator | `roster` action; `roster_order`; every site returns before the final comparison |
+| A site's policy binds from the moment that it is confirmed | `policy` action; `policies_are_enforced`, and a cause for each `site_policy` |
+| `--retire-previous` retires at once | `withdraw` action |
+| A backup and `site restore` bring back every charge | `restore_backup` fault |
+| A replaced token stops working at every replica, although a first-time `POST` has no read barrier and repeats are cached | `revoked_tokens_are_refused` |
+| `reconcile` and `audit --verify` pass | Run on every site at the end |
+| A large document, logged in parts, reads back identically | Means of 20,000 cells |
+
+Drift and restores need the replicas' files. A remote shell would tie the recorder to one kind of
+network, so it invites two sites on its own machine instead. Still outside the record: schema changes,
+a second dataset and quorum overrides (simulator and `tests/recovery`), period caps, certificates, and
+that erasure deletes the files.
+
+### Review of changed fault tests
+
+| Change | As strict? |
+|---|---|
+| `test_restore.py` expects a refund for an open attempt | Stricter: another site voted no, so nothing was committed. The simulator checks that opened values are paid for. |
+| The audit exempted a site that was rolled back and dropped | No. Replaced by a check of each settlement, and the system is fixed: see [simulator.md](simulator.md). |
+| Refusal causes and charges, and snapshot order, are not checked between a coordinator's rollback and its repair; nor, after it, that a commit excludes an abort | Yes for every earlier scenario: it applies only to the new fault, about one seed in twelve. P1, P3, site budgets and the final audit still run there. |
+| A dropped site may answer an abort of an attempt that it committed and forgot | Needed by the settlement, whose outcome is now checked. |
+| The exemptions for added sites were removed | Stricter |
+| A probe needs no earlier no vote; a receipt is no answer; a document is joined from its parts | Yes. Neither message changes state. |
+| `vote_not_inherited` may be reported as P2 too; the CPU cap reads the whole process tree | Yes |
+| Timeouts, limits, seeds and workloads | None was relaxed. Workloads only grew. |
