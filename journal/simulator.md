@@ -92,6 +92,9 @@ total that was set while the ledger lacked them (`dropped_doubts`, 2 of 700 in a
 - The steward waited for the event number of whichever replica led. A deposed leader confirmed an
   older number, and two seeds reported a stale snapshot (14544, 15209).
 - The steward of a dropped site waited for an acknowledgement for ever.
+- The check of a settlement took "not charged" for a refund. After a coordinator rollback, a site that
+  has forgotten a closed attempt gives that answer and keeps the charge (seed 706). The audit now reads
+  the site's draws; a planted refund of opened values fails 13 of 300 `dropped_doubts` seeds.
 - After a rollback, a site can forget its no, and another site's "aborted" is then the only refusal.
   The check blamed that other site.
 

@@ -103,8 +103,11 @@ class DatasetRun:
             for key, draw in machine.ledger.scan_draws()
             if (draw.state, draw.dataset) == ("charged", self.name)
         }
-        is_paid = site.is_rolled_back or self._get_draw_ids(site.sent_draws) <= charged_ids
-        require(is_paid, f"P4: values left {name} without a charge")
+        payable_draws = site.opened_draws if site.is_rolled_back else site.sent_draws
+        require(
+            self._get_draw_ids(payable_draws) <= charged_ids,
+            f"P4: values left {name} without a charge",
+        )
         difference = charged_ids ^ self._get_draw_ids(site.recorded_draws)
         require(not difference, f"P8: {name} and the log disagree on {len(difference)} charges")
         expected = site.get_cost(site.recorded_draws)

@@ -65,6 +65,7 @@ class SiteModel:
         self.recorded_draws = set()  # The coordinator's log charged them.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
+        self.opened_draws = set()  # Of settled attempts that every site had committed.
         # After a rollback any earlier setting may return, and any vote may be forgotten.
         self.is_rolled_back = False
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
@@ -355,8 +356,9 @@ class Model:
         attempt = self.attempts.get(number)
         commit_count = list(attempt.outcomes.values()).count(True) if attempt else 0
         is_unaware = self.sites[site].is_rolled_back and not self.sites[site].is_rollback_detected
-        is_paid = is_charged or commit_count < len(roster.site_names) or is_unaware
-        require(is_paid, f"P4: {site} was refunded for attempt {number}, whose values opened")
+        if commit_count == len(roster.site_names) and not is_unaware:
+            # The audit checks these: a site that has forgotten a closed attempt reports no charge.
+            self.sites[site].opened_draws |= draws
         if not is_charged or (attempt and attempt.is_unanimous()):
             return
         chain = {number}.union(

@@ -24,6 +24,7 @@ from stickystats.site.administration import Administration
 from stickystats.site.audit import AuditTrail
 from stickystats.site.ledger import Ledger
 from stickystats.site.participant import Participant
+from stickystats.site.state import Dataset as SiteDataset
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
 
@@ -122,6 +123,9 @@ PLANTED_BUGS = {
     ),
     "dropped_site_in_doubt_charged": PlantedBug(
         "dropped_doubts", "P4", admission, "record_sealed_attempts", lambda *arguments: None
+    ),
+    "dropped_site_in_doubt_refunded": PlantedBug(
+        "dropped_doubts", "P4", SiteDataset, "are_attempts_sealed", lambda *arguments: True
     ),
     "attempt_in_doubt_charged": PlantedBug(
         "doubts", "P4", Driver, "_resolve_doubt", charge_every_attempt_in_doubt

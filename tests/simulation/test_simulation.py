@@ -13,7 +13,7 @@ from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
 from tests.simulation.simulation import Simulation
 
-# The rarest planted bug shows in about one seed of thirteen, so a change of timing cannot hide it.
+# The rarest planted bug shows in about one seed of 23, so a change of timing rarely hides it.
 MAX_SEARCHED_SEEDS = 150
 EXPECTED_COVERAGE = {
     *(f"fault: {name}" for name in FAULT_NAMES),
