@@ -1,0 +1,110 @@
+"""Archives a small stopped cluster, with the answers that every later version must give on it.
+
+    python -m tests.compatibility.stored_cluster tests/compatibility/VERSION.tar.xz
+
+Add one archive per release, and never regenerate an old one. Its keys and token protect nothing.
+"""
+
+import json
+import re
+import shutil
+import sys
+import tarfile
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
+
+from stickystats.cluster.ports import allocate_ports
+from stickystats.site import steward
+from tests.support.network import Network, run_command, start_network, wait_until
+
+SITE_COUNT = 2
+ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:\d+")
+CHECKPOINTED_STATISTICS = [
+    {"kind": "count", "where": "age >= 65 AND has_code(diagnoses, 'E11*')", "rho": "0.01"},
+    {"kind": "mean", "column": "bmi", "by": [{"column": "sex"}], "epsilon": "0.1"},
+]
+LOGGED_STATISTICS = [
+    {"kind": "histogram", "by": [{"cases": ["smoker", "hba1c > 6.5"]}], "rho": "0.02"},
+    {"kind": "variance", "column": "age", "rho": "0.02"},
+]
+UNASKED_STATISTICS = [
+    {
+        "kind": "histogram",
+        "where": "last_visit >= '2022-01-01' AND NOT has_code(medications, 'A10*')",
+        "by": [{"column": "race"}, {"column": "age", "edges": [0, 18, 65, 121]}],
+        "rho": "0.05",
+    },
+    CHECKPOINTED_STATISTICS[0],
+]
+
+
+def read_ledgers(network):
+    return {
+        site: {
+            "budget": network.get_budget(site),
+            "draws": run_command("site", "ledger", network.directory / site, "--json").stdout,
+        }
+        for site in network.sites
+    }
+
+
+def request_document(network, statistics, **options):
+    response = network.request_release(statistics, **options)
+    assert response.status == 200, response.body
+    return response.body.decode()
+
+
+@contextmanager
+def start_stored_cluster(archive_path, directory):
+    """Yield the archive's running network, on free ports, and its expected answers."""
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory, filter="tar")
+    texts = {path: path.read_text() for path in directory.rglob("*.toml")}
+    addresses = sorted(set(ADDRESS_PATTERN.findall("".join(texts.values()))))
+    ports = dict(zip(addresses, allocate_ports(len(addresses)), strict=True))
+    for path, text in texts.items():
+        path.write_text(ADDRESS_PATTERN.sub(lambda match: f"127.0.0.1:{ports[match[0]]}", text))
+    network = Network(directory / "cluster", SITE_COUNT, "patients")
+    # The archive outlives its certificates.
+    for group in ("coordinator", *network.sites):
+        run_command("certificates", "renew", network.directory / group)
+    try:
+        network.start_all()
+        yield network, json.loads((directory / "expected.json").read_text())
+    finally:
+        network.close()
+
+
+def has_checkpoints(network):
+    databases = [network.get_data_directory(name).glob("records.sqlite*") for name in network.nodes]
+    return all(any(b"patients" in path.read_bytes() for path in paths) for paths in databases)
+
+
+def create_archive(archive_path, directory):
+    with start_network(directory, SITE_COUNT) as network:
+        network.publish_all("first", row_count=500)
+        body = {"name": "ada", "quota": {"patients": "0.5"}}
+        token = network.call_api("POST", "/v1/analysts", body).json()["token"]
+        options = {"token": token, "headers": {"Idempotency-Key": "first"}}
+        documents = [request_document(network, CHECKPOINTED_STATISTICS, **options)]
+        wait_until(lambda: has_checkpoints(network))
+        network.publish("site-01", "second", row_count=600, seed=2)
+        steward.retire_snapshot(network.directory / "site-01", network.dataset, "first")
+        documents.append(request_document(network, LOGGED_STATISTICS, token=token))
+        expected = {"token": token, "documents": documents, "ledgers": read_ledgers(network)}
+        # Killed, not stopped: the latest entries are then only in the logs.
+        network.kill_node(*network.nodes)
+        ignored = shutil.ignore_patterns("node.log*", "node.lock")
+        copy = shutil.copytree(network.directory, directory / "copy", ignore=ignored)
+        network.start_all()
+        expected["unasked_document"] = request_document(network, UNASKED_STATISTICS)
+    (directory / "expected.json").write_text(json.dumps(expected))
+    with tarfile.open(archive_path, "w:xz") as archive:
+        archive.add(copy, "cluster")
+        archive.add(directory / "expected.json", "expected.json")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        create_archive(Path(sys.argv[1]), Path(temporary_directory))

@@ -1,0 +1,32 @@
+"""A cluster directory of each released version opens whole, with byte-identical reads."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.compatibility import stored_cluster
+from tests.compatibility.stored_cluster import read_ledgers, request_document
+from tests.support.network import run_command
+
+
+@pytest.mark.parametrize("version", ["0.1.0"])
+def test_stored_cluster_gives_the_same_answers(version, tmp_path):
+    archive_path = Path(__file__).with_name(f"{version}.tar.xz")
+    with stored_cluster.start_stored_cluster(archive_path, tmp_path) as (network, expected):
+        assert not list(network.directory.rglob("damaged"))
+        for document in expected["documents"]:
+            for node in network.urls:
+                response = network.get_release(json.loads(document)["id"], node=node)
+                assert response.body.decode() == document
+        # The key still resolves to the snapshot from before the rotation.
+        options = {"token": expected["token"], "headers": {"Idempotency-Key": "first"}}
+        repeated = request_document(network, stored_cluster.CHECKPOINTED_STATISTICS, **options)
+        assert repeated == expected["documents"][0]
+        assert read_ledgers(network) == expected["ledgers"]
+
+        first_time = request_document(network, stored_cluster.UNASKED_STATISTICS)
+        assert first_time == expected["unasked_document"]
+        run_command("cluster", "reconcile", network.directory)
+        for site in network.sites:
+            run_command("site", "audit", network.directory / site, "--verify")
