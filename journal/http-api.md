@@ -75,3 +75,14 @@ The first version wrote each document whole, so every slow reader could hold a p
 readers of a document over 128 KiB share one copy, written in chunks, and the number of such
 documents in flight is bounded. 100 connections that requested a 1.5 MB document and read nothing
 added 3 MB. The first version was not measured.
+
+## Figures of the first version
+
+`python -m benchmarks.api`, with 4 sites and 3 coordinators on a 32-core machine that other work
+kept about half busy:
+
+| Measure | Result |
+|---|---|
+| Repeats that one replica serves, at saturation | 5,400 to 6,100 a second, 155 to 175 µs of CPU each |
+| 3,000 long-polls on one replica | 0.8% of a core, 37 MB; all answered 0.23 s after the site returned |
+| A repeat through the client: pinned; unpinned (one log write for its key) | 2.2 ms; 8.2 ms |

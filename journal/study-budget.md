@@ -66,8 +66,22 @@ Considered on paper and not built:
 
 ## Interface timings
 
-The table is in `docs/client.md`. The machine was shared, so the comparisons below are in CPU time,
-with old and new alternating.
+Before the speed work, `python -m benchmarks.interfaces`, with 40 single-replica sites of 2,000 rows, on one shared 32-core
+AMD EPYC machine at a load average of 11 to 18. Medians of 3, in milliseconds.
+
+| | One count (9 kB) | 20,000 counts (3.7 MB) | 20,000 means (18 MB) |
+|---|---|---|---|
+| First-time: HTTP; client; command | 44; 40; 420 | 147; 155; 474 | 386; 436; 793 |
+| Repeat: HTTP; client; command | 2.6; 2.7; 338 | 12; 24; 419 | 45; 96; 469 |
+| Repeat, command: `--json`; `--csv`; `--sites` | 302; 301; 273 | 318; 664; 760 | 405; 846; 1,240 |
+| `to_pandas()`; with `per_site=True` | 1.5; 1.4 | 46; 814 | 94; 1,510 |
+| `verify()`; the `verify` command | 6.9; 395 | 131; 534 | 448; 1,056 |
+| `get_totals()` | 0.4 | 81 | 224 |
+| Notebook view | 0.3 | 31 | 66 |
+| Plot of the counts, to PNG | 60 | 394 | 520 |
+
+A command spends about 260 ms starting Python and Typer. The machine was shared, so the
+comparisons below are in CPU time, with old and new alternating.
 
 | Change | Before | After |
 |---|---|---|
