@@ -57,3 +57,15 @@ document (13 MB at 40 sites) would pass at about 200 sites, halting the log. It 
 
 A pid file cannot tell a replica from a zombie or a reused pid. A replica instead holds a POSIX lock,
 and `F_GETLK` gives the holder's pid. The same lock excludes a second process.
+
+## Figures of the first version
+
+Measured on a shared 32-core AMD EPYC virtual machine with OpenSSL 3.0.
+
+| Quantity | Value | Command |
+|---|---|---|
+| Start of 123 replicas, on 4 cores | 24 s | `cluster up` |
+| Idle site replica with no snapshot | 54 MB resident, 0.4 to 0.7% of a core | `cluster up`, 40 sites |
+| Idle coordinator replica | 74 MB resident, 2 to 3% of a core | `cluster up`, 40 sites |
+| Coordinator, per site connection | 64 KiB, and 5 ms of CPU to accept | `python benchmarks/transport.py` |
+| Coordinator CPU per message and its reply | 47 µs alone, 9 µs in batches of 10 | `python benchmarks/transport.py` |
