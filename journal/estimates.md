@@ -40,7 +40,7 @@ the event loop reads 128 entries at a time, a worker describes and filters them,
 nothing takes 100 to 145 ms, of which 12 to 18 ms are on the event loop, in 16 slices.
 
 The limit: a term that occurs nowhere in a million releases takes about 490 calls, or a minute. An
-index is the next step if such searches matter.
+index was added later: see [history.md](history.md#tools).
 
 Long descriptions were first cut at the end. A histogram with many edges then lost its filter and its
 cost, so the middle is cut instead.
@@ -63,3 +63,18 @@ but still builds 2,500 table rows, and is in the "before" column.
 **A wrong measurement.** The first benchmark used the Long Tasks API, which reported no long task
 while a 30 MB document was parsed. A 4 ms timer showed a 398 ms stall. Parsing in a web worker was not
 tried: it needs a Trusted Types policy, and the console allows none.
+
+## The console after these changes
+
+`python -m benchmarks.console`, with 40 sites and headless Chromium 156 on a 32-core machine that other
+work kept about half busy. Times are medians of 5, in ms, up to the painted frame. The stall is the
+longest time, in any run of any action, for which the page ignored input.
+
+| Release | Size | Open | Next page | Filter | CSV of one statistic | Stall |
+|---|---|---|---|---|---|---|
+| One count | 0.01 MB | 70 | | | 8 | 19 |
+| 20,000 counts | 3.3 MB | 105 | 27 | 36 | 122 | 48 |
+| 20,000 variances | 30 MB | 264 | 27 | 44 | 159 | 82 |
+| 50 statistics of 400 means | 18 MB | 273 | 27 | 25 | 13 | 69 |
+
+An estimate takes 3 ms at the server.
