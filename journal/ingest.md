@@ -57,6 +57,8 @@ triggers a strict pass with the standard library's parser.
 
 ## The store
 
+This store and its scan were later replaced: see [scan.md](scan.md).
+
 One DuckDB table of ordinals, and a (code, row) table per codes column, filled in order by a
 counting sort.
 
@@ -104,3 +106,14 @@ half of the limit. Peak resident memory, one run each on a busy machine:
 
 Ctrl-C during a query could hang: DuckDB turns the signal into an error, then waits for its worker
 threads without interrupting them. The query now runs on a thread, and the caller interrupts it.
+
+## Whole loads
+
+Measured with the reference schema and synthetic rows of 8.5 codes each, on 4 threads of a shared
+AMD EPYC host, by timing `stickystats.store.ingest.load_snapshot`:
+
+| Source | Validate and fingerprint | Whole load | Peak heap | Store |
+|---|---|---|---|---|
+| Parquet, 20 million rows | 13 s | 24 s | 780 MiB | 30.1 bytes a row |
+| The same, `--memory-limit 512` | 34 s | 51 s | 420 MiB | |
+| CSV, 3 million rows (397 MB) | 6 s | | | |
