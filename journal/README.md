@@ -1,0 +1,30 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and what failed. Figures
+describe the code at the time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Entry | Subject |
+|---|---|
+| [benchmark.md](benchmark.md) | Synthetic data, traffic, the DuckDB baseline, and checking every answer |
+| [canonical-form.md](canonical-form.md) | The `where` parser, and which requests are the same statistic |
+| [commit-protocol.md](commit-protocol.md) | Attempts, where documents are saved, and dropping a site |
+| [coordinator-throughput.md](coordinator-throughput.md) | Batching, lost calls, document assembly and fairness |
+| [estimates.md](estimates.md) | Margins, the catalogue, and the console on large documents |
+| [fault-tests.md](fault-tests.md) | Recorded runs of real processes under faults, and the bugs that they found |
+| [first-version.md](first-version.md) | The figures of the tag `first-version`, the reference for speed claims |
+| [history.md](history.md) | Latency, disk, memory and tools at a million saved releases |
+| [http-api.md](http-api.md) | Worker processes, repeats and long-polls beside one event loop |
+| [ingest.md](ingest.md) | Parsing values, the fingerprint, and the first store, in DuckDB |
+| [joining.md](joining.md) | Invitations, approvals, erasure and audit |
+| [noise.md](noise.md) | Exact samplers, intervals and document rendering |
+| [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
+| [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
+| [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
+| [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
+| [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
+| [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
+| [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
+| [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
+| [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
+| [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
+| [transport.md](transport.md) | Certificate authorities, framing and reconnection |
