@@ -3,15 +3,15 @@
 ## Problem
 
 A release must appear from every site or from none, cost each site once, and finish through any
-crash. The starting design fixed two rounds, with the sites' logs as the decision. This entry records
-the choices that it left open. They were made by reasoning, before any code ran; figures marked
+crash. Two rounds, with the sites' logs as the decision, were fixed at the outset. This entry records
+the choices that remained. They were made by reasoning, before any code ran; figures marked
 "estimate" are arithmetic, not measurements.
 
 ## Where the document is saved
 
 | Option | For | Against |
 |---|---|---|
-| Beside the log, with its hash in the log (the starting design) | Small log entries | A second replication path. It needs its own trust rule: a replica with an empty disk becomes trusted by holding the log, while it may still lack documents, so "saved on a majority" silently decays. It also costs a second round before publishing. |
+| Beside the log, with its hash in the log (the first plan) | Small log entries | A second replication path. It needs its own trust rule: a replica with an empty disk becomes trusted by holding the log, while it may still lack documents, so "saved on a majority" silently decays. It also costs a second round before publishing. |
 | In the `Publish` entry, compressed (chosen) | Majority, recovery and state transfer come from Raft, once. One round. | Every document is written twice, and a large one (estimate: 1 to 2 MB for 20,000 cells at 40 sites) delays the entries behind it. |
 
 The log is compacted at each checkpoint, so the second copy is short-lived.
@@ -103,7 +103,7 @@ number after one site's highest may have reached another site.
 ## Ledger positions
 
 Only the site itself ever checks its position, so the "signature" is a keyed hash (under 1 µs) and
-not Ed25519 (42 µs per reply, by the starting design's figure). A site sends no event until it has
+not Ed25519 (42 µs per reply, by an earlier measurement). A site sends no event until it has
 checked the coordinator's position in its current term. Otherwise a rolled-back site whose steward had
 made the new chain longer than the lost one would overwrite the evidence.
 

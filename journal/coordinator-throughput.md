@@ -114,7 +114,7 @@ Not built:
 - Tables of multiples of each site's public key might make a check 3 times faster (estimate), but
   would be our own curve arithmetic.
 - Assembly on followers. The replies would cross the leader's loop a second time, and the loop is
-  the scarcer resource.
+  the scarcer resource. It was built later, with sites replying to the follower: see [scale.md](scale.md).
 
 ## Large log entries
 

@@ -96,7 +96,7 @@ A binary form of the document was not built. Signatures are 2,560 of a count's 3
 sites and do not compress, a large histogram already takes 1.2 bytes a value, and every read would
 have to render the JSON again.
 
-**Idempotency records** stay forever, because the interface gives a key no expiry. One has a 70-byte
+**Idempotency records** stay forever, because the API gives a key no expiry. One has a 70-byte
 value and a 33-byte key that is stored three times, so about 230 bytes. The figures above include one
 per release. Each unpinned repeat through the client adds another, 2.3 GB per 10 million; an
 analyst's rate limit is the only bound.
@@ -120,7 +120,7 @@ One million releases, 50 first-time releases a second throughout, no error:
 
 All replicas share one disk here. With the DuckDB store, the site's transfer took 132 s and gave a
 p99 of 2.8 s. That looked like a reason to pace the transfer, but it went away with the bitmap store
-and the other changes of the same hour, and the transfer is still unpaced.
+and the changes that came with it, and the transfer is still unpaced.
 
 ## Tools
 

@@ -137,7 +137,7 @@ that machine the scan alone therefore uses up a 42 ms target for the overall p99
 - Prefetch distances of 32 and 128 lines were within the noise of 64.
 - The size was first tuned on a site with 6.9 codes per patient. Sites have 6.7 to 10.5, and the
   same settings gave 32.7 bytes a row on an average one. Optional indexes now adapt to the space.
-- The kernel was tuned with AVX-512, and the quiet machine turned out to have none.
+- The kernel was tuned with AVX-512, and the host of the "quiet" figures has only AVX2.
 - The SIGBUS handler was installed at import, and `faulthandler` replaced it in the tests' workers.
   It is now installed with each mapping.
 - Not tried: ending a comparison early at the high planes. A line of 512 rows nearly always has a

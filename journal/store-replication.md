@@ -7,8 +7,9 @@ must never be scanned, and a retired one must be erased everywhere.
 
 ## Decisions
 
-- **Build once, then copy.** The steward's command builds the store and uploads it in 1 MiB
-  chunks, 4 in flight per replica. Building on each replica would need the sources on every host.
+- **Build once, then copy.** The steward's command builds the store and uploads it in chunks, 4 in
+  flight per replica (1 MiB at first, now 2 MiB for [huge pages](scan.md#each-change-alone)).
+  Building on each replica would need the sources on every host.
 - **A directory per (dataset, snapshot id, fingerprint).** The first idea was one per fingerprint,
   so that equal rows share a copy. That races: retiring `s1` erases the files that the publication
   of `s2` has just been acknowledged for and has not yet bound. A retired id is never bound again,

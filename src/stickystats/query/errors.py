@@ -1,4 +1,4 @@
-"""The errors that an invalid request raises, and helpers for their messages."""
+"""The errors that an invalid request raises, and functions that format their messages."""
 
 from collections.abc import Iterable
 from itertools import islice
