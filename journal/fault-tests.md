@@ -106,4 +106,5 @@ that erasure deletes the files.
 | The exemptions for added sites were removed | Stricter |
 | A probe needs no earlier no vote; a receipt is no answer; a document is joined from its parts | Yes. Neither message changes state. |
 | `vote_not_inherited` may be reported as P2 too; the CPU cap reads the whole process tree | Yes |
+| An empty sealed reply is not opened, since assembly moved to followers | Yes. The reply that goes to the follower is. |
 | Timeouts, limits, seeds and workloads | None was relaxed. Workloads only grew. |
