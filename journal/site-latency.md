@@ -121,3 +121,21 @@ The aims of a whole release under 20 ms and of 1 ms of CPU per site were missed.
 uses 2.8 ms when calls arrive one by one, and about 2 ms behind the batching coordinator (busy). No
 single step is left to remove, so the next gain needs the per-entry path in native code, or fewer
 replicas per core.
+
+## At full size
+
+With 440 million rows and saturated, all 32 cores spent 33% of their time in the interpreter, 22% in
+the scan kernel, 10% in the operating system and 15% idle (`perf`, 4 s). A site's leader used 8 times
+the CPU of a follower, and its Python profile was flat: the largest items were socket writes (14% of the
+time under the GIL), applying entries (11%), noise (8%), validation (7%) and planning (5%).
+
+Wrong guess: that smaller batches and competing threads were the cost. Two runs each at 160 releases a
+second, busy, in ms of site CPU per release:
+
+| Variant | Site CPU |
+|---|---|
+| Unchanged | 157, 158 |
+| Batch interval of up to 120 ms, in place of 60 | 155, 177 |
+| One light and one heavy thread, with batches of 16 | 200, 174 |
+
+Neither was kept. What is left is per-site Python work that every one of 40 sites repeats.
