@@ -6,11 +6,8 @@ requests, through DuckDB; the product supplies only identities and signature ver
 
 import json
 import math
-import multiprocessing
-import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
 from itertools import product
@@ -25,10 +22,10 @@ from stickystats.protocol.document import InvalidDocument, verify_document
 from tests.faults import ledger_checks
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.history import History, Release, is_forbidden, is_rejected
+from tests.faults.processes import create_process_pool
 from tests.faults.record import NETWORK, Call, Failure, Json, Record
 from tests.support import oracle
 
-MAX_ORACLE_PROCESS_COUNT = 8
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
@@ -251,8 +248,7 @@ def check_values(history: History, source_directory: Path) -> Iterator[str]:
                         statistic_id, (history.statistics[statistic_id], {})
                     )
                     draws[values.tobytes()] = (values, f"release {release.id} at {site}")
-    process_count = min(len(os.sched_getaffinity(0)), MAX_ORACLE_PROCESS_COUNT)
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+    with create_process_pool() as executor:
         check_snapshot = partial(_check_snapshot, source_directory)
         for violations in executor.map(
             check_snapshot, *zip(*draws_by_snapshot.items(), strict=True)

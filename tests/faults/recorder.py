@@ -17,6 +17,7 @@ from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.runtime.rpc import RpcError
 from tests.faults import stewards
 from tests.faults.analysts import ADMINISTRATOR, RETRY_DELAY_S, Analysts, Api
+from tests.faults.processes import create_process_pool
 from tests.faults.record import Catalogue, CoordinatorSample, Failure, RecordWriter
 from tests.faults.rosters import Operator
 
@@ -50,6 +51,7 @@ class Recorder:
         """Apply load for the duration, and until `inject_faults` returns; then read everything."""
         try:
             asyncio.run(self._record_run(inject_faults))
+            self._audit_sites()
         finally:
             self.writer.close()
 
@@ -168,7 +170,13 @@ class Recorder:
         await self._run_on_every_site(
             lambda steward: stewards.retry_command(lambda: steward.sample_ledger(is_final=True))
         )
-        await self._run_on_every_site(lambda steward: stewards.retry_command(steward.audit_site))
+
+    def _audit_sites(self) -> None:
+        directories = [steward.site_directory for steward in self.stewards.values()]
+        with create_process_pool() as executor:
+            for errors in executor.map(stewards.audit_site, directories):
+                for error in errors:
+                    self.writer.write_event(Failure(error))
 
     async def _wait_for_pending_releases(self) -> int:
         deadline_s = self.writer.get_time_s() + SETTLE_TIMEOUT_S

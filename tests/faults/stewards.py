@@ -21,7 +21,7 @@ from stickystats.site import steward as site_commands
 from stickystats.site.audit_check import verify_site
 from stickystats.site.reconciliation import compare_ledgers
 from stickystats.site.steward_client import StewardClient
-from tests.faults.record import Action, Failure, RecordWriter, SiteSample
+from tests.faults.record import Action, RecordWriter, SiteSample
 
 COMMAND_TIMEOUT_S = 180.0
 SAMPLE_TIMEOUT_S = 5.0
@@ -101,17 +101,6 @@ class Steward:
 
         self.run_command("policy", name, submit_change)
 
-    def audit_site(self) -> None:
-        """Record what `site audit --verify` and `cluster reconcile` would report."""
-        with StewardClient(self.site_directory) as client:
-            verification = verify_site(client)
-            if verification.unreachable_replicas:
-                raise RpcError(f"unverified replicas: {verification.unreachable_replicas}")
-            with compare_ledgers(client) as comparison:
-                differences = list(comparison.iterate_differences("coordinator", "site"))
-        for error in (*verification.errors, *differences):
-            self.writer.write_event(Failure(f"audit of {self.site}: {error}"))
-
     def set_budget(self, total: Decimal) -> RpcError | None:
         cost = parse_cost(f"rho={total}")
         return self.run_command(
@@ -148,6 +137,23 @@ def retry_command(command: Callable[[], object]) -> object:
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"no success within {COMMAND_TIMEOUT_S} s: {error}") from error
             time.sleep(RETRY_DELAY_S)
+
+
+def audit_site(site_directory: Path) -> list[str]:
+    """Return what `site audit --verify` and `cluster reconcile` would report."""
+
+    def find_errors() -> list[str]:
+        with StewardClient(site_directory) as client:
+            verification = verify_site(client)
+            if verification.unreachable_replicas:
+                raise RpcError(f"unverified replicas: {verification.unreachable_replicas}")
+            with compare_ledgers(client) as comparison:
+                differences = list(comparison.iterate_differences("coordinator", "site"))
+        return [
+            f"audit of {site_directory.name}: {x}" for x in (*verification.errors, *differences)
+        ]
+
+    return retry_command(find_errors)
 
 
 def prepare_site(steward: Steward) -> None:

@@ -183,6 +183,10 @@ class CoordinatorGroup(Group):
 
     def inspect_command(self, application, command):
         entry, world, machine = commands.decode_entry(command), self.world, application.machine
+        # First, because a reader may already have the document, and a damaged roster would raise.
+        if isinstance(entry, commands.Publish):
+            parts = [self._document_parts[key] for key in entry.part_keys]
+            self._get_model(entry).check_publish(entry.attempt, b"".join([*parts, entry.document]))
         for name, dataset in machine.state.datasets.items():
             for roster_id in dataset.list_proposed_roster_ids():
                 world.models[name].add_roster(machine.archive.get_roster(roster_id))
@@ -191,10 +195,7 @@ class CoordinatorGroup(Group):
             not request.attempt for request in machine.state.requests.values()
         )
         world.counters["attempt numbers skipped"] += isinstance(entry, commands.SkipAttempts)
-        if isinstance(entry, commands.Publish):
-            parts = [self._document_parts[key] for key in entry.part_keys]
-            self._get_model(entry).check_publish(entry.attempt, b"".join([*parts, entry.document]))
-        elif isinstance(entry, commands.SaveDocumentPart):
+        if isinstance(entry, commands.SaveDocumentPart):
             self.world.counters["document part"] += 1
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.Refuse):

@@ -1,5 +1,8 @@
 """The network's operator: changes of the first dataset's roster and schema."""
 
+from contextlib import suppress
+
+from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.commands import ExtendSchema, ProposeRoster
 from stickystats.query.schema import encode_schema
 from tests.simulation.fixtures import SCHEMAS
@@ -57,7 +60,10 @@ class Operator:
         while True:
             yield POLL_INTERVAL_MS
             leader = coordinator.get_leader()
-            if command := leader and self._get_pending_command(leader.application.machine):
+            command = None
+            with suppress(DamagedState):  # The replica finds the damage by itself.
+                command = leader and self._get_pending_command(leader.application.machine)
+            if command:
                 node = self._random.choice(coordinator.nodes)
                 outcome = yield node.request(
                     lambda app, resolve, item=command: app.submit(item, resolve)

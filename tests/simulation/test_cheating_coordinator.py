@@ -123,7 +123,7 @@ def test_attempt_number_stays_bound_to_its_first_release(site):
     first_call, second_call = create_prepare(1, [FIRST]), create_prepare(1, [SECOND])
     [vote] = site.send_calls(first_call, second_call)
     assert vote.refusal is None
-    assert get_refusal(site, second_call) == participant.REUSED_REFUSAL
+    assert get_refusal(site, second_call) == messages.REUSED_REFUSAL
     assert commit_attempt(site, first_call) == commit_attempt(HonestSite("site-a"), first_call)
 
 

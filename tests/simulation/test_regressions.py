@@ -4,8 +4,15 @@ from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
 from stickystats.coordinator.commands import ProposeRoster
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
-from stickystats.site.commands import PinRoster, SetBudget, UpdatePolicy
-from tests.simulation.direct import HonestCoordinator, create_prepare
+from stickystats.site.commands import (
+    PinRoster,
+    RestoreCharges,
+    RestoredCharge,
+    Resume,
+    SetBudget,
+    UpdatePolicy,
+)
+from tests.simulation.direct import HonestCoordinator, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
 from tests.support.raft_cluster import start_group
 
@@ -61,6 +68,30 @@ def test_charge_of_a_site_that_committed_just_before_its_drop_is_recorded():
     coordinator.exchange_messages(1000)
     assert account.charged == dropped.dataset.charged > 0
     assert not machine.state.sites["site-c"].unsettled_attempts
+
+
+def test_charge_of_another_release_under_the_same_number_is_not_recorded():
+    coordinator = HonestCoordinator()
+    release_id = coordinator.admit_request(FIRST).release_id
+    machine, site = coordinator.application.machine, coordinator.sites["site-c"]
+    number = machine.get_release(release_id).attempt
+    site.send_calls(create_prepare(number, [SECOND]))  # From a history that a rollback lost.
+    site.send_calls(messages.Commit(DATASET, number))
+    coordinator.exchange_messages(1000)
+    assert machine.get_release(release_id).refusal.sites == ("site-c",)
+    assert machine.state.datasets[DATASET].accounts["site-c"].charged == 0
+
+
+def test_repeated_resume_does_not_reopen_a_refunded_attempt():
+    site = HonestSite("site-a")
+    site.send_calls(create_prepare(1, [SECOND]))
+    attempt = RestoreCharges(DATASET, "s0", (RestoredCharge(FIRST.definition, "0.1"),))
+    resume = Resume(site.application.machine.audit.get_position(), {}, {2: attempt}, {})
+    site.submit(resume)
+    assert 2 in site.dataset.in_doubt_draws
+    site.send_calls(messages.Abort(DATASET, 2, keeps_charge=False))
+    site.submit(resume)
+    assert not site.dataset.in_doubt_draws
 
 
 def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():

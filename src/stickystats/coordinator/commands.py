@@ -157,6 +157,8 @@ class Submission(Message, frozen=True, tag=2):
     floor: int  # The origin no longer waits for a lower sequence.
     time_ms: int
     command: Command
+    # Attempt numbers to skip first. A rollback can revive uncommitted entries of a known origin.
+    attempt_gap: int = 0
 
 
 class RecordSiteEvent(Message, frozen=True, tag=3):

@@ -1,6 +1,7 @@
 """A coordinator replica without I/O: the replicated machine and the volatile logic around it."""
 
 import math
+import zlib
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ from stickystats.protocol.state_format import encode_state
 
 SUBMISSION_CHECK_INTERVAL_MS = 25.0
 SUBMISSION_RESEND_TIMEOUT_MS = 1000.0
+SUBMISSION_GAP_LIMIT = 4096
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 4 * 2**20
 # How far past the clock a site can move the attempt numbers, so that it cannot exhaust them.
@@ -89,8 +91,9 @@ class Coordinator:
         """
         sequence = self._sequence = self._sequence + 1
         floor = next(iter(self._submissions), sequence)
+        gap = zlib.crc32(self._origin + sequence.to_bytes(8)) % SUBMISSION_GAP_LIMIT
         payload = encode(
-            commands.Submission(self._origin, sequence, floor, self._get_time_ms(), command)
+            commands.Submission(self._origin, sequence, floor, self._get_time_ms(), command, gap)
         )
         self._submissions[sequence] = PendingSubmission(
             payload, callback, self._get_leadership(), self._now_ms + SUBMISSION_RESEND_TIMEOUT_MS

@@ -326,7 +326,7 @@ class Driver:
                 if type(call) is messages.Abort and call.keeps_charge is not None:
                     return False  # A delayed answer to the first abort.
                 attempt.in_doubt_count += 1
-            elif reply.is_charged:
+            elif reply.is_charged and attempt.refusals.get(link.name) != messages.REUSED_REFUSAL:
                 attempt.charged_sites.append(link.name)
         else:
             return False

@@ -90,6 +90,7 @@ class CoordinatorMachine:
             }
         if entry.sequence >= session.floor and entry.sequence not in session.outcomes:
             self.state.time_ms = entry.time_ms
+            self.state.last_attempt += entry.attempt_gap
             session.outcomes[entry.sequence] = self._apply_command(entry.command)
 
     def _apply_command(self, command: commands.Command) -> Outcome:

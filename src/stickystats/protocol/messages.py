@@ -122,6 +122,9 @@ class Reply(Message, frozen=True):
     attempt: Number
 
 
+REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
+
+
 class Vote(Reply, frozen=True, tag=1):
     refusal: Refusal | None
     # The site aborted every superseded attempt without a commit, so none of them can be opened.

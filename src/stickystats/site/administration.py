@@ -229,6 +229,8 @@ class Administration:
         if not self._audit.is_authentic(command.position):
             raise ValueError("the ledger position was not signed by this site")
         missing = state.missing_position
+        if missing is None and command.position.sequence <= state.restored_sequence:
+            return  # Sent again after a leader change. Its open attempts may have closed since.
         if missing is not None and command.position.sequence < missing.sequence:
             raise ValueError(
                 f"the restore reaches ledger sequence {command.position.sequence}, "

@@ -37,7 +37,6 @@ MAX_SEALED_BYTES_PER_FLUSH = 32 * 2**20
 MAX_HELD_BYTES_PER_FLUSH = 64 * 2**10  # Larger replies do not wait for the batch interval.
 MAX_ATTEMPTS_PER_DATASET = 50_000
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
-REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
 
 CallKey = tuple[type[messages.Call], str, int]
@@ -342,7 +341,7 @@ class Participant:
             refusal = UNKNOWN_DATASET_REFUSAL if dataset is None else CLOSED_REFUSAL
             return messages.Vote(call.attempt, refusal)
         if attempt.refusal is None and attempt.release_id != call.release_id:
-            return messages.Vote(call.attempt, REUSED_REFUSAL)
+            return messages.Vote(call.attempt, messages.REUSED_REFUSAL)
         if call.supersedes and dataset is not None:
             is_sealed = dataset.are_attempts_sealed(call.supersedes, call.attempt)
             return messages.Vote(call.attempt, attempt.refusal, is_sealed)
