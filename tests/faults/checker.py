@@ -10,7 +10,6 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from functools import partial
-from itertools import product
 from pathlib import Path
 
 from benchmarks.checks.documents import check_structure
@@ -169,10 +168,9 @@ def check_roster_order(history: History) -> Iterator[str]:
     for release in history.releases.values():
         start_s, end_s = history.get_first_post_s(release.statistic_ids), release.first_seen_s
         values = history.get_possible_values("roster", NETWORK, start_s, end_s)
-        rosters = {frozenset(value.split(",")) for value in values}
-        for _ in values:
-            rosters |= {first & second for first, second in product(rosters, rosters)}
-        if frozenset(release.snapshots) not in rosters:
+        sites = set(release.snapshots)
+        supersets = [x for value in values if (x := set(value.split(","))) >= sites]
+        if not supersets or set.intersection(*supersets) != sites:
             yield f"release {release.id} has sites {list(release.snapshots)}; rosters: {values}"
     drops = history.get_actions("drop")
     for call in history.calls:
