@@ -4,6 +4,8 @@ import pytest
 
 from stickystats.consensus import segments
 from stickystats.consensus.errors import UnrecoverableState, UnsupportedFormat
+from stickystats.consensus.messages import ReadReply
+from stickystats.consensus.reads import Reads
 from tests.support.memory_disk import Files
 from tests.support.raft_cluster import start_group
 
@@ -114,6 +116,20 @@ def test_override_resumes_group_with_one_dead_and_one_rebooted_replica():
     cluster.commit(b"x")
     cluster.start("a")
     cluster.settle()
+
+
+def test_read_waits_while_the_applied_entries_are_of_a_term_before_an_override():
+    cluster = start_loaded_group()
+    replica = cluster.nodes[cluster.get_leader()].replica
+    reads, calls, machine = Reads(replica.raft), [], replica.machine
+    reads.add(lambda: calls.append(True))
+    reads._send_request()
+    later_term = machine.applied_term + 1
+    reads.receive_reply(ReadReply(later_term, reads._get_request_id(), machine.applied_index))
+    reads.run_callbacks(machine.applied_index, machine.applied_term)
+    assert not calls
+    reads.run_callbacks(machine.applied_index, later_term)
+    assert calls
 
 
 @pytest.mark.parametrize("lost_count", [1, 60])

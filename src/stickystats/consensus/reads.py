@@ -17,7 +17,7 @@ class Reads:
         self._raft = raft
         self._waiting: deque[Callback] = deque(maxlen=raft.settings.max_pending_reads)
         self._requested: list[Callback] = []
-        self._confirmed: deque[tuple[int, list[Callback]]] = deque()
+        self._confirmed: deque[tuple[ReadReply, list[Callback]]] = deque()
         self._request_count = 0
         self._request_term = 0
         self.deadline_ms = inf
@@ -35,7 +35,7 @@ class Reads:
         if raft.follower and reply.term == raft.term:
             raft.follower.learn_commit(reply.commit_index)
         if self._requested and reply.request_id == self._get_request_id():
-            self._confirmed.append((reply.commit_index, self._requested))
+            self._confirmed.append((reply, self._requested))
             self._requested = []
 
     def exchange_messages(self) -> None:
@@ -68,10 +68,14 @@ class Reads:
         else:
             raft.outbox.append((raft.leader_name, ReadRequest(raft.term, self._get_request_id())))
 
-    def is_callback_due(self, applied_index: int) -> bool:
-        return bool(self._confirmed) and self._confirmed[0][0] <= applied_index
+    def is_callback_due(self, applied_index: int, applied_term: int) -> bool:
+        if not self._confirmed:
+            return False
+        # The index alone is not enough: an override may have discarded the entries applied here.
+        reply = self._confirmed[0][0]
+        return reply.commit_index <= applied_index and reply.term <= applied_term
 
-    def run_callbacks(self, applied_index: int) -> None:
-        while self.is_callback_due(applied_index):
+    def run_callbacks(self, applied_index: int, applied_term: int) -> None:
+        while self.is_callback_due(applied_index, applied_term):
             for callback in self._confirmed.popleft()[1]:
                 callback()

@@ -120,7 +120,7 @@ class Replica(Generic[A]):
         can_apply = (
             applied_index < self.raft.commit_index and not self.checkpoints.is_apply_paused()
         )
-        if can_apply or self._reads.is_callback_due(applied_index):
+        if can_apply or self._reads.is_callback_due(applied_index, self.machine.applied_term):
             return self.raft.now_ms
         return min(
             self.raft.get_deadline_ms(),
@@ -164,7 +164,7 @@ class Replica(Generic[A]):
             self._update_trust()
         self._report_leadership_gain()
         self._reads.exchange_messages()
-        self._reads.run_callbacks(self.machine.applied_index)
+        self._reads.run_callbacks(self.machine.applied_index, self.machine.applied_term)
         peer_messages = self.application.flush()
         self._reads.exchange_messages()
         raft.send_messages()
