@@ -37,3 +37,22 @@ The baseline is much stronger than the prototype figures behind the speed target
 12 s, 0.6 a second), mainly because it evaluates a release's shared cohort once; see
 [benchmark.md](benchmark.md). Against it, the targets mean a p99 of 42 ms, a p50 of 28 ms and 215
 releases a second.
+
+## Against the final version
+
+Commit `314d7e7` against this one, alternately, on a quiet 32-core machine; `docs/performance.md` has
+the table. Medians: p50 from 1,775 to 40 ms, p99 from 13.7 s to 139 ms, and the backlog drain from 1.31
+to 111 a second. Later commits fix three bugs in restores and quorum overrides, and were not timed again.
+
+| Run | Rates tried, with p99 in ms | Site CPU per release, ms: first, final |
+|---|---|---|
+| 1 | 83: 858; 90: 752; 96: 1,168; 108: 1,421 | 17,848; 212 |
+| 2 | 89: 898; 96: 1,003; 102: 1,381; 116: 3,722 | 17,325; 210 |
+| 3 | 89: 540; 96: 704; 103: 1,267; 116: 2,465 | 13,620; 213 |
+
+All three speed targets are missed against the baseline of the same runs. Against the prototype's
+figures (p50 0.6 s, p99 12 s, 0.6 a second) the medians would be 15x, 86x and 150x, but those come from
+another machine and a weaker use of DuckDB, so they are not claimed.
+
+An earlier set of three runs at `642dc90`, on another such machine and at 5 requests a second, gave p50 37
+to 41 ms, p99 86 to 99 ms (of 100 requests) and a drain of 114 to 127 a second.
