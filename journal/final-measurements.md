@@ -1,0 +1,150 @@
+# Final measurements
+
+The runs behind "Faults, overload and footprint" in [docs/performance.md](../docs/performance.md), at
+`314d7e7`. Every run that was made is here, except a 15-second `peak` before the last idle sample.
+The network had 40 sites of 3 replicas, 440 million rows and a fault rate of 0.005, on 30 cores of an
+AMD EPYC virtual machine. `make test` ran on the other 2 until 6 minutes into the 10-minute run.
+`errors=0 unfinished=0` and some `check.*` lines are omitted.
+
+## Flood, failover and repeats, first run
+
+`--phases flood failover repeats --repeat-rate 5000 --repeat-seconds 5 --repeat-first-time-rate 10`
+
+```text
+flood.alone requests=100 p50_ms=39.0 p99_ms=59.7 max_ms=67.0
+flood requests=100 p50_ms=66.1 p99_ms=161.6 max_ms=163.7 p99_ratio=2.71 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=39.3 p99_ms=103.0 max_ms=103.0 send_lag99_ms=1.79
+failover.kill_coordinator requests=80 p50_ms=38.1 p99_ms=118.4 max_ms=118.4 send_lag99_ms=1.90 url0_max_ms=59.1 url1_max_ms=118.4 url2_max_ms=81.2
+failover.pause_site requests=80 p50_ms=42.1 p99_ms=848.8 max_ms=848.8 send_lag99_ms=2.29
+failover.pause_coordinator requests=80 p50_ms=44.5 p99_ms=6146.2 max_ms=6146.2 send_lag99_ms=2.15 url0_max_ms=743.9 url1_max_ms=6146.2 url2_max_ms=799.2
+repeats rate_per_s=5000.0 goodput_per_s=4989.0 requests=25000 p50_ms=3.42 p99_ms=16.6 max_ms=44.6 send_lag99_ms=7.06 coordinator_cpu_ms=0.52 leader_loop_cpu_ms=0.15 site_cpu_ms=0.17 site_log_entries=0
+repeats.first_time_alone requests=50 p50_ms=35.6 p99_ms=131.0 max_ms=131.0 send_lag99_ms=1.48
+repeats.first_time_mixed requests=50 p50_ms=58.0 p99_ms=199.9 max_ms=199.9 send_lag99_ms=3.53
+repeats.mixed requests=25000 p50_ms=5.35 p99_ms=63.9 max_ms=135.7 send_lag99_ms=10.2
+elections flood=0 failover=4 repeats=0
+check.structure releases=860 sites_each=40
+check.oracle_every_release releases=860 distinct_sites=3 release_site_pairs=860 values=955185
+summary check_failures=0
+```
+
+## The same, second run
+
+`flood` ran first and last. The default sample of 12 releases was checked on 3 sites, the largest
+included.
+
+```text
+flood.alone requests=100 p50_ms=48.0 p99_ms=107.7 max_ms=114.6
+flood requests=100 p50_ms=78.5 p99_ms=187.7 max_ms=195.6 p99_ratio=1.74 heavy_sent=200 heavy_published=200
+flood.alone requests=100 p50_ms=45.3 p99_ms=95.7 max_ms=97.0
+flood requests=100 p50_ms=96.1 p99_ms=169.9 max_ms=192.8 p99_ratio=1.78 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=43.0 p99_ms=175.0 max_ms=175.0 send_lag99_ms=11.3
+failover.kill_coordinator requests=80 p50_ms=37.8 p99_ms=138.4 max_ms=138.4 send_lag99_ms=11.3 url0_max_ms=138.4 url1_max_ms=76.9 url2_max_ms=112.8
+failover.pause_site requests=80 p50_ms=46.5 p99_ms=802.4 max_ms=802.4 send_lag99_ms=3.56
+failover.pause_coordinator requests=80 p50_ms=53.1 p99_ms=6141.4 max_ms=6141.4 send_lag99_ms=2.98 url0_max_ms=935.4 url1_max_ms=6141.4 url2_max_ms=798.4
+repeats rate_per_s=5000.0 goodput_per_s=4972.8 requests=25000 p50_ms=4.05 p99_ms=166.9 max_ms=513.0 send_lag99_ms=9.76 coordinator_cpu_ms=0.58 leader_loop_cpu_ms=0.16 site_cpu_ms=0.20 site_log_entries=0
+repeats.first_time_alone requests=50 p50_ms=48.8 p99_ms=157.0 max_ms=157.0 send_lag99_ms=3.92
+repeats.first_time_mixed requests=50 p50_ms=79.0 p99_ms=160.4 max_ms=160.4 send_lag99_ms=9.08
+repeats.mixed requests=25000 p50_ms=8.55 p99_ms=35.8 max_ms=69.8 send_lag99_ms=10.0
+elections flood=0 failover=4 repeats=0
+check.structure releases=1230 sites_each=40
+check.oracle_every_release releases=1230 distinct_sites=3 release_site_pairs=1230 values=1724129
+check.oracle_sample releases=12 distinct_sites=3 release_site_pairs=36 values=60624
+summary check_failures=0
+```
+
+## Rotation, two runs
+
+`--executable` was a wrapper that pins `site publish` to 4 cores. The replicas that receive the store
+were not pinned to those. The loads lasted 60 and 45 s; only the first run has its own `peak`.
+
+```text
+peak rate_per_s=1.39 requests=83 p50_ms=38.2 p99_ms=107.8 max_ms=107.8 send_lag99_ms=4.14
+rotation rows=20000000 publish_s=28.7 requests=83 p50_ms=37.9 p99_ms=111.8 max_ms=111.8 send_lag99_ms=4.35
+elections peak=0 rotation=0
+check.structure releases=176 sites_each=40
+check.oracle_every_release releases=176 distinct_sites=3 release_site_pairs=176 values=42155
+summary p50_ms=38.2 p99_ms=107.8 check_failures=0
+
+rotation rows=20000000 publish_s=32.5 requests=62 p50_ms=41.4 p99_ms=186.0 max_ms=186.0 send_lag99_ms=5.71
+elections rotation=0
+check.structure releases=72 sites_each=40
+check.oracle_every_release releases=72 distinct_sites=3 release_site_pairs=72 values=845
+summary check_failures=0
+```
+
+## Three times the drain rate, two runs
+
+The second came right after the 10-minute run, while `.ci/run` used the same cores.
+
+```text
+drain rate_per_s=148.5 requests=500 coordinator_cpu_ms=17.3 leader_loop_cpu_ms=3.12 site_cpu_ms=143.2
+overload.admitted requests=2933 p50_ms=3966.5 p99_ms=9816.5 max_ms=11244.4
+overload.rejected requests=5978 p50_ms=20.3 p99_ms=231.8 max_ms=358.9
+overload.repeats requests=1000 p50_ms=101.3 p99_ms=inf max_ms=inf errors=55 unfinished=0 rate_limited=55 send_lag99_ms=21.5
+overload.fairness busiest_analysts_rejected_percent=89.7 other_analysts_rejected_percent=46.6
+overload.memory start_mb=185.4 middle_mb=215.9 end_mb=218.6
+overload rate_per_s=445.6 goodput_ratio=0.80 published=2933 rate_limited=5978
+elections overload=0
+check.structure releases=3468 sites_each=40
+check.oracle_every_release releases=3468 distinct_sites=3 release_site_pairs=3468 values=693322
+summary drain_per_s=148.5 check_failures=0
+
+drain rate_per_s=85.5 requests=600 coordinator_cpu_ms=19.1 leader_loop_cpu_ms=4.57 site_cpu_ms=248.9
+overload.admitted requests=1972 p50_ms=6485.8 p99_ms=15341.7 max_ms=17744.5
+overload.rejected requests=3155 p50_ms=23.0 p99_ms=400.6 max_ms=629.9
+overload.repeats requests=1000 p50_ms=178.1 p99_ms=inf max_ms=inf errors=27 unfinished=0 rate_limited=27 send_lag99_ms=19.0
+overload.fairness busiest_analysts_rejected_percent=83.0 other_analysts_rejected_percent=41.6
+overload.memory start_mb=307.8 middle_mb=339.1 end_mb=354.7
+overload rate_per_s=256.4 goodput_ratio=0.80 published=1972 rate_limited=3155
+elections overload=0
+check.structure releases=2637 sites_each=40
+check.oracle_every_release releases=2637 distinct_sites=3 release_site_pairs=2637 values=583950
+summary drain_per_s=85.5 check_failures=0
+```
+
+## Ten minutes at full load
+
+`--phases overload --overload-factor 1.2 --overload-seconds 600`. To fit the disk, each site's three
+identical store files were replaced by hard links to one. The benchmark was patched to compare values
+and second reads for 1 release in 40; structure and ledgers covered all. The run wrote about 20 GB.
+Four samples of `top` showed 14 to 26% I/O wait and up to 6% idle time.
+Why the rate was below the earlier drain's 148.5 was not isolated: the shared disk, the growing
+indexes ([history.md](history.md)) and the tests all apply.
+
+```text
+drain rate_per_s=107.7 requests=500 coordinator_cpu_ms=20.5 leader_loop_cpu_ms=3.44 site_cpu_ms=189.3
+overload.admitted requests=58347 p50_ms=4689.0 p99_ms=11395.7 max_ms=26329.7
+overload.rejected requests=19193 p50_ms=22.6 p99_ms=313.4 max_ms=527.9
+overload.repeats requests=30000 p50_ms=144.3 p99_ms=666.6 max_ms=inf errors=63 unfinished=0 rate_limited=63 send_lag99_ms=19.3
+overload.fairness busiest_analysts_rejected_percent=51.8 other_analysts_rejected_percent=0.92
+overload.memory start_mb=149.4 middle_mb=352.0 end_mb=397.9
+overload rate_per_s=129.2 goodput_ratio=0.89 published=58347 rate_limited=19193
+elections overload=0
+check.structure releases=58972 sites_each=40
+check.oracle_every_release releases=1475 distinct_sites=3 release_site_pairs=1475 values=284146
+summary drain_per_s=107.7 check_failures=0
+```
+
+## Idle footprint
+
+`RssAnon` and CPU time over 30 s, from `/proc`. The 40 stores took 30.3 bytes a row.
+
+| Replica | 25 to 55 s after the first overload: MB; % of a core | After a restart and 31 releases: MB; % |
+|---|---|---|
+| Site leader (40) | 81 to 87; 0.77 to 0.90 | 38 to 40; 2.7 to 2.9 |
+| Site follower (80) | 50 to 57; 0.50 to 0.67 | 35 to 38; 2.5 to 2.6 |
+| Coordinator leader | 170, or 851 with 12 child processes; 1.03 | 93, or 165 with 3; 3.1 |
+| Coordinator follower (2) | 137 to 156, or 272 to 392 with 5 to 7; 0.67 to 0.70 | 93, or 139 with 2; 2.7 |
+
+The second sample's CPU time matches the record scrubber, which starts with the replica and takes 2%
+of a core; that was not confirmed with a profile. No sample was taken after the workers' 5-minute idle
+timeout.
+
+## Installation and tests
+
+| From a fresh clone | Cores | Result |
+|---|---|---|
+| `make demo ARGS=--exit`, without the reference data | 2 | Passed in 51 s, installation included |
+| `make test`, the same clone | 2 | 1,753 passed and 7 skipped, in 16 minutes; the last 6 beside the 10-minute run |
+| The wheel, in a virtual environment outside the checkout: `stickystats demo --exit` | 2 | Passed in 23 s |
+| `bash .ci/run`, with the reference data, at `72fe79c` | 32, busy | 1,763 passed, in 5 minutes 17 s |
