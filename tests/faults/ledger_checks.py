@@ -41,32 +41,63 @@ def check_charges_precede_documents(history: History) -> Iterator[str]:
 
 
 def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
-    """A charge is final, no charged total decreases, and only a rollback loses another draw."""
+    """A charge is final, no charged total decreases, and only a rollback loses another draw.
+
+    A restore reserves again the charges of open requests. One of those may end refunded only if
+    another site refunded the statistic too, which shows that the values stayed sealed.
+    """
     for site, samples in history.site_samples.items():
         ledger: Ledger = {}
-        restored_indexes = {
-            history.get_next_sample_index(site, rollback.end_s)
+        open_draws_by_index = {
+            history.get_next_sample_index(site, rollback.end_s): _get_possible_draws(
+                history, site, history.get_interrupted_statistics([rollback])
+            )
             for rollback in history.actions["rollback", site]
         }
         for index, sample in enumerate(samples):
+            open_draws = open_draws_by_index.get(index, {})
+            rows = filter(None, map(ledger.get, open_draws))
+            reopened_cost = sum(Decimal(cost) for _, cost, state in rows if state == "charged")
+            earlier = samples[max(index - 1, 0)].budget
+            if Decimal(sample.budget["charged"]) < Decimal(earlier["charged"]) - reopened_cost:
+                yield f"the budget of {site} went from {earlier} to {sample.budget}"
             for draw, row in sample.changes.items():
                 old_row = ledger.get(draw)
                 if old_row is None or old_row[2] == "absent":
                     continue
-                is_rolled_back = row[2] == "absent" and index in restored_indexes
-                if old_row[2] == "charged" or (old_row[:2] != row[:2] and not is_rolled_back):
+                is_rolled_back = row[2] == "absent" and index in open_draws_by_index
+                is_valid = old_row[:2] == row[:2] or is_rolled_back
+                if old_row[2] == "charged":
+                    is_reopened = draw in open_draws and old_row[:2] == row[:2]
+                    is_valid = is_reopened and _is_settled(history, site, draw, open_draws[draw])
+                if not is_valid:
                     yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
             ledger.update(sample.changes)
-        series = {
-            "site": [sample.budget for sample in samples],
-            "coordinator": [
-                x.sites[site]["budget"] for x in history.coordinator_samples if site in x.sites
-            ],
-        }
-        for owner, budgets in series.items():
-            for earlier, later in pairwise(budgets):
-                if Decimal(later["charged"]) < Decimal(earlier["charged"]):
-                    yield f"the {owner}'s budget of {site} went from {earlier} to {later}"
+        budgets = [x.sites[site]["budget"] for x in history.coordinator_samples if site in x.sites]
+        for earlier, later in pairwise(budgets):
+            if Decimal(later["charged"]) < Decimal(earlier["charged"]):
+                yield f"the coordinator's budget of {site} went from {earlier} to {later}"
+
+
+def _get_possible_draws(history: History, site: str, statistic_ids) -> dict[str, bytes]:
+    """Return the statistic id by draw id, on every snapshot of `site`."""
+    return {
+        get_draw_id(history.lineage, action.value, statistic_id).hex(): statistic_id
+        for action, statistic_id in product(history.actions["publish", site], statistic_ids)
+    }
+
+
+def _is_settled(history: History, site: str, draw: str, statistic_id: bytes) -> bool:
+    """Return whether `draw` ends charged, or its statistic ends refunded at another site."""
+    return get_final_ledger(history, site)[draw][2] == "charged" or any(
+        row[2] == "refunded"
+        for other in history.site_samples.keys() - {site}
+        for row in map(
+            get_final_ledger(history, other).get,
+            _get_possible_draws(history, other, [statistic_id]),
+        )
+        if row
+    )
 
 
 def check_charges_match_documents(history: History) -> Iterator[str]:
