@@ -122,3 +122,13 @@ Seeds that detect each, of the first 64 of its preset.
 
 `quota_reserved_once` showed in 1 of 64 seeds until its preset sent bursts of up to 30 requests. The
 commit-and-abort rule is barely reachable with an honest coordinator, so one fault sends both calls.
+
+## Three more sweeps of 100,000 seeds
+
+| Commit, first seed | Failed | Cause | Fix |
+|---|---|---|---|
+| 314d7e7, 1,000,000 | 2 (1066454, 1091171) | A `Resume` that was sent again after a leader change reopened refunded attempts, which the site then charged. | A repeated `Resume` changes nothing. |
+| | 1 (1030212) | A coordinator rollback revived uncommitted admissions of a known origin, which took an attempt number of the lost history. | Each submission skips up to 4,095 numbers, which makes that rare. If it happens, the other release's charge is not recorded for this one. |
+| | 5 | The simulator itself read a damaged roster: before it had recorded a publication (4; the cause was traced in 3), or as the operator (1). | Both reads |
+| 542be1a, 2,000,000 | 1 (2085468) | A replica that returned after an override answered a read from discarded entries: their index satisfied the barrier. | The barrier also needs an applied entry of the leader's term. |
+| 72fe79c, 3,000,000 | 2 (3009488, 3012059) | After a coordinator rollback, new attempts had numbers that sites had closed, and were refused at no cost. Probably the leader started them before a status told it the sites' last attempt. | **Open.** A leader could start no attempt until each site has sent it a status. |
