@@ -99,3 +99,10 @@ average of about 50. One run; times are of the whole command.
 - A group's authority and a site's keys cannot be replaced.
 - A new address takes a restart of the other replicas, during which a group of three pauses.
 - The systemd units pass `systemd-analyze verify`, but have not run under systemd.
+
+## The units under systemd
+
+One run under Debian 12's systemd, as PID 1 of private namespaces, with a system user: both units
+started, a site of three replicas published and answered, the exporter served its metrics, and a second
+release succeeded after `systemctl restart` of a site replica and SIGKILL of the coordinator. No test
+repeats this; the suite runs only `systemd-analyze verify`.
