@@ -108,3 +108,30 @@ that erasure deletes the files.
 | `vote_not_inherited` may be reported as P2 too; the CPU cap reads the whole process tree | Yes |
 | An empty sealed reply is not opened, since assembly moved to followers | Yes. The reply that goes to the follower is. |
 | Timeouts, limits, seeds and workloads | None was relaxed. Workloads only grew. |
+
+### Runs of the second check
+
+"Separate" is 3 coordinator machines and 24 site machines, with a site's replicas on three of them,
+round trips of 40, 90 and 160 ms, and 0.5 to 2% loss. Two more sites join from the recorder's machine,
+which gives them drift and disk faults. From 64 sites on, relays and assembly on followers are in use.
+Runs with the same commit shared the machines and their faults.
+
+| | Commit | Setup | Faults and changes | Calls | Documents | Result |
+|---|---|---|---|---|---|---|
+| K | Several, up to cb8a828 | 12 runs on one machine, up to 90 sessions a second; two with relays, follower assembly and document parts forced on | All kinds | | | Held. One ended with a coordinator's backup restore: 263 of 263 lost releases had the same bytes again, at no charge. |
+| L | 314d7e7 | Separate, 40 and 66 sites, seeds 2001 and 2002 | 6 partitions, 3 kills, a pause; 13 and 17 roster changes; 2 restores each | 14,553 | 3,854 | Held. The final audit was stopped, since 42 threads starved each other; it now uses processes. |
+| M | 314d7e7 | 6 runs on one machine each | 236 | 40,057 | 13,421 | Held |
+| N | 542be1a | Separate, 40 and 66 sites, seeds 2003 and 2004 | Power loss of all coordinators 3 times and of whole sites 3 times, half with the witness lost; 2 partitions, a kill; 10 roster changes and 4 restores each | 12,664 | 2,210 | 66 sites held. **40 sites failed one check**: see below. |
+| O | **72fe79c** | Separate, 40 and 66 sites, seeds 2005 and 2006 | Power loss of all coordinators twice and of whole sites twice, half with the witness lost; 3 partitions, a kill; at 40 sites, 14 roster changes, 87 publications and 5 restores | 14,108 | 2,933 | Held |
+| P | **72fe79c** | Separate, 40 sites, seed 2007 | The same faults; then a restore of the coordinator's backup | 4,121 | 762 | Held. The restore lost 195 releases, and the repair, of about 3 minutes, made the ledgers equal. Requesting the 195 again, one at a time, had not finished when the machines were released, after 1.5 minutes or more. |
+| Q | **72fe79c** | 6 runs on one machine each, seeds 5029 to 5034 | 245 | 42,432 | 11,358 | Held |
+
+In run N, a site was restored from a backup after it had committed four draws of requests that were still
+open. The restore reserved them, the site refused the requests for lack of rows, and it was refunded,
+since another site had never committed. The 38 or 39 other sites kept the charge, which is the stated
+exception to P4. `ledgers_lose_nothing` predated the rule that a restore reserves, and called every charge
+final. It now accepts that transition only for a request that was open during the rollback, and a refund
+only if another site refunded the statistic too. The record passes it. Run O used the earlier form.
+
+Seen, and not examined: during run L, coordinators logged that their ledger lacks a site's charges,
+probably between a drop and its settlement. The final ledgers agreed.
