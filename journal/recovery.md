@@ -98,7 +98,6 @@ average of about 50. One run; times are of the whole command.
 - If a site and the coordinator both lose the same charges, nothing can notice.
 - A group's authority and a site's keys cannot be replaced.
 - A new address takes a restart of the other replicas, during which a group of three pauses.
-- The systemd units pass `systemd-analyze verify`, but have not run under systemd.
 
 ## The units under systemd
 
