@@ -135,3 +135,23 @@ only if another site refunded the statistic too. The record passes it. Run O use
 
 Seen, and not examined: during run L, coordinators logged that their ledger lacks a site's charges,
 probably between a drop and its settlement. The final ledgers agreed.
+
+## Second review of changed checks
+
+By reading the code and its history; no test was run. Each old check was wrong. Three of the
+replacements accept more than they need to.
+
+| Change | Was the old check wrong? | As strict? |
+|---|---|---|
+| `check_ledgers_lose_nothing` (d09bed5) | Yes. A restore reserves an open request's charge again ([recovery.md](recovery.md)). | **No.** `_is_settled` accepts a refund of the statistic at another site on any snapshot and from any attempt. An unrelated refusal therefore excuses the loss of a charge whose values opened, if the release is never published. Published draws are still checked by `charges_match_documents`. No doctored record tests the exception. |
+| `Model.check_settlement` (b2f427c, cb8a828) | Yes. "Not charged" is also the answer of a site that forgot a closed attempt and kept its charge. | Yes for the final ledger: the audit requires a charge for `opened_draws` after a rollback, and for `sent_draws` otherwise. Each direction has a planted bug. A wrong refund passes if another attempt charges the same draw before the audit. |
+| The overspending check in `_audit_site` (b2f427c) | Yes. It exempted every site that was rolled back and dropped. | Stricter for those sites, which now have the highest total ever set as a bound. **Weaker for the others**: `undecidable_draws` is subtracted without requiring that the site was rolled back and is still dropped, so such draws can exceed its total. |
+| `inspect_command` checks a publication before it reads rosters (542be1a) | Yes. A damaged roster raised before the model had recorded the publication. | Yes. It suppresses nothing. As before, that exception skips the checks of a `Refuse` or `SettleAttempts` entry, which is inspected only once. |
+| `Operator.maintain_network` suppresses `DamagedState` (542be1a) | Yes. The simulator's own read of injected damage is no failure of the system. | **Slightly weaker.** Unlike `Node._handle_failure`, it does not require `corrupt_keys` or a discarded entry. A `DamagedState` with no injected damage passes if no other read meets it. |
+
+To close the three gaps:
+
+- In `_is_settled`, require that the other site's draw became refunded after the open request began,
+  on that request's snapshot. Add a doctored record with an unrelated refund.
+- Subtract `undecidable_draws` only for a site that was rolled back and dropped.
+- In the operator, apply the condition of `Node._handle_failure` before ignoring the exception.
