@@ -149,9 +149,7 @@ replacements accept more than they need to.
 | `inspect_command` checks a publication before it reads rosters (542be1a) | Yes. A damaged roster raised before the model had recorded the publication. | Yes. It suppresses nothing. As before, that exception skips the checks of a `Refuse` or `SettleAttempts` entry, which is inspected only once. |
 | `Operator.maintain_network` suppresses `DamagedState` (542be1a) | Yes. The simulator's own read of injected damage is no failure of the system. | **Slightly weaker.** Unlike `Node._handle_failure`, it does not require `corrupt_keys` or a discarded entry. A `DamagedState` with no injected damage passes if no other read meets it. |
 
-To close the three gaps:
-
-- In `_is_settled`, require that the other site's draw became refunded after the open request began,
-  on that request's snapshot. Add a doctored record with an unrelated refund.
-- Subtract `undecidable_draws` only for a site that was rolled back and dropped.
-- In the operator, apply the condition of `Node._handle_failure` before ignoring the exception.
+The last two gaps are closed: `undecidable_draws` is subtracted only for a site that was rolled back and
+dropped, and the operator requires injected damage. 3,000 default and 1,000 `membership` seeds pass with
+both. The first is open: `_is_settled` should require that the other site's draw became refunded after the
+open request began, on that request's snapshot, with a doctored record that has an unrelated refund.

@@ -114,9 +114,10 @@ class DatasetRun:
         amounts = [dataset.charged, coordinator_dataset.accounts[name].charged]
         charged = [convert_amount(amount) for amount in amounts]
         require(charged == [expected] * 2, f"P8: ledgers of {name} say {charged}, not {expected}")
-        spent = site.get_cost(site.recorded_draws - (site.undecidable_draws - site.sent_draws))
+        spent = site.get_cost(site.recorded_draws)
         totals = [convert_amount(dataset.total)]
         if site.is_rolled_back and name not in self.members:
+            spent = site.get_cost(site.recorded_draws - (site.undecidable_draws - site.sent_draws))
             # Its total was restored or set without the lost charges, and no probe has reset it.
             totals += [change.value for change in site.total.changes]
         require(spent <= max(totals), f"P4: {name} is overspent")

@@ -1,7 +1,5 @@
 """The network's operator: changes of the first dataset's roster and schema."""
 
-from contextlib import suppress
-
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.commands import ExtendSchema, ProposeRoster
 from stickystats.query.schema import encode_schema
@@ -61,8 +59,10 @@ class Operator:
             yield POLL_INTERVAL_MS
             leader = coordinator.get_leader()
             command = None
-            with suppress(DamagedState):  # The replica finds the damage by itself.
+            try:
                 command = leader and self._get_pending_command(leader.application.machine)
+            except DamagedState as error:  # The replica finds injected damage by itself.
+                require(leader.disk.files.corrupt_keys, f"P2: {leader.name} diverged: {error}")
             if command:
                 node = self._random.choice(coordinator.nodes)
                 outcome = yield node.request(
