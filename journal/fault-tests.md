@@ -118,13 +118,13 @@ Runs with the same commit shared the machines and their faults.
 
 | | Commit | Setup | Faults and changes | Calls | Documents | Result |
 |---|---|---|---|---|---|---|
-| K | Several, up to cb8a828 | 12 runs on one machine, up to 90 sessions a second; two with relays, follower assembly and document parts forced on | All kinds | | | Held. One ended with a coordinator's backup restore: 263 of 263 lost releases had the same bytes again, at no charge. |
-| L | 314d7e7 | Separate, 40 and 66 sites, seeds 2001 and 2002 | 6 partitions, 3 kills, a pause; 13 and 17 roster changes; 2 restores each | 14,553 | 3,854 | Held. The final audit was stopped, since 42 threads starved each other; it now uses processes. |
-| M | 314d7e7 | 6 runs on one machine each | 236 | 40,057 | 13,421 | Held |
-| N | 542be1a | Separate, 40 and 66 sites, seeds 2003 and 2004 | Power loss of all coordinators 3 times and of whole sites 3 times, half with the witness lost; 2 partitions, a kill; 10 roster changes and 4 restores each | 12,664 | 2,210 | 66 sites held. **40 sites failed one check**: see below. |
-| O | **72fe79c** | Separate, 40 and 66 sites, seeds 2005 and 2006 | Power loss of all coordinators twice and of whole sites twice, half with the witness lost; 3 partitions, a kill; at 40 sites, 14 roster changes, 87 publications and 5 restores | 14,108 | 2,933 | Held |
-| P | **72fe79c** | Separate, 40 sites, seed 2007 | The same faults; then a restore of the coordinator's backup | 4,121 | 762 | Held. The restore lost 195 releases, and the repair, of about 3 minutes, made the ledgers equal. Requesting the 195 again, one at a time, had not finished when the machines were released, after 1.5 minutes or more. |
-| Q | **72fe79c** | 6 runs on one machine each, seeds 5029 to 5034 | 245 | 42,432 | 11,358 | Held |
+| K | Several, up to 83c6570 | 12 runs on one machine, up to 90 sessions a second; two with relays, follower assembly and document parts forced on | All kinds | | | Held. One ended with a coordinator's backup restore: 263 of 263 lost releases had the same bytes again, at no charge. |
+| L | cab5219 | Separate, 40 and 66 sites, seeds 2001 and 2002 | 6 partitions, 3 kills, a pause; 13 and 17 roster changes; 2 restores each | 14,553 | 3,854 | Held. The final audit was stopped, since 42 threads starved each other; it now uses processes. |
+| M | cab5219 | 6 runs on one machine each | 236 | 40,057 | 13,421 | Held |
+| N | 672c3ca | Separate, 40 and 66 sites, seeds 2003 and 2004 | Power loss of all coordinators 3 times and of whole sites 3 times, half with the witness lost; 2 partitions, a kill; 10 roster changes and 4 restores each | 12,664 | 2,210 | 66 sites held. **40 sites failed one check**: see below. |
+| O | **77527db** | Separate, 40 and 66 sites, seeds 2005 and 2006 | Power loss of all coordinators twice and of whole sites twice, half with the witness lost; 3 partitions, a kill; at 40 sites, 14 roster changes, 87 publications and 5 restores | 14,108 | 2,933 | Held |
+| P | **77527db** | Separate, 40 sites, seed 2007 | The same faults; then a restore of the coordinator's backup | 4,121 | 762 | Held. The restore lost 195 releases, and the repair, of about 3 minutes, made the ledgers equal. Requesting the 195 again, one at a time, had not finished when the machines were released, after 1.5 minutes or more. |
+| Q | **77527db** | 6 runs on one machine each, seeds 5029 to 5034 | 245 | 42,432 | 11,358 | Held |
 
 In run N, a site was restored from a backup after it had committed four draws of requests that were still
 open. The restore reserved them, the site refused the requests for lack of rows, and it was refunded,
@@ -143,11 +143,11 @@ replacements accept more than they need to.
 
 | Change | Was the old check wrong? | As strict? |
 |---|---|---|
-| `check_ledgers_lose_nothing` (d09bed5) | Yes. A restore reserves an open request's charge again ([recovery.md](recovery.md)). | **No.** `_is_settled` accepts a refund of the statistic at another site on any snapshot and from any attempt. An unrelated refusal therefore excuses the loss of a charge whose values opened, if the release is never published. Published draws are still checked by `charges_match_documents`. No doctored record tests the exception. |
-| `Model.check_settlement` (b2f427c, cb8a828) | Yes. "Not charged" is also the answer of a site that forgot a closed attempt and kept its charge. | Yes for the final ledger: the audit requires a charge for `opened_draws` after a rollback, and for `sent_draws` otherwise. Each direction has a planted bug. A wrong refund passes if another attempt charges the same draw before the audit. |
+| `check_ledgers_lose_nothing` (86bf02f) | Yes. A restore reserves an open request's charge again ([recovery.md](recovery.md)). | **No.** `_is_settled` accepts a refund of the statistic at another site on any snapshot and from any attempt. An unrelated refusal therefore excuses the loss of a charge whose values opened, if the release is never published. Published draws are still checked by `charges_match_documents`. No doctored record tests the exception. |
+| `Model.check_settlement` (b2f427c, 83c6570) | Yes. "Not charged" is also the answer of a site that forgot a closed attempt and kept its charge. | Yes for the final ledger: the audit requires a charge for `opened_draws` after a rollback, and for `sent_draws` otherwise. Each direction has a planted bug. A wrong refund passes if another attempt charges the same draw before the audit. |
 | The overspending check in `_audit_site` (b2f427c) | Yes. It exempted every site that was rolled back and dropped. | Stricter for those sites, which now have the highest total ever set as a bound. **Weaker for the others**: `undecidable_draws` is subtracted without requiring that the site was rolled back and is still dropped, so such draws can exceed its total. |
-| `inspect_command` checks a publication before it reads rosters (542be1a) | Yes. A damaged roster raised before the model had recorded the publication. | Yes. It suppresses nothing. As before, that exception skips the checks of a `Refuse` or `SettleAttempts` entry, which is inspected only once. |
-| `Operator.maintain_network` suppresses `DamagedState` (542be1a) | Yes. The simulator's own read of injected damage is no failure of the system. | **Slightly weaker.** Unlike `Node._handle_failure`, it does not require `corrupt_keys` or a discarded entry. A `DamagedState` with no injected damage passes if no other read meets it. |
+| `inspect_command` checks a publication before it reads rosters (672c3ca) | Yes. A damaged roster raised before the model had recorded the publication. | Yes. It suppresses nothing. As before, that exception skips the checks of a `Refuse` or `SettleAttempts` entry, which is inspected only once. |
+| `Operator.maintain_network` suppresses `DamagedState` (672c3ca) | Yes. The simulator's own read of injected damage is no failure of the system. | **Slightly weaker.** Unlike `Node._handle_failure`, it does not require `corrupt_keys` or a discarded entry. A `DamagedState` with no injected damage passes if no other read meets it. |
 
 The last two gaps are closed: `undecidable_draws` is subtracted only for a site that was rolled back and
 dropped, and the operator requires injected damage. 3,000 default and 1,000 `membership` seeds pass with

@@ -1,7 +1,7 @@
 # Final measurements
 
 The runs behind "Faults, overload and footprint" in [docs/performance.md](../docs/performance.md), at
-`314d7e7`. Every run that was made is here, except a 15-second `peak` before the last idle sample.
+`cab5219`. Every run that was made is here, except a 15-second `peak` before the last idle sample.
 The network had 40 sites of 3 replicas, 440 million rows and a fault rate of 0.005, on 30 cores of an
 AMD EPYC virtual machine. `make test` ran on the other 2 until 6 minutes into the 10-minute run.
 `errors=0 unfinished=0` and some `check.*` lines are omitted.
@@ -147,4 +147,4 @@ timeout.
 | `make demo ARGS=--exit`, without the reference data | 2 | Passed in 51 s, installation included |
 | `make test`, the same clone | 2 | 1,753 passed and 7 skipped, in 16 minutes; the last 6 beside the 10-minute run |
 | The wheel, in a virtual environment outside the checkout: `stickystats demo --exit` | 2 | Passed in 23 s |
-| `bash .ci/run`, with the reference data, at `72fe79c` | 32, busy | 1,763 passed, in 5 minutes 17 s |
+| `bash .ci/run`, with the reference data, at `77527db` | 32, busy | 1,763 passed, in 5 minutes 17 s |

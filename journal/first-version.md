@@ -40,10 +40,10 @@ releases a second.
 
 ## Against the final version
 
-Commit `314d7e7` against this one, alternately, on a quiet 32-core machine; `docs/performance.md` has
+Commit `cab5219` against this one, alternately, on a quiet 32-core machine; `docs/performance.md` has
 the table. Medians: p50 from 1,775 to 40 ms, p99 from 13.7 s to 139 ms, and the backlog drain from 1.31
 to 111 a second. Later commits fix three bugs in restores and quorum overrides. They were timed only on 40
-sites of 8 million rows in all, alternately with `314d7e7`: 210, 212 and 196 releases a second, against
+sites of 8 million rows in all, alternately with `cab5219`: 210, 212 and 196 releases a second, against
 194, 217 and 199.
 
 | Run | Rates tried, with p99 in ms | Site CPU per release, ms: first, final |
