@@ -2,6 +2,7 @@ import asyncio
 import json
 import os
 import select
+import signal
 import socket
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from stickystats.coordinator import pool as pool_module
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 
 WORKER_MODULE = "tests.support.pool_worker"
@@ -68,6 +70,26 @@ def test_job_is_retried_once_when_its_worker_dies(tmp_path):
         assert await run_echo(pool)
 
     run_with_pool(check_retries)
+
+
+def test_hung_worker_is_killed_and_its_job_is_retried(monkeypatch):
+    async def check_retry(pool):
+        pids = set()
+        while len(pids) < 2:
+            replies = await asyncio.gather(*(run_echo(pool) for _ in range(2)))
+            pids = {reply["pid"] for reply in replies}
+        hung_pid = (await run_echo(pool))["pid"]
+        os.kill(hung_pid, signal.SIGSTOP)
+        with monkeypatch.context() as patch:
+            patch.setattr(pool_module, "JOB_TIMEOUT_S", 0.01)
+            reply = asyncio.create_task(run_echo(pool))
+            for _ in range(5):  # Enough loop iterations to send the job.
+                await asyncio.sleep(0)
+        assert {(await reply)["pid"]} == pids - {hung_pid}
+        with pytest.raises(ProcessLookupError):
+            os.kill(hung_pid, 0)
+
+    run_with_pool(check_retry)
 
 
 def test_workers_do_not_inherit_sockets():

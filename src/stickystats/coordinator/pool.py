@@ -27,6 +27,8 @@ MAX_WORKER_COUNT = 12
 MIN_WORKER_COUNT = 2  # One for heavy jobs, and one that heavy jobs never occupy.
 MAX_QUEUED_JOBS = 20_000
 MAX_JOB_ATTEMPTS = 2
+# For a job and for a worker's start. The largest job takes seconds, so only a hang reaches this.
+JOB_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 300.0
 RESTART_DELAY_S = 1.0
 _STREAM_BUFFER_BYTES = 4 << 20
@@ -35,7 +37,7 @@ _LENGTH = struct.Struct("<Q")
 
 
 class WorkerError(Exception):
-    """The queue is full, or every worker that ran the job died."""
+    """The queue is full, or every worker that ran the job died or timed out."""
 
 
 @dataclass(slots=True)
@@ -166,11 +168,12 @@ class WorkerPool:
                 job.attempt_count += 1
             reply = await worker.exchange_frames(job.buffers)
         except (OSError, EOFError) as error:
-            logger.warning("a worker process died: %r", error)
+            logger.warning("a worker process died or timed out: %r", error)
             if job.attempt_count < MAX_JOB_ATTEMPTS:
                 (self._heavy_jobs if job.is_heavy else self._small_jobs).appendleft(job)
             elif not job.result.done():
-                job.result.set_exception(WorkerError(f"{job.attempt_count} workers died on a job"))
+                detail = f"{job.attempt_count} workers died or took over {JOB_TIMEOUT_S:g} s"
+                job.result.set_exception(WorkerError(f"{detail} on a job"))
             return False
         finally:
             self._running_heavy_count -= job.is_heavy
@@ -212,14 +215,16 @@ class _Worker:
 
     def stop(self) -> None:
         if self._writer is not None:
-            self._writer.close()
+            self._writer.transport.abort()
         if self._process is not None:
             self._process.kill()
             self._process.wait()
 
     async def _read_frame(self) -> bytes:
-        (size_bytes,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
-        return await self._reader.readexactly(size_bytes)
+        """Raises `EOFError`, or `OSError`, which includes `TimeoutError`."""
+        async with asyncio.timeout(JOB_TIMEOUT_S):
+            (size_bytes,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
+            return await self._reader.readexactly(size_bytes)
 
 
 def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
