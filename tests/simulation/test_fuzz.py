@@ -121,6 +121,17 @@ def test_coordinator_survives_any_site_message(payloads):
         assert account.charged <= charged <= account.charged + account.reserved
 
 
+def test_undecodable_messages_are_logged_with_their_sender(caplog):
+    coordinator = HonestCoordinator()
+    site = coordinator.sites["site-c"]
+    coordinator.application.receive(site.peer, b"\xc1")
+    site.application.receive(COORDINATOR_PEER, b"\xc1\xc1")
+    assert [(record.peer, record.size_bytes) for record in caplog.records] == [
+        (site.peer.replica, 1),
+        (COORDINATOR_PEER.replica, 2),
+    ]
+
+
 def is_malformed(payload):
     try:
         consensus_messages.decode_message(payload)

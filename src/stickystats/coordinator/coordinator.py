@@ -212,7 +212,8 @@ class Coordinator:
             return
         try:
             message = messages.decode_site_message(payload)
-        except messages.DECODE_ERRORS:
+        except messages.DECODE_ERRORS as error:
+            messages.log_decode_error(peer.replica, payload, error)
             return
         link = self.get_link(peer.group)
         if isinstance(message, messages.Status):

@@ -4,6 +4,7 @@ Each side treats the other's messages as untrusted. No message has a size or a c
 on a site's records, except `Committed.sealed`, whose size is fixed by the request.
 """
 
+import logging
 from collections.abc import Callable
 from typing import Annotated, Literal, TypeVar
 
@@ -12,6 +13,8 @@ from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import Roster
+
+logger = logging.getLogger(__name__)
 
 MAX_BATCH_BYTES = 4 * 2**20
 
@@ -273,6 +276,12 @@ def encode_batches(create_batch: Callable[[list[Item]], object], items: list[Ite
         return [payload]
     halves = items[: len(items) // 2], items[len(items) // 2 :]
     return [batch for half in halves for batch in encode_batches(create_batch, half)]
+
+
+def log_decode_error(sender: str, payload: bytes, error: Exception) -> None:
+    # The error can quote the payload, whose length the sender controls.
+    extra = {"peer": sender, "size_bytes": len(payload), "reason": str(error)[:200]}
+    logger.warning("dropping an undecodable message", extra=extra)
 
 
 def decode_coordinator_message(payload: bytes) -> CoordinatorMessage:

@@ -162,7 +162,8 @@ class Participant:
             return
         try:
             message = messages.decode_coordinator_message(payload)
-        except messages.DECODE_ERRORS:
+        except messages.DECODE_ERRORS as error:
+            messages.log_decode_error(peer.replica, payload, error)
             return
         is_current = self._check_position(message.position)
         if isinstance(message, messages.Acknowledgement):
