@@ -161,9 +161,11 @@ async def _run_relay(listener: socket.socket, certificate_file: Path, key_file: 
         await relay.may_listen.wait()
         await server.start_serving()
 
-    task = asyncio.create_task(start_serving())
-    await relay.channel.closed.wait()
-    task.cancel()
+    # A failure to listen ends this process with its traceback, and the parent starts another.
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(start_serving())
+        await relay.channel.closed.wait()
+        task.cancel()
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any
 
 import msgspec
@@ -122,14 +123,17 @@ class _RelayProcess:
     async def start(self, config: NodeConfig, listener: socket.socket) -> None:
         parent_socket, child_socket = socket.socketpair()
         arguments = (listener.fileno(), config.certificate_file, config.key_file)
-        with child_socket:
+        with child_socket, ExitStack() as on_failure:
+            on_failure.enter_context(parent_socket)
             await self.channel.connect(parent_socket)
+            on_failure.callback(self.channel.close, "the relay failed to start")
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", relay.__name__, *map(str, arguments)],
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 pass_fds=[listener.fileno()],
             )
+            on_failure.pop_all()
 
     def stop(self) -> None:
         if self._process is not None:
