@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import math
 import os
 import shutil
 import sqlite3
+import threading
 from contextlib import closing
 
 import msgspec
@@ -15,6 +17,7 @@ from stickystats.cluster.groups import create_site_directory
 from stickystats.cluster.ports import allocate_ports
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.settings import Settings
+from stickystats.runtime import host as host_module
 from stickystats.runtime.certificates import create_authority
 from stickystats.runtime.config import load_group_config, load_node_config
 from stickystats.runtime.host import Host
@@ -196,6 +199,43 @@ async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
         )
     assert [error.errno for error in results] == [errno.ENOSPC] * 3
     assert all(host.application.command_count == len(group.commands) for host in hosts)
+
+
+@use_group
+async def test_slow_sync_moves_syncs_to_the_log_thread_for_a_period(group):
+    thread_names, sync_file = [], os.fdatasync
+
+    def record_sync(descriptor):
+        thread_names.append(threading.current_thread().name)
+        sync_file(descriptor)
+
+    async def get_sync_threads(command):
+        thread_names.clear()
+        await group.commit([command])
+        await wait_until(lambda: all(map(is_durable, group.hosts.values())))
+        return set(thread_names)
+
+    def is_durable(host):
+        return host.get_status()["durable_index"] == host.get_status()["last_index"]
+
+    def end_threaded_period():
+        for host in group.hosts.values():
+            host._inline_sync_start_ms = 0
+
+    loop_thread = threading.current_thread().name
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "fdatasync", record_sync)
+        patch.setattr(host_module, "MAX_INLINE_SYNC_MS", math.inf)
+        patch.setattr(host_module, "THREADED_SYNC_DURATION_MS", 3_600_000)
+        await get_sync_threads(b"ends the syncs of the setup")
+        end_threaded_period()
+        assert await get_sync_threads(b"fast") == {loop_thread}
+        patch.setattr(host_module, "MAX_INLINE_SYNC_MS", -1)
+        assert loop_thread in await get_sync_threads(b"slow")
+        patch.setattr(host_module, "MAX_INLINE_SYNC_MS", math.inf)
+        assert await get_sync_threads(b"fast, within the period") == {"log"}
+        end_threaded_period()
+        assert await get_sync_threads(b"fast, after the period") == {loop_thread}
 
 
 @use_group
