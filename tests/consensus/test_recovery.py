@@ -98,9 +98,9 @@ def test_single_replica_refuses_to_drop_an_acknowledged_last_record():
 
 def test_newer_log_format_is_refused(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(segments, "LOG_VERSION", 2)
+        patch.setattr(segments, "LOG_VERSION", 99)
         cluster = start_loaded_group()
-    with pytest.raises(UnsupportedFormat, match="format version 2"):
+    with pytest.raises(UnsupportedFormat, match="format version 99"):
         cluster.restart("a")
 
 

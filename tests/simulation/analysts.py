@@ -208,11 +208,8 @@ class Analysts:
                     setting.latest for site in sites for setting in site.is_retired.values()
                 )
             case "site_policy":
-                # A site that forgot its no can vote yes, after the others have aborted.
-                has_rollback = any(site.is_rolled_back for site in model.sites.values())
                 has_cause = (
-                    has_rollback
-                    or model.conflicted_numbers
+                    model.conflicted_numbers
                     or any(query.schema_version > 1 for query in submission.queries)
                     or any(
                         policy.period_cap or not is_allowed(policy, query, model.unit)

@@ -199,6 +199,7 @@ class CoordinatorGroup(Group):
             self.world.counters["document part"] += 1
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.Refuse):
+            world.counters["request admitted again"] += isinstance(entry, commands.Readmit)
             self._get_model(entry).check_refuse(entry.attempt, entry.charged_sites)
         elif isinstance(entry, commands.SettleAttempts):
             self._record_settlement(machine.archive, entry)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator import coordinator as coordinator_module
-from stickystats.coordinator import links
+from stickystats.coordinator import driver, links
 from stickystats.coordinator.archive import RefusedRelease, Saved
 from stickystats.coordinator.commands import SetQuota
 from stickystats.coordinator.state import Request
@@ -104,3 +104,17 @@ def test_oversized_event_is_dropped(coordinator):
 def test_long_refusal_detail_keeps_the_checkpoint_decodable(coordinator):
     assert coordinator.submit(SetQuota("x" * 10_000, {})).refusal.code == "not_found"
     coordinator.restart()
+
+
+def test_claims_that_attempts_are_closed_cause_a_bounded_number_of_readmissions(coordinator):
+    request = start_attempt(coordinator)
+    numbers = set()
+    while isinstance(request := get_outcome(coordinator, request), Request):
+        numbers.add(request.attempt)
+        assert len(numbers) <= 1 + driver.MAX_READMISSIONS
+        coordinator.exchange_messages(200, CHEATER)
+        send_reply(coordinator, Vote(request.attempt, Refusal(messages.ABORTED, "closed")))
+        send_reply(coordinator, messages.Aborted(request.attempt, False))
+    assert len(numbers) == 1 + driver.MAX_READMISSIONS
+    assert (request.refusal.code, request.refusal.sites) == ("site_policy", (CHEATER,))
+    assert coordinator.sites["site-a"].get_account() == ("0", "0")

@@ -1,6 +1,7 @@
 """Bugs that the simulator found, as scenarios that do not depend on a seed's timing."""
 
 from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
+from stickystats.coordinator.archive import Saved
 from stickystats.coordinator.commands import ProposeRoster
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
@@ -78,8 +79,10 @@ def test_charge_of_another_release_under_the_same_number_is_not_recorded():
     site.send_calls(create_prepare(number, [SECOND]))  # From a history that a rollback lost.
     site.send_calls(messages.Commit(DATASET, number))
     coordinator.exchange_messages(1000)
-    assert machine.get_release(release_id).refusal.sites == ("site-c",)
-    assert machine.state.datasets[DATASET].accounts["site-c"].charged == 0
+    assert isinstance(machine.get_release(release_id), Saved)
+    assert machine.state.catalogue_size == 1  # A charge without a release would add an entry.
+    accounts = machine.state.datasets[DATASET].accounts
+    assert accounts["site-c"] == accounts["site-a"]
 
 
 def test_repeated_resume_does_not_reopen_a_refunded_attempt():
@@ -111,3 +114,17 @@ def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     driver = coordinator.application.driver
     assert not driver.may_be_committed(request, "site-a")
     assert driver.may_be_committed(request, "site-c")
+
+
+def test_request_whose_attempt_number_a_site_has_closed_is_published_under_a_new_one():
+    coordinator = HonestCoordinator()
+    release_id = coordinator.admit_request(FIRST).release_id
+    machine = coordinator.application.machine
+    number = machine.get_release(release_id).attempt
+    coordinator.sites["site-b"].send_calls(messages.Abort(DATASET, number))
+    coordinator.exchange_messages(1000)
+    assert isinstance(machine.get_release(release_id), Saved)
+    assert {site.get_account() for site in coordinator.sites.values()} == {("0.1", "0")}
+    assert all(
+        not account.reserved for account in machine.state.datasets[DATASET].accounts.values()
+    )

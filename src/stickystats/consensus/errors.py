@@ -14,8 +14,8 @@ class UnrecoverableState(Exception):
 
 
 def check_format_version(subject: str, version: int, supported_version: int) -> None:
-    if version != supported_version:
+    if not 1 <= version <= supported_version:
         raise UnsupportedFormat(
-            f"{subject} has format version {version}, but this release reads version "
+            f"{subject} has format version {version}, but this release reads versions up to "
             f"{supported_version}; upgrade stickystats"
         )

@@ -3,6 +3,8 @@
 from collections import Counter
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.archive import (
     Archive,
     CatalogueEntry,
@@ -17,6 +19,7 @@ from stickystats.coordinator.commands import (
     Admit,
     CloseAttempt,
     Publish,
+    Readmit,
     RecordSiteCharges,
     Refuse,
     SaveDocumentPart,
@@ -155,7 +158,10 @@ class Admission:
             if entry.charged_sites:
                 self._charge_sites(request, entry.charged_sites)
             self.ledger.refund(request)
-            self._refuse(request, entry.refusal)
+            if isinstance(entry, Readmit):
+                self._readmit(request)
+            else:
+                self._refuse(request, entry.refusal)
         self.retry_waiting()
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:
@@ -344,6 +350,14 @@ class Admission:
         dataset.attempt_count = request.attempt_index = dataset.attempt_count + 1
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
+
+    def _readmit(self, old: Request) -> None:
+        """Make a refunded request wait for a new attempt, as if its analyst had sent it again."""
+        self._remove(old)
+        request = self._state.requests[old.release_id] = replace(
+            old, attempt=0, reserved_quota=0, supersedes=[], document_part_keys=[]
+        )
+        self._index_request(request)
 
     def _supersede_request(
         self, old: Request, network_snapshot_id: bytes, keeps_votes: bool

@@ -195,6 +195,10 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     are_predecessors_sealed: bool = False  # As in some site's `Vote`.
 
 
+class Readmit(Refuse, frozen=True, tag=22):
+    """Like `Refuse`, but the sites refused only the attempt number, so the request stays open."""
+
+
 class SettleAttempts(Message, frozen=True, tag=20):
     """A dropped site's answers to the aborts of its superseded attempts."""
 
@@ -216,6 +220,7 @@ AnyEntry = (
     | Publish
     | SaveDocumentPart
     | Refuse
+    | Readmit
     | SettleAttempts
     | SkipAttempts
 )

@@ -182,6 +182,8 @@ class Coordinator:
         if any(not request.attempt for request in machine.state.requests.values()):
             # A waiting request gets its number with no submission, and so with no new origin.
             self._skip_attempts(max(machine.state.last_attempt, machine.state.time_ms * 1000))
+        for link in self._links.values():
+            self._skip_site_attempts(link)
         self.driver = Driver(
             machine,
             Outbox(self._get_position),
@@ -251,11 +253,7 @@ class Coordinator:
         if status.is_serving and previous != (peer, status.term, True):
             self.driver.on_link_up(link)
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
-        # Only after a rollback here. Sites refuse every number that they have closed.
-        if status.last_attempt > self.machine.state.last_attempt:
-            limit = (self._get_time_ms() + MAX_ATTEMPT_SKIP_MS) * 1000
-            if status.last_attempt <= limit and link.take_log_credit(0, self._now_ms):
-                self._skip_attempts(status.last_attempt)
+        self._skip_site_attempts(link)
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
@@ -264,6 +262,13 @@ class Coordinator:
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
             self._propose(commands.RecordSiteEvent(link.name, event))
+
+    def _skip_site_attempts(self, link: Link) -> None:
+        # Only after a rollback here. Sites refuse every number that they have closed.
+        if link.last_attempt > self.machine.state.last_attempt:
+            limit = (self._get_time_ms() + MAX_ATTEMPT_SKIP_MS) * 1000
+            if link.last_attempt <= limit and link.take_log_credit(0, self._now_ms):
+                self._skip_attempts(link.last_attempt)
 
     def _skip_attempts(self, last_attempt: int) -> None:
         self._propose(commands.SkipAttempts(last_attempt + get_attempt_gap(self._origin)))

@@ -19,7 +19,7 @@ from stickystats.consensus.interface import Peer
 from stickystats.coordinator.admission import describe_sites
 from stickystats.coordinator.archive import Network
 from stickystats.coordinator.backlog import Backlog
-from stickystats.coordinator.commands import AnyEntry, Publish, Refuse
+from stickystats.coordinator.commands import AnyEntry, Publish, Readmit, Refuse
 from stickystats.coordinator.links import MAX_RESEND_TIMEOUT_MS, Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.outbox import Outbox
@@ -35,6 +35,8 @@ from stickystats.query.limits import MAX_CELLS
 
 MAX_VALUES_PER_RELEASE = 3 * MAX_CELLS  # A variance has three values per cell.
 MAX_IMMEDIATE_RESENDS = 8
+# Per request and term. A cheating site can claim that every attempt number is closed.
+MAX_READMISSIONS = 4
 STRAGGLER_DELAY_MS = 1.0
 # Past these, a timeout sends a probe: a spurious resend would repeat a large call or reply.
 MAX_RESENT_DEFINITION_BYTES = 4096
@@ -62,14 +64,19 @@ class Attempt:
     are_predecessors_sealed: bool = False
 
 
+def is_attempt_number_refused(refusal: Refusal) -> bool:
+    """Return whether a site refused the attempt number alone, as happens after a rollback."""
+    return refusal.code == messages.ABORTED or refusal == messages.REUSED_REFUSAL
+
+
 def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
     causes = {
         site: refusal
         for site, refusal in sorted(refusals.items())
-        if refusal.code != messages.ABORTED
+        if not is_attempt_number_refused(refusal)
     }
     if not causes:
-        detail = "sites closed this attempt after a restore; send the request again"
+        detail = "sites refused every attempt number as closed; send the request again"
         return Refusal("site_policy", detail, tuple(sorted(refusals)))
     codes = {refusal.code for refusal in causes.values()}
     code = next((code for code in SITE_REFUSAL_CODES if code in codes), "site_policy")
@@ -99,6 +106,7 @@ class Driver:
         self._start_assembly = start_assembly
         self._schedulers: dict[str, Scheduler] = {}  # By dataset.
         self._active: dict[int, Attempt] = {}
+        self._readmission_counts: dict[bytes, int] = {}  # By release id.
         self._last_inherited_attempt = machine.state.last_attempt
         self._may_start = False
         self.outbox = outbox
@@ -297,9 +305,15 @@ class Driver:
 
     def _log_refusal(self, attempt: Attempt) -> None:
         attempt.phase = "closing"
+        release_id, entry_type = attempt.request.release_id, Refuse
+        if all(map(is_attempt_number_refused, attempt.refusals.values())):
+            counts, requests = self._readmission_counts, self._state.requests
+            self._readmission_counts = {key: counts[key] for key in counts if key in requests}
+            if (count := self._readmission_counts.pop(release_id, 0)) < MAX_READMISSIONS:
+                self._readmission_counts[release_id], entry_type = count + 1, Readmit
         self._propose(
-            Refuse(
-                attempt.request.release_id,
+            entry_type(
+                release_id,
                 attempt.request.attempt,
                 self._get_new_positions(attempt),
                 combine_refusals(attempt.refusals),
