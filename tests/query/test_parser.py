@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from stickystats.query import limits
 from stickystats.query.description import format_where
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.parser import parse_where
+from stickystats.query.parser import parse_where, tokenize_where
 from stickystats.query.predicate import HasCode, Predicate
 from stickystats.query.schema import parse_schema
 from stickystats.query.simplify import Simplifier
@@ -27,7 +27,7 @@ in = { type = "boolean" }
 
 
 def parse_text(text):
-    return parse_where(text, Simplifier(PATIENTS))
+    return parse_where(tokenize_where(text), Simplifier(PATIENTS))
 
 
 def build_alternation(depth):

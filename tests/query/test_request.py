@@ -245,3 +245,33 @@ def test_category_expansion_is_bounded(operator):
     cases = [" OR ".join([f"clinic {operator} '{0:0200}'"] * 10) + " " * i for i in range(256)]
     with pytest.raises(TooLarge, match="too complex"):
         canonicalize_body(encode_body([build_histogram({"cases": cases})]), WIDE_SCHEMA)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"epsilon": "0"}, "must be positive"),
+        (build_histogram({"column": "age", "edges": [*range(20_001)]}), "request's cell count"),
+        (build_histogram({"cases": ["smoker"] * 257}), "number of cases"),
+        (build_histogram({"cases": ["smoker", "smoker" + " " * 65_536]}), r"cases\[1\].*size"),
+        ({"where": "(" * 129 + "age > 1" + ")" * 129}, "depth of parentheses"),
+        ({"where": " OR ".join(["HAS_code((diagnoses), 'A', 'B,C')"] * 1001)}, "code patterns"),
+    ],
+)
+def test_last_statistic_is_refused_before_any_condition_is_parsed(monkeypatch, fields, message):
+    monkeypatch.delattr("stickystats.query.request.parse_where")
+    with pytest.raises(InvalidRequest, match=message):
+        canonicalize_body(encode_body([COUNT | {"where": "smoker"}, COUNT | fields]))
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "(" * 128 + "(age) IN ((1), 2) OR has_code((diagnoses), '((')" + ")" * 128,
+        f"age IN ({'1,' * 2001}1) OR has_code(diagnoses, 'A')",
+        " OR ".join(["(has_code(diagnoses, 'A', 'B,C') AND age IN (1, 2))"] * 1000),
+    ],
+    ids=["parentheses", "list", "patterns"],
+)
+def test_only_nested_conditions_and_code_patterns_count_toward_their_limits(where):
+    assert canonicalize_body(encode_body([COUNT | {"where": where}]))[0].where

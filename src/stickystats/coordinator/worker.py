@@ -25,12 +25,12 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
     Pooling,
-    canonicalize_request,
     decode_request,
+    define_statistics,
     read_expected_count,
 )
 from stickystats.query.schema import decode_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.runtime.memory import pause_garbage_collection
 
 WORKER_MODULE = "stickystats.coordinator.worker"
 # A body up to this size is canonicalized on the event loop; see journal/http-api.md.
@@ -127,8 +127,8 @@ def canonicalize_body(
     body: bytes, schema: bytes, pooling: Pooling, max_step_count: int = MAX_CANONICALIZATION_STEPS
 ) -> CanonicalRequest:
     request = decode_request(body)
-    statistics = canonicalize_request(request, _decode_schema(schema), pooling, max_step_count)
-    definitions = tuple(map(encode_statistic, statistics))
+    pairs = define_statistics(request, _decode_schema(schema), pooling, max_step_count)
+    statistics, definitions = zip(*pairs, strict=True)
     return CanonicalRequest(
         request.purpose,
         definitions,
@@ -171,7 +171,8 @@ def _handle_job(payload: bytes) -> bytes:
         elif isinstance(job, _Summarize):
             result = _Summaries([summarize_release(item, job.terms) for item in job.releases])
         else:
-            result = canonicalize_body(job.body, job.schema, job.pooling)
+            with pause_garbage_collection():
+                result = canonicalize_body(job.body, job.schema, job.pooling)
     except (InvalidRequest, InvalidReply, DamagedIndex) as error:
         result = _Failure(type(error).__name__, str(error))
     except Exception:

@@ -15,6 +15,7 @@ the result is two-valued with no negation left.
 import re
 from collections.abc import Sequence
 from itertools import islice
+from typing import NamedTuple
 
 from stickystats.query import limits
 from stickystats.query.comparisons import (
@@ -63,30 +64,74 @@ _STEPS_PER_COMPARISON = 12
 _STEPS_PER_LIST_VALUE = 4
 
 
-def parse_where(text: str, simplifier: Simplifier) -> Predicate:
-    """Return the simplified predicate for the rows where `text` is true.
+class Expression(NamedTuple):
+    """A `where` text that is within every limit that its tokens alone decide."""
+
+    text: str
+    size_bytes: int
+    tokens: list[str]
+    keywords: list[str]  # The tokens in upper case.
+
+
+def check_where_size(text: str) -> int:
+    """Return the size in bytes."""
+    size_bytes = len(text.encode(errors="surrogatepass"))
+    check_limit("the expression's size in bytes", size_bytes, limits.MAX_WHERE_BYTES)
+    return size_bytes
+
+
+def tokenize_where(text: str) -> Expression:
+    """Takes about a tenth of the time of `parse_where`."""
+    size_bytes = check_where_size(text)
+    if invalid := _INVALID_CHARACTER.search(text):
+        raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
+    # Three end markers cover the longest lookahead.
+    tokens = [*_TOKEN.findall(text), _END, _END, _END]
+    keywords = list(map(str.upper, tokens))
+    if text.count("(") > limits.MAX_PARENTHESIS_DEPTH or text.count(",") > limits.MAX_CODE_PATTERNS:
+        _check_parentheses(keywords)
+    return Expression(text, size_bytes, tokens, keywords)
+
+
+def parse_where(expression: Expression, simplifier: Simplifier) -> Predicate:
+    """Return the simplified predicate for the rows where `expression` is true.
 
     Category leaves still hold indexes: see Simplifier.name_categories.
     """
-    size_bytes = len(text.encode(errors="surrogatepass"))
-    check_limit("the expression's size in bytes", size_bytes, limits.MAX_WHERE_BYTES)
-    if invalid := _INVALID_CHARACTER.search(text):
-        raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
-    simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * size_bytes)
-    predicate = _Parser(text, simplifier).parse_expression().when_true
+    simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * expression.size_bytes)
+    predicate = _Parser(expression, simplifier).parse_expression().when_true
     _check_depth(predicate)
     return simplifier.simplify_predicate(predicate)
 
 
+def _check_parentheses(keywords: list[str]) -> None:
+    """Bound the parser's recursion, and the code patterns, each of which follows a comma."""
+    contexts = [""]  # Per open parenthesis: "(" around a condition, else the token before it.
+    depth = max_depth = pattern_count = 0
+    for index, keyword in enumerate(keywords):
+        if keyword == ",":
+            pattern_count += contexts[-1] == "HAS_CODE"
+        elif keyword == "(":
+            if keywords[index - 1] in ("HAS_CODE", "IN"):
+                contexts.append(keywords[index - 1])
+            elif keywords[index + 2] == ")":
+                contexts.append("")
+            else:
+                contexts.append("(")
+                if (depth := depth + 1) > max_depth:
+                    max_depth = depth
+        elif keyword == ")" and len(contexts) > 1:
+            depth -= contexts.pop() == "("
+    check_limit("the depth of parentheses", max_depth, limits.MAX_PARENTHESIS_DEPTH)
+    check_limit("the number of code patterns", pattern_count, limits.MAX_CODE_PATTERNS)
+
+
 class _Parser:
-    def __init__(self, text: str, simplifier: Simplifier) -> None:
-        self._text = text
+    def __init__(self, expression: Expression, simplifier: Simplifier) -> None:
+        self._text, _, self._tokens, self._keywords = expression
         self._simplifier = simplifier
-        # Three end markers cover the longest lookahead.
-        self._tokens: list[str] = [*_TOKEN.findall(text), _END, _END, _END]
         self._index = 0
-        self._depth = 0
-        self._pattern_count = 0
+        self._operands: dict[str, Operand] = {}  # Literals and columns, by token.
 
     def parse_expression(self) -> Condition:
         condition = self._parse_disjunction()
@@ -108,15 +153,13 @@ class _Parser:
         is_negated = False
         while self._accept_token("NOT"):
             is_negated = not is_negated
-        if self._peek_token() == "(" and self._peek_token(2) != ")":
+        keyword = self._keywords[self._index]
+        if keyword == "(" and self._peek_token(2) != ")":
             self._index += 1
-            self._depth += 1
-            check_limit("the depth of parentheses", self._depth, limits.MAX_PARENTHESIS_DEPTH)
             condition = self._parse_disjunction()
             self._expect_token(")", "AND, OR or ')'")
-            self._depth -= 1
             condition = self._parse_truth_test(condition)
-        elif self._peek_token() == "HAS_CODE" and self._peek_token(1) == "(":
+        elif keyword == "HAS_CODE" and self._peek_token(1) == "(":
             condition = self._parse_truth_test(self._parse_has_code())
         else:
             condition = self._parse_comparison(self._parse_operand())
@@ -176,7 +219,8 @@ class _Parser:
     def _parse_list(self, subject: Operand) -> Condition:
         self._expect_token("(", "'('")
         operands = [self._parse_operand(subject)]
-        while self._accept_token(","):
+        while self._tokens[self._index] == ",":
+            self._index += 1
             operands.append(self._parse_operand(subject))
         self._expect_token(")", "',' or ')'")
         values = [operand for operand in operands if isinstance(operand, Value)]
@@ -198,14 +242,17 @@ class _Parser:
         if self._accept_token(",") or not pattern_tokens:
             raise self._build_syntax_error("a code pattern in single quotes, such as 'E11*'")
         self._expect_token(")", "',' or ')'")
-        self._pattern_count += len(pattern_tokens)
-        check_limit("the number of code patterns", self._pattern_count, limits.MAX_CODE_PATTERNS)
         self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(pattern_tokens))
         return build_code_test(column, list(map(_unquote_token, pattern_tokens)))
 
     def _parse_operand(self, subject: Operand | None = None) -> Operand:
         """Parse a literal or a column, which will be compared with `subject` if that is given."""
-        if self._peek_token() == "(" and self._peek_token(2) == ")":
+        index = self._index
+        operand = self._operands.get(self._tokens[index])
+        if operand is not None and self._tokens[index + 1] != "(":
+            self._index = index + 1
+            return operand
+        if self._tokens[index] == "(" and self._peek_token(2) == ")":
             self._index += 1
             operand = self._parse_bare_operand(subject)
             self._index += 1
@@ -238,6 +285,8 @@ class _Parser:
             operand = self._get_column(token, subject)
         else:
             raise self._build_syntax_error("a column or a literal")
+        if keyword != "DATE":  # Its meaning depends on the next token.
+            self._operands[token] = operand
         self._index += 1
         return operand
 
@@ -254,7 +303,8 @@ class _Parser:
     def _compare_operands(self, left: Operand, symbol: str, right: Operand) -> Condition:
         step_count = _STEPS_PER_COMPARISON
         if symbol not in ("=", "<>"):  # An ordering of categories visits every value.
-            step_count += sum(len(x.values) for x in (left, right) if isinstance(x, Column))
+            for operand in (left, right):
+                step_count += len(operand.values) if isinstance(operand, Column) else 0
         self._simplifier.add_steps(step_count)
         return build_comparison(left, symbol, right)
 
@@ -268,10 +318,10 @@ class _Parser:
         return self._compare_operands(operand, "=", Value("boolean", True))
 
     def _peek_token(self, offset: int = 0) -> str:
-        return self._tokens[self._index + offset].upper()
+        return self._keywords[self._index + offset]
 
     def _accept_token(self, token: str) -> bool:
-        is_match = self._tokens[self._index].upper() == token
+        is_match = self._keywords[self._index] == token
         self._index += is_match
         return is_match
 

@@ -76,6 +76,16 @@ def iterate_leaves(predicate: Predicate) -> Iterator[RangeSet | CategorySet | Ha
             yield node
 
 
+def count_nodes(predicates: list[Predicate]) -> int:
+    """Return the number of column tests, conjunctions and disjunctions in `predicates`."""
+    level: list[Predicate] = [node for node in predicates if not isinstance(node, Constant)]
+    node_count = 0
+    while level:
+        node_count += len(level)
+        level = [term for node in level if isinstance(node, And | Or) for term in node.terms]
+    return node_count
+
+
 def format_predicate(predicate: Predicate) -> str:
     """Return `where` text that is true for exactly the rows that `predicate` matches."""
     return _format_term(predicate, is_in_conjunction=False)

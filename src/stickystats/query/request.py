@@ -1,7 +1,6 @@
 """Decodes a release request, and canonicalizes its statistics against a schema."""
 
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from decimal import Decimal
 from fractions import Fraction
 from itertools import pairwise
@@ -23,14 +22,16 @@ from stickystats.query.limits import (
     MAX_CANONICALIZATION_STEPS,
     MAX_CASES,
     MAX_CELLS,
+    MAX_DEFINITION_BYTES,
     MAX_EXPECTED_COUNT,
+    MAX_PREDICATE_NODES,
     MAX_PURPOSE_LENGTH,
     MAX_REQUEST_DEFINITION_BYTES,
     MAX_STATISTICS,
 )
 from stickystats.query.margins import resolve_cost
-from stickystats.query.parser import parse_where
-from stickystats.query.predicate import TRUE, Predicate
+from stickystats.query.parser import Expression, check_where_size, parse_where, tokenize_where
+from stickystats.query.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.schema import Column, Schema
 from stickystats.query.simplify import Simplifier
 from stickystats.query.statistic import (
@@ -91,28 +92,48 @@ def decode_request(body: bytes) -> ReleaseRequest:
 
 
 def canonicalize_request(
+    request: ReleaseRequest, schema: Schema, pooling: Pooling | None = None
+) -> list[Statistic]:
+    """Return the canonical statistics in request order. Raises InvalidRequest or TooLarge."""
+    return [statistic for statistic, _ in define_statistics(request, schema, pooling)]
+
+
+def define_statistics(
     request: ReleaseRequest,
     schema: Schema,
     pooling: Pooling | None = None,
     max_step_count: int = MAX_CANONICALIZATION_STEPS,
-) -> list[Statistic]:
-    """Return the canonical statistics in request order. Raises InvalidRequest or TooLarge."""
+) -> list[tuple[Statistic, bytes]]:
+    """Return each canonical statistic with its definition. Raises InvalidRequest or TooLarge.
+
+    Each pass covers the whole request before a costlier one starts, so a request that exceeds a
+    limit in its last statistic is refused before any condition is parsed.
+    """
     _check_request(request)
     canonicalizer = _Canonicalizer(schema, pooling, max_step_count)
-    statistics = []
+    drafts, definitions, results = [], [], []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
-        with _prefix_errors(f"statistics[{index}]"):
-            statistic = canonicalizer.build_statistic(fields)
-            check_invariants(statistic)
-            definition = encode_statistic(statistic)
-            # This is the check that sites run, so that none refuses an admitted definition.
-            statistics.append(decode_statistic(definition))
-        cell_count += statistic.cell_count
-        size_bytes += len(definition)
+        with _ErrorPrefix(f"statistics[{index}]"):
+            drafts.append(canonicalizer.read_draft(fields))
+        cell_count += drafts[-1].statistic.cell_count
         check_limit("the request's cell count", cell_count, MAX_CELLS)
+    for index, draft in enumerate(drafts):
+        with _ErrorPrefix(f"statistics[{index}]"):
+            canonicalizer.tokenize_conditions(draft)
+    for index, draft in enumerate(drafts):
+        with _ErrorPrefix(f"statistics[{index}]"):
+            definitions.append(encode_statistic(canonicalizer.build_statistic(draft)))
+            check_limit(
+                "the definition's size in bytes", len(definitions[-1]), MAX_DEFINITION_BYTES
+            )
+        size_bytes += len(definitions[-1])
         check_limit("the canonical form's size in bytes", size_bytes, MAX_REQUEST_DEFINITION_BYTES)
-    return statistics
+    for index, definition in enumerate(definitions):
+        with _ErrorPrefix(f"statistics[{index}]"):
+            # This is the check that sites run, so that none refuses an admitted definition.
+            results.append((decode_statistic(definition), definition))
+    return results
 
 
 def read_expected_count(fields: dict[str, Any]) -> int | None:
@@ -126,15 +147,25 @@ def read_expected_count(fields: dict[str, Any]) -> int | None:
     )
 
 
+class _Draft(NamedTuple):
+    """A statistic in which every condition is still TRUE, and the texts of those conditions."""
+
+    statistic: Statistic
+    texts_by_location: dict[str, str]  # `where` if there is one, then the cases.
+    margin: Fraction | None
+    expected_count: int | None
+
+
 class _Canonicalizer:
     def __init__(self, schema: Schema, pooling: Pooling | None, max_step_count: int) -> None:
         self._pooling = pooling
         self._schema = schema
         self._simplifier = Simplifier(schema, max_step_count)
+        self._expressions_by_text: dict[str, Expression] = {}
         # A baseline table repeats one cohort in every statistic.
         self._predicates_by_text: dict[str, Predicate] = {}
 
-    def build_statistic(self, value: dict[str, Any]) -> Statistic:
+    def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")
         if kind not in _KINDS:
             problem = "`kind` is missing" if kind is None else f"unknown kind {quote_input(kind)}"
@@ -144,25 +175,50 @@ class _Canonicalizer:
         cost, margin = _read_accuracy(fields)
         expected_count = read_expected_count(fields)
         measure = self._build_measure(fields) if has_measure else None
-        where: Predicate = TRUE
-        if "where" in fields:
-            with _prefix_errors("where"):
-                where = self._build_predicate(fields["where"], measure)
-        statistic = Statistic(kind, cost, where, self._build_axes(fields.get("by", [])), measure)
-        if margin is None:
-            return statistic
-        if self._pooling is None:
-            raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
+        statistic = Statistic(kind, cost, TRUE, self._build_axes(fields.get("by", [])), measure)
         check_invariants(statistic)
-        cost = resolve_cost(statistic, margin, expected_count, *self._pooling)
-        return msgspec.structs.replace(statistic, cost=cost)
+        texts = {"where": fields["where"]} if "where" in fields else {}
+        for axis_index, axis in enumerate(fields.get("by", ())):
+            for index, text in enumerate(axis.get("cases") or ()):
+                texts[f"by[{axis_index}]: cases[{index}]"] = text
+        for location, text in texts.items():
+            with _ErrorPrefix(location):
+                if not isinstance(text, str):
+                    raise InvalidRequest(
+                        f"expected a SQL expression as a string, got {quote_input(text)}"
+                    )
+                check_where_size(text)
+        return _Draft(statistic, texts, margin, expected_count)
 
-    def _build_predicate(self, text: object, measure: Measure | None = None) -> Predicate:
-        if not isinstance(text, str):
-            raise InvalidRequest(f"expected a SQL expression as a string, got {quote_input(text)}")
+    def tokenize_conditions(self, draft: _Draft) -> None:
+        for location, text in draft.texts_by_location.items():
+            if text not in self._expressions_by_text:
+                with _ErrorPrefix(location):
+                    self._expressions_by_text[text] = tokenize_where(text)
+
+    def build_statistic(self, draft: _Draft) -> Statistic:
+        statistic, cases = draft.statistic, []
+        cost, where, axes = statistic.cost, statistic.where, statistic.axes
+        for location, text in draft.texts_by_location.items():
+            with _ErrorPrefix(location):
+                if location == "where":
+                    where = self._build_predicate(text, statistic.measure)
+                else:
+                    cases.append(self._build_predicate(text))
+        if cases:
+            axes = (*axes[:-1], CasesAxis(tuple(cases)))
+        check_limit("the number of conditions", count_nodes([where, *cases]), MAX_PREDICATE_NODES)
+        if draft.margin is not None:
+            if self._pooling is None:
+                raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
+            cost = resolve_cost(statistic, draft.margin, draft.expected_count, *self._pooling)
+        return Statistic(statistic.kind, cost, where, axes, statistic.measure)
+
+    def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)
         if predicate is None:
-            predicate = self._predicates_by_text[text] = parse_where(text, self._simplifier)
+            predicate = parse_where(self._expressions_by_text.pop(text), self._simplifier)
+            self._predicates_by_text[text] = predicate
         if measure is not None:
             column = self._schema.get_column(measure.column)
             predicate = self._simplifier.assume_not_null(predicate, column)
@@ -184,7 +240,7 @@ class _Canonicalizer:
         clamp = {"lower": column.minimum, "upper": column.maximum}
         for name in clamp:
             if name in fields:
-                with _prefix_errors(name):
+                with _ErrorPrefix(name):
                     clamp[name] = convert_to_units(fields[name], column.type, column.scale)
         return Measure(column.name, column.type, column.scale, **clamp)
 
@@ -195,7 +251,7 @@ class _Canonicalizer:
             raise InvalidRequest(f"`by` takes up to {MAX_AXES} axes, got {len(values)}")
         axes = []
         for index, value in enumerate(values):
-            with _prefix_errors(f"by[{index}]"):
+            with _ErrorPrefix(f"by[{index}]"):
                 axes.append(self._build_axis(value))
         axes.sort(key=lambda axis: (1, "") if isinstance(axis, CasesAxis) else (0, axis.column))
         return tuple(axes)
@@ -224,11 +280,7 @@ class _Canonicalizer:
         if not isinstance(texts, list) or not texts:
             raise InvalidRequest("`cases` must be an array of one or more SQL expressions")
         check_limit("the number of cases", len(texts), MAX_CASES)
-        cases = []
-        for index, text in enumerate(texts):
-            with _prefix_errors(f"cases[{index}]"):
-                cases.append(self._build_predicate(text))
-        return CasesAxis(tuple(cases))
+        return CasesAxis((TRUE,) * len(texts))
 
 
 def _check_request(request: ReleaseRequest) -> None:
@@ -238,12 +290,18 @@ def _check_request(request: ReleaseRequest) -> None:
     check_limit("the length of `purpose`", len(request.purpose), MAX_PURPOSE_LENGTH)
 
 
-@contextmanager
-def _prefix_errors(location: str) -> Iterator[None]:
-    try:
-        yield
-    except InvalidRequest as error:
-        raise type(error)(f"{location}: {error}") from None
+class _ErrorPrefix:
+    """Prefixes an `InvalidRequest` with its location."""
+
+    def __init__(self, location: str) -> None:
+        self._location = location
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if isinstance(error, InvalidRequest):
+            raise type(error)(f"{self._location}: {error}") from None
 
 
 def _read_object(value: object, description: str, field_names: Iterable[str]) -> dict[str, Any]:
@@ -286,7 +344,7 @@ def _build_edges_axis(column: Column, values: object) -> EdgesAxis:
             f" to {format_units(column.maximum, column_type, scale)}"
         )
     check_limit("the cell count", len(values) - 1, MAX_CELLS)
-    with _prefix_errors("edges"):
+    with _ErrorPrefix("edges"):
         # x >= edge if and only if x >= ceiling(edge), so rounding up moves no row to another cell.
         edges = [convert_to_units(value, column_type, scale, round_up=True) for value in values]
     for index, (edge, next_edge) in enumerate(pairwise(edges)):

@@ -21,8 +21,10 @@ def build_range_set(
 ) -> RangeSet:
     """Return the union of inclusive `ranges`, restricted to the column's domain."""
     merged: list[tuple[int, int]] = []
+    minimum, maximum = column.minimum, column.maximum
     for low, high in sorted(ranges):
-        low, high = max(low, column.minimum), min(high, column.maximum)
+        low = low if low > minimum else minimum
+        high = high if high < maximum else maximum
         if low > high:
             continue
         if not merged or low > merged[-1][1] + 1:

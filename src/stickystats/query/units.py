@@ -6,7 +6,7 @@ is 0 or 1, and a category is its index in the column's values.
 
 import re
 from datetime import date
-from decimal import MAX_EMAX, MAX_PREC, MIN_EMIN, ROUND_CEILING, ROUND_FLOOR, Context, Decimal
+from decimal import MAX_EMAX, MAX_PREC, MIN_EMIN, Context, Decimal
 from typing import Literal
 
 from stickystats.query.errors import InvalidRequest, quote_input
@@ -53,11 +53,13 @@ def parse_date(value: object) -> int:
 
 def round_to_units(number: Decimal, scale: int) -> tuple[int, int]:
     """Return the floor and ceiling of number * 10**scale, saturated far beyond MAX_MAGNITUDE."""
-    scaled = max(-_SATURATION, min(number, _SATURATION)).scaleb(scale, _EXACT)
-    return (
-        int(scaled.to_integral_value(ROUND_FLOOR, _EXACT)),
-        int(scaled.to_integral_value(ROUND_CEILING, _EXACT)),
-    )
+    if number.copy_abs() > _SATURATION:
+        number = _SATURATION.copy_sign(number)
+    scaled = number.scaleb(scale, _EXACT)
+    whole = int(scaled)  # Rounded toward zero.
+    if scaled == whole:
+        return whole, whole
+    return (whole, whole + 1) if scaled > whole else (whole - 1, whole)
 
 
 def convert_to_units(

@@ -1,8 +1,11 @@
-"""Controls when glibc returns freed heap memory to the kernel."""
+"""Controls when garbage is collected, and when glibc returns freed memory to the kernel."""
 
 import asyncio
 import ctypes
+import gc
 import random
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 TRIM_INTERVAL_S = 10.0
 MMAP_THRESHOLD_BYTES = 16 << 20
@@ -29,3 +32,13 @@ def retain_freed_memory() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
         mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
+
+
+@contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """For bounded work that builds many objects and no cycles, which collections would rescan."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
