@@ -44,7 +44,7 @@ Worker CPU for 1 MiB of each shape, one run each, on a busy machine:
 
 A lower fixed limit would refuse plain bodies that are within the stated limits. So a body that is
 padded, or invalid only at its end, still costs about as much as an accepted one, and the queue per
-analyst is what protects others.
+analyst is what protects others. Most limits are now [checked earlier](overload.md#refusing-a-costly-body).
 
 ## Runs
 

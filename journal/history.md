@@ -96,7 +96,8 @@ A binary form of the document was not built. Signatures are 2,560 of a count's 3
 sites and do not compress, a large histogram already takes 1.2 bytes a value, and every read would
 have to render the JSON again.
 
-**Idempotency records** stay forever, because the API gives a key no expiry. One has a 70-byte
+**Idempotency records** stay forever, because the API gives a key no expiry: a retry that came after
+an expiry and a rotation would be charged again. One has a 70-byte
 value and a 33-byte key that is stored three times, so about 230 bytes. The figures above include one
 per release. Each unpinned repeat through the client adds another, 2.3 GB per 10 million; an
 analyst's rate limit is the only bound.

@@ -107,3 +107,29 @@ machine. The leader's third of the repeats takes 75
 to 85% of its event loop on this machine, and our handlers are about a sixth of that profile; the
 rest is aiohttp, uvloop and system calls. The next step is to serve repeats in other processes, or to
 keep them off the leader.
+
+## Refusing a costly body
+
+Statistics were canonicalized one after another, so a defect in the last one cost the whole body.
+`python -m benchmarks.refusals` puts one defect after 960 KB of conditions, in seven shapes. CPU ms
+over the shapes, one run each, at a load average of 20 to 40:
+
+| Defect | Before | Fields and tokens in one first pass | Fields, then tokens, then parsing |
+|---|---|---|---|
+| Cost, cell count, size of a `where` | 190 to 7,400 | 75 to 250 | **1 to 2** |
+| Code patterns, parentheses | 220 to 6,100 | 75 to 240 | **44 to 220** |
+| Syntax | 270 to 5,700 | 290 to 2,700 | 170 to 3,000 |
+| Over 4 MiB of definitions | 6,800 | 2,600 | 2,500 |
+| Steps | 550 to 630 | 740 to 790 | 700 to 810 |
+
+- **Garbage collection was half of the worst case** (7.2 s against 3.8 s with it off): the trees have
+  no cycles, and every full collection rescanned them. Workers now pause it for the job.
+- Each definition was encoded, decoded, encoded to compare, and encoded again by the caller. The last
+  is gone, and decoding waits until the total size has passed.
+- A refusal for steps became slower, because every expression is tokenized first.
+- **Not built: parsing everything before simplifying anything.** It would halve the cost of a late
+  syntax error, but add the whole parse to every refusal for steps.
+- The last three rows are properties of the canonical form. A lower limit, or an estimate, would
+  refuse requests that the documented limits allow.
+
+30,000 mutated expressions, 9,177 of them valid, gave the same definitions and refusals before and after.
