@@ -78,9 +78,10 @@ class Comparison:
     def get_unit(self, dataset: str) -> Unit:
         return self.local.units.get(dataset) or self.remote.offers[dataset].unit
 
-    def is_site_only(self, draw_id: bytes) -> bool:
-        query = "SELECT 1 FROM draws WHERE draw_id = ? AND source = 'site'"
-        return self._database.execute(query, (draw_id,)).fetchone() is not None
+    def find_site_only_draw(self, draw_id: bytes) -> Difference | None:
+        query = "SELECT * FROM draws WHERE draw_id = ? AND source = 'site'"
+        row = self._database.execute(query, (draw_id,)).fetchone()
+        return None if row is None else Difference._make(row)
 
     def _insert_draw(self, draw: Difference) -> None:
         self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)

@@ -1,6 +1,6 @@
 """Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 
 from stickystats.privacy.amounts import format_amount, parse_amount
@@ -12,7 +12,7 @@ from stickystats.site.audit import decode_audit_event
 from stickystats.site.audit_report import iterate_events
 from stickystats.site.audit_server import GetAuditHead
 from stickystats.site.history_server import GetLocalState, ReadHistory
-from stickystats.site.reconciliation import Comparison, Source
+from stickystats.site.reconciliation import Comparison, Difference, Source
 from stickystats.site.steward_client import StewardClient
 
 # A command's definitions become one audit event, and in a repair one report, as a request's do.
@@ -22,22 +22,40 @@ COMMAND_SIZE_BYTES = 1 << 20  # A command ends with the definition that reaches 
 
 def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
     """Report the charges that only the site has. Their definitions are in its audit trail."""
+    charges = _iterate_site_only_charges(client, comparison)
+    for batch in _create_batches(charges):
+        definitions = tuple(charge.definition for charge in batch.charges)
+        missing = ChargedStatistics(batch.dataset, batch.snapshot, definitions)
+        client.call_leader(ReadHistory("view", 0, missing))
+
+
+def _iterate_site_only_charges(
+    client: StewardClient, comparison: Comparison
+) -> Iterator[Difference]:
     last_sequence = client.call_leader(GetAuditHead()).sequence
     for _, _, encoded in iterate_events(client.call_leader, last_sequence):
         event = decode_audit_event(encoded)
         if event.kind not in ("prepare", "restore_charges"):
             continue
         lineage = comparison.local.views[event.dataset].lineage
-        definitions = tuple(
-            definition
-            for definition in event.definitions
-            if comparison.is_site_only(
-                get_draw_id(lineage, event.snapshot, get_statistic_id(definition))
-            )
-        )
-        if definitions:
-            missing = ChargedStatistics(event.dataset, event.snapshot, definitions)
-            client.call_leader(ReadHistory("view", 0, missing))
+        for definition in event.definitions:
+            draw_id = get_draw_id(lineage, event.snapshot, get_statistic_id(definition))
+            if draw := comparison.find_site_only_draw(draw_id):
+                yield draw._replace(definition=definition)
+
+
+def _create_batches(draws: Iterable[Difference]) -> Iterator[commands.RestoreCharges]:
+    """Group consecutive draws of one snapshot, so that a round trip carries many."""
+    for key, group in groupby(draws, key=lambda draw: (draw.dataset, draw.snapshot)):
+        charges, size_bytes = [], 0
+        for draw in group:
+            charges.append(commands.RestoredCharge(draw.definition, draw.cost))
+            size_bytes += len(draw.definition)
+            if len(charges) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
+                yield commands.RestoreCharges(*key, tuple(charges))
+                charges, size_bytes = [], 0
+        if charges:
+            yield commands.RestoreCharges(*key, tuple(charges))
 
 
 class RestorePlan:
@@ -63,7 +81,8 @@ class RestorePlan:
 
         The site resumes last, so an interrupted restore leaves it stopped and can be repeated.
         """
-        for command in (*self._approvals, *self._create_charge_commands()):
+        charge_commands = _create_batches(self._comparison.iterate_differences("coordinator"))
+        for command in (*self._approvals, *charge_commands):
             event_number = client.submit_command(command)
         if self._position is not None:
             attempts = self._comparison.open_attempts
@@ -81,19 +100,6 @@ class RestorePlan:
             name: format_amount(parse_amount(charged.get(name, "0")) + missing.get(name, (0, 0))[1])
             for name in self._views
         }
-
-    def _create_charge_commands(self) -> Iterator[commands.RestoreCharges]:
-        draws = self._comparison.iterate_differences("coordinator")
-        for key, group in groupby(draws, key=lambda draw: (draw.dataset, draw.snapshot)):
-            charges, size_bytes = [], 0
-            for draw in group:
-                charges.append(commands.RestoredCharge(draw.definition, draw.cost))
-                size_bytes += len(draw.definition)
-                if len(charges) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
-                    yield commands.RestoreCharges(*key, tuple(charges))
-                    charges, size_bytes = [], 0
-            if charges:
-                yield commands.RestoreCharges(*key, tuple(charges))
 
     def _describe_draws(self, source: Source, action: str, state: str) -> None:
         for name, (draw_count, cost) in self._comparison.sum_differences(source).items():
