@@ -51,15 +51,19 @@ class CoordinatorHealth:
         # A follower's ledger may lag behind the sites' reports.
         if coordinator.driver is None:
             return
-        for name, dataset in coordinator.machine.state.datasets.items():
+        state = coordinator.machine.state
+        for name, dataset in state.datasets.items():
             for site, account in dataset.accounts.items():
+                # A drop ends the site's reservations, and only the settlement records its charges.
+                if name in state.sites[site].unsettled_attempts.values():
+                    continue
                 reported = coordinator.get_link(site).charged.get(name)
                 if reported and parse_amount(reported) > account.charged + account.reserved:
                     yield (
                         f"the coordinator's ledger of {name} lacks charges that {site} has made; "
                         "its steward adds them with `stickystats cluster reconcile --repair`"
                     )
-        for site in coordinator.machine.state.sites:
+        for site in state.sites:
             link = coordinator.get_link(site)
             if link.peer is not None and not link.is_serving and link.term:
                 yield f"{site} does not serve; after a rollback, `stickystats site restore` there"
