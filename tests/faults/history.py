@@ -4,6 +4,7 @@ import json
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -131,18 +132,31 @@ class History:
 
     def get_interrupted_statistics(self, actions: list[Action]) -> set[bytes]:
         """Return the statistics of requests that can have been open during one of `actions`."""
-        statistic_ids = set()
-        for action in actions:
-            for call in self.calls:
-                if call.method == "POST" and call.start_s < action.end_s:
-                    outcomes = [call, *self.calls_by_release.get(call.release_id, ())]
-                    if not any(
-                        x.status in (200, 409) and call.start_s <= x.start_s
-                        for x in outcomes
-                        if x.end_s < action.start_s
-                    ):
-                        statistic_ids.update(self.request_ids[call.request_number])
-        return statistic_ids
+        posts = (post for action in actions for post in self.iterate_interrupted_posts(action))
+        return {x for post in posts for x in self.request_ids[post.request_number]}
+
+    def iterate_interrupted_posts(self, action: Action) -> Iterator[Call]:
+        for call in self.calls:
+            if call.method == "POST" and call.start_s < action.end_s:
+                outcomes = [call, *self.calls_by_release.get(call.release_id, ())]
+                if not any(
+                    x.status in (200, 409) and call.start_s <= x.start_s
+                    for x in outcomes
+                    if x.end_s < action.start_s
+                ):
+                    yield call
+
+    def get_possible_snapshots(self, post: Call, site: str, deadline_s: float) -> set[str]:
+        """Return the snapshots of `site` on which `post` can have been admitted by `deadline_s`."""
+        if post.snapshot is not None:
+            return {
+                release.snapshots[site]
+                for release in self.releases.values()
+                if release.document["snapshot"] == post.snapshot and site in release.snapshots
+            }
+        # Without an outcome in the response, the admission can apply after the call.
+        end_s = deadline_s if post.status in (0, 503) else min(post.end_s, deadline_s)
+        return self.get_possible_values("publish", site, post.start_s, end_s)
 
     def get_next_sample_index(self, site: str, time_s: float) -> int:
         """Return the index of the first sample that began after `time_s`, or of the last one."""

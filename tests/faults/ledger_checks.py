@@ -7,7 +7,7 @@ from itertools import pairwise, product
 
 from stickystats.query.identity import get_draw_id
 from tests.faults.history import History, is_forbidden, is_rejected
-from tests.faults.record import NETWORK, Call, Json
+from tests.faults.record import NETWORK, Action, Call, Json
 
 Ledger = dict[str, tuple[str, str, str]]  # (snapshot, cost, state) by draw id.
 
@@ -44,18 +44,18 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
     """A charge is final, no charged total decreases, and only a rollback loses another draw.
 
     A restore reserves again the charges of open requests. One of those may end refunded only if
-    another site refunded the statistic too, which shows that the values stayed sealed.
+    another site refunded that request too, which shows that the values stayed sealed.
     """
     for site, samples in history.site_samples.items():
         ledger: Ledger = {}
-        open_draws_by_index = {
-            history.get_next_sample_index(site, rollback.end_s): _get_possible_draws(
-                history, site, history.get_interrupted_statistics([rollback])
-            )
+        rollbacks_by_index = {
+            history.get_next_sample_index(site, rollback.end_s): rollback
             for rollback in history.actions["rollback", site]
         }
         for index, sample in enumerate(samples):
-            open_draws = open_draws_by_index.get(index, {})
+            rollback = rollbacks_by_index.get(index)
+            open_ids = history.get_interrupted_statistics([rollback] if rollback else [])
+            open_draws = _get_possible_draws(history, site, open_ids)
             rows = filter(None, map(ledger.get, open_draws))
             reopened_cost = sum(Decimal(cost) for _, cost, state in rows if state == "charged")
             earlier = samples[max(index - 1, 0)].budget
@@ -65,11 +65,13 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
                 old_row = ledger.get(draw)
                 if old_row is None or old_row[2] == "absent":
                     continue
-                is_rolled_back = row[2] == "absent" and index in open_draws_by_index
+                is_rolled_back = row[2] == "absent" and rollback is not None
                 is_valid = old_row[:2] == row[:2] or is_rolled_back
                 if old_row[2] == "charged":
                     is_reopened = draw in open_draws and old_row[:2] == row[:2]
-                    is_valid = is_reopened and _is_settled(history, site, draw, open_draws[draw])
+                    is_valid = is_reopened and _is_settled(
+                        history, rollback, draw, open_draws[draw]
+                    )
                 if not is_valid:
                     yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
             ledger.update(sample.changes)
@@ -87,17 +89,29 @@ def _get_possible_draws(history: History, site: str, statistic_ids) -> dict[str,
     }
 
 
-def _is_settled(history: History, site: str, draw: str, statistic_id: bytes) -> bool:
-    """Return whether `draw` ends charged, or its statistic ends refunded at another site."""
-    return get_final_ledger(history, site)[draw][2] == "charged" or any(
-        row[2] == "refunded"
+def _is_settled(history: History, rollback: Action, draw: str, statistic_id: bytes) -> bool:
+    """Return whether `draw` ends charged, or another site refunded an open request that held it."""
+    site, deadline_s = rollback.site, rollback.end_s
+    own_snapshot, _, state = get_final_ledger(history, site)[draw]
+    return state == "charged" or any(
+        _is_refunded_after(history, other, snapshot, statistic_id, post.start_s)
+        for post in history.iterate_interrupted_posts(rollback)
+        if statistic_id in history.request_ids[post.request_number]
+        and own_snapshot in history.get_possible_snapshots(post, site, deadline_s)
         for other in history.site_samples.keys() - {site}
-        for row in map(
-            get_final_ledger(history, other).get,
-            _get_possible_draws(history, other, [statistic_id]),
-        )
-        if row
+        for snapshot in history.get_possible_snapshots(post, other, deadline_s)
     )
+
+
+def _is_refunded_after(
+    history: History, site: str, snapshot: str, statistic_id: bytes, start_s: float
+) -> bool:
+    """Return whether the draw's last change is a refund, which no sample before `start_s` shows."""
+    draw = get_draw_id(history.lineage, snapshot, statistic_id).hex()
+    for sample in reversed(history.site_samples[site]):
+        if draw in sample.changes:
+            return sample.changes[draw][2] == "refunded" and sample.end_s > start_s
+    return False
 
 
 def check_charges_match_documents(history: History) -> Iterator[str]:

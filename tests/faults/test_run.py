@@ -3,12 +3,16 @@
 import copy
 import json
 from decimal import Decimal
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
 
+from stickystats.query.identity import get_draw_id
 from tests.faults.checker import CHECKS, check_record
+from tests.faults.history import History
 from tests.faults.injector import FAULTS
+from tests.faults.ledger_checks import check_ledgers_lose_nothing
 from tests.faults.record import (
     NETWORK,
     Action,
@@ -17,6 +21,7 @@ from tests.faults.record import (
     CoordinatorSample,
     Failure,
     Fault,
+    Request,
     SiteSample,
     get_digest,
     read_record,
@@ -25,6 +30,7 @@ from tests.faults.recorder import SOURCES_NAME, Options
 from tests.faults.run import record_local_run, summarize_record
 
 SITE = "site-01"
+OTHER_SITE = "site-02"
 LATER_S = 10_000.0
 
 
@@ -126,6 +132,34 @@ def refund_charge(record):
     sample, draw = get_last_sample(record), get_probe_draw(record)
     changes = {draw: (*sample.changes[draw][:2], "refunded")}
     record.events.append(replace(sample, start_s=LATER_S, changes=changes))
+
+
+def refund_reopened_charge(record, other_snapshot="current", other_refund_s=LATER_S + 8):
+    """Append a request that SITE charged, and refunded after a rollback. OTHER_SITE refunds too."""
+    request = Request(10**6, [{"kind": "count", "where": "age = 7", "rho": "0.123"}])
+    fields = {"start_s": LATER_S + 2, "end_s": LATER_S + 3, "request_number": request.number}
+    post = Call("POST", "admin", "", status=202, release_id="open", **fields)
+    record.events += [request, post, Action("rollback", SITE, "", LATER_S + 5, LATER_S + 6)]
+    for site, snapshot in product((SITE, OTHER_SITE), ("previous", "current")):
+        record.events.append(Action("publish", site, snapshot, LATER_S, LATER_S))
+    history = History(record)
+    (statistic_id,) = history.request_ids[request.number]
+    for site, snapshot, state, time_s in [
+        (SITE, "current", "charged", LATER_S + 4),
+        (SITE, "current", "refunded", LATER_S + 7),
+        (OTHER_SITE, other_snapshot, "refunded", other_refund_s),
+    ]:
+        draw = get_draw_id(history.lineage, snapshot, statistic_id).hex()
+        budget, changes = history.site_samples[site][-1].budget, {draw: (snapshot, "0.123", state)}
+        record.events.append(SiteSample(site, time_s, time_s, budget, changes))
+
+
+def refund_charge_after_earlier_refund(record):
+    refund_reopened_charge(record, other_refund_s=LATER_S + 1)
+
+
+def refund_charge_with_refund_on_other_snapshot(record):
+    refund_reopened_charge(record, other_snapshot="previous")
 
 
 def redraw_noise(record):
@@ -252,6 +286,8 @@ EXPECTED_CHECKS = {
     change_bytes: "P2 check_saved_releases_stay_identical",
     lose_release: "P2 check_saved_releases_stay_identical",
     refund_charge: "P2 check_ledgers_lose_nothing",
+    refund_charge_after_earlier_refund: "P2 check_ledgers_lose_nothing",
+    refund_charge_with_refund_on_other_snapshot: "P2 check_ledgers_lose_nothing",
     redraw_noise: "P3 check_draws_are_sticky",
     rebind_key: "P3 check_idempotency_keys",
     charge_twice: "P4 check_charges_match_documents",
@@ -292,6 +328,12 @@ def test_checker_rejects_a_doctored_record(original_record, doctor_record):
     name = EXPECTED_CHECKS[doctor_record]
     checks = [entry for entry in CHECKS if name.endswith(entry[1].__name__)]
     assert name in check_record(record, None, checks)
+
+
+def test_checker_accepts_a_reopened_charge_that_another_site_refunded(original_record):
+    record = copy.deepcopy(original_record)
+    refund_reopened_charge(record)
+    assert list(check_ledgers_lose_nothing(History(record))) == []
 
 
 def test_checker_rejects_a_value_beyond_the_noise_bound(record_directory, original_record):
