@@ -80,7 +80,7 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
 
     from stickystats.privacy.amounts import format_amount
     from stickystats.site.reconciliation import Source, compare_ledgers
-    from stickystats.site.restore import repair_coordinator
+    from stickystats.site.restore import repair_coordinator, report_used_networks
     from stickystats.site.steward_client import StewardClient
 
     if repairs:
@@ -89,6 +89,11 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
                 draw_count = sum(draw_count for draw_count, _ in totals.values())
                 print(f"{client.site_name}: reporting {draw_count:,} draws to the coordinator")
                 repair_coordinator(client, before)
+            if unknown_count := report_used_networks(client):
+                print(
+                    f"{client.site_name}: {unknown_count:,} earlier network snapshots cannot be "
+                    "pinned; repair again once the coordinator has their sites and schema versions"
+                )
     remedies: dict[Source, str] = {
         "coordinator": "`site restore` adds them to the site",
         "site": "`--repair` adds them to the coordinator",

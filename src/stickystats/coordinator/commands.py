@@ -3,7 +3,7 @@
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent
+from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent, UsedNetwork
 from stickystats.protocol.roster import Member
 
 # An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
@@ -127,6 +127,12 @@ class RecordSiteCharges(Message, frozen=True, tag=16):
     position: Position
 
 
+class RecordNetworks(Message, frozen=True, tag=17):
+    """Network snapshots that a site has used, and that a rollback lost here."""
+
+    networks: tuple[UsedNetwork, ...]
+
+
 Command = (
     Admit
     | CreateAnalyst
@@ -138,6 +144,7 @@ Command = (
     | ProposeRoster
     | ExtendSchema
     | RecordSiteCharges
+    | RecordNetworks
     | InviteSite
     | RedeemInvitation
     | RemoveSite

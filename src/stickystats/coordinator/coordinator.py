@@ -12,6 +12,7 @@ from stickystats.coordinator.driver import Driver
 from stickystats.coordinator.history import (
     MAX_PENDING_QUERIES_PER_SITE,
     create_charge_command,
+    create_network_command,
     read_history,
 )
 from stickystats.coordinator.links import Link
@@ -221,7 +222,8 @@ class Coordinator:
         if isinstance(message, messages.Status):
             return self._receive_status(peer, link, message, len(payload))
         if isinstance(message, messages.HistoryQuery):
-            if message.missing is None or link.take_log_credit(len(payload), self._now_ms):
+            is_report = message.missing is not None or message.networks
+            if not is_report or link.take_log_credit(len(payload), self._now_ms):
                 self._receive_history_query(peer, link, message)
             return
         link.record_position(message.position)
@@ -284,7 +286,8 @@ class Coordinator:
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1
-            if command := create_charge_command(self.machine, link.name, query):
+            create_command = create_network_command if query.networks else create_charge_command
+            if command := create_command(self.machine, link.name, query):
                 self.submit(command, lambda _: answer_query())
             else:
                 self._group.request_read(answer_query)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
-from stickystats.coordinator.commands import RecordSiteCharges
+from stickystats.coordinator.commands import RecordNetworks, RecordSiteCharges
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.state import Request
 from stickystats.protocol.messages import (
@@ -11,6 +11,7 @@ from stickystats.protocol.messages import (
     HistoryPage,
     HistoryQuery,
     Position,
+    UsedNetwork,
 )
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.pricing import get_definition_cost
@@ -37,7 +38,14 @@ def read_history(
             for name, view in views.items()
             if name in machine.state.datasets
         }
-        return HistoryPage(position, query.query_id, views=views, offers=offers)
+        unknown_count = len(_list_unknown_networks(machine, site, query))
+        return HistoryPage(
+            position,
+            query.query_id,
+            views=views,
+            offers=offers,
+            unknown_network_count=unknown_count,
+        )
     entries = (
         _iterate_catalogue(machine, site, query.cursor)
         if query.section == "catalogue"
@@ -69,6 +77,25 @@ def create_charge_command(
     return RecordSiteCharges(
         site, report.dataset, report.snapshot, report.definitions, costs, position
     )
+
+
+def create_network_command(
+    machine: CoordinatorMachine, site: str, query: HistoryQuery
+) -> RecordNetworks | None:
+    unknown = _list_unknown_networks(machine, site, query)
+    networks = tuple(filter(machine.registry.can_record_network, unknown))
+    return RecordNetworks(networks) if networks else None
+
+
+def _list_unknown_networks(
+    machine: CoordinatorMachine, site: str, query: HistoryQuery
+) -> list[UsedNetwork]:
+    """Only a member may report a network snapshot, or learn whether it is known."""
+    return [
+        used
+        for used in query.networks
+        if site in used.snapshots and not machine.registry.is_network_known(used)
+    ]
 
 
 def _create_offer(

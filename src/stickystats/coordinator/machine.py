@@ -108,7 +108,11 @@ class CoordinatorMachine:
         if isinstance(command, commands.SetQuota | commands.UpdateQuota):
             self.admission.retry_waiting()
         elif isinstance(
-            command, commands.CreateDataset | commands.ProposeRoster | commands.ChangeRoster
+            command,
+            commands.CreateDataset
+            | commands.ProposeRoster
+            | commands.ChangeRoster
+            | commands.ExtendSchema,
         ):
             self._refresh_datasets()
         return Outcome()

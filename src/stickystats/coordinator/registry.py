@@ -13,8 +13,9 @@ from stickystats.protocol.messages import (
     DatasetView,
     Position,
     SiteEvent,
+    UsedNetwork,
 )
-from stickystats.protocol.roster import Roster, check_roster
+from stickystats.protocol.roster import Roster, check_roster, get_roster_id
 from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema import check_schema_extension, decode_schema
 
@@ -58,16 +59,28 @@ class Registry:
                 raise Refused("not_found", detail)
             return pinned_id
         if dataset.network_snapshot_id is None:
-            sites = tuple(
-                site
-                for site in self._archive.get_roster(dataset.roster_id).site_names
-                if self._get_current_snapshot(site, dataset_name) is None
-            )
-            detail = f"no snapshot of {dataset_name!r} is published yet by {', '.join(sites)}"
-            if not sites:
-                detail = f"dataset {dataset_name!r} has no active roster yet"
-            raise Refused("unavailable", detail, sites)
+            raise self._create_unavailable_error(dataset_name)
         return dataset.network_snapshot_id
+
+    def _create_unavailable_error(self, dataset_name: str) -> Refused:
+        dataset = self._state.datasets[dataset_name]
+        sites = tuple(
+            site
+            for site in self._archive.get_roster(dataset.roster_id).site_names
+            if self._get_current_snapshot(site, dataset_name) is None
+        )
+        detail = f"no snapshot of {dataset_name!r} is published yet by {', '.join(sites)}"
+        if not sites:
+            detail = f"dataset {dataset_name!r} has no active roster yet"
+        for site in sites:
+            view = self.get_view(site, dataset_name)
+            if view is not None and (snapshot := view.snapshots.get(view.current_snapshot or "")):
+                detail = (
+                    f"the snapshot of {site} has schema version {snapshot.schema_version}, and the "
+                    f"coordinator only {len(dataset.schemas)}; the operator must extend the schema "
+                    f"of {dataset_name!r} again"
+                )
+        return Refused("unavailable", detail, sites)
 
     def check_roster_is_active(self, network_snapshot_id: bytes) -> None:
         record = self._archive.get_network(network_snapshot_id).record
@@ -108,6 +121,8 @@ class Registry:
                 return self._update_quota(command)
             case commands.SetToken():
                 return self._set_token(command.name, command.token_hash)
+            case commands.RecordNetworks():
+                return self._record_networks(command)
             case commands.RegisterSite():
                 register_site(self._state, command.member, command.authority)
             case commands.InviteSite():
@@ -204,11 +219,44 @@ class Registry:
         )
         return network_id
 
+    def is_network_known(self, used: UsedNetwork) -> bool:
+        if (roster := self._derive_roster(used)) is None:
+            return False
+        names = [used.snapshots[site] for site in roster.site_names]
+        network_id = get_network_snapshot_id(get_roster_id(roster), roster.lineage, names)
+        return self._archive.find_network(network_id) is not None
+
+    def can_record_network(self, used: UsedNetwork) -> bool:
+        """A record is immutable, so it waits for every snapshot's binding and schema version."""
+        return self._derive_roster(used) is not None and all(
+            self._is_usable(site, used.dataset, name) for site, name in used.snapshots.items()
+        )
+
+    def _record_networks(self, command: commands.RecordNetworks) -> None:
+        """Only the snapshot ids are the site's claim. The roster stays inactive, if it is."""
+        for used in filter(self.can_record_network, command.networks):
+            roster = self._derive_roster(used)
+            assert roster is not None
+            self.create_network(used.dataset, self._archive.put_roster(roster), used.snapshots)
+
+    def _derive_roster(self, used: UsedNetwork) -> Roster | None:
+        dataset, sites = self._state.datasets.get(used.dataset), self._state.sites
+        if dataset is None or not used.snapshots or not used.snapshots.keys() <= sites.keys():
+            return None
+        members = tuple(sites[site].member for site in sorted(used.snapshots))
+        return Roster(used.dataset, dataset.lineage, used.roster_version, members)
+
     def _get_current_snapshot(self, site: str, dataset_name: str) -> str | None:
         view = self.get_view(site, dataset_name)
-        if view is None or view.current_snapshot not in view.snapshots:
-            return None
-        return view.current_snapshot
+        name = None if view is None else view.current_snapshot
+        return name if name is not None and self._is_usable(site, dataset_name, name) else None
+
+    def _is_usable(self, site: str, dataset_name: str, snapshot_name: str) -> bool:
+        """Under an older schema, after a rollback here, a negation would omit the new values."""
+        view = self.get_view(site, dataset_name)
+        snapshot = None if view is None else view.snapshots.get(snapshot_name)
+        schema_count = len(self._state.datasets[dataset_name].schemas)
+        return snapshot is not None and snapshot.schema_version <= schema_count
 
     def _create_analyst(self, command: commands.CreateAnalyst) -> None:
         if not ANALYST_NAME_PATTERN.fullmatch(command.name):

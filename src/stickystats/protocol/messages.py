@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.roster import Roster
+from stickystats.protocol.roster import MAX_MEMBERS, Roster
 
 logger = logging.getLogger(__name__)
 
@@ -231,6 +231,14 @@ class ChargedStatistics(Message, frozen=True):
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
 
 
+class UsedNetwork(Message, frozen=True):
+    """A network snapshot on which the site has prepared a release."""
+
+    dataset: Name
+    roster_version: Number
+    snapshots: Annotated[dict[Name, str], msgspec.Meta(max_length=MAX_MEMBERS)]  # By site.
+
+
 class HistoryQuery(Message, frozen=True, tag=16):
     """A site asks for one page of what the coordinator has recorded about it."""
 
@@ -240,6 +248,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     # The site's own charges that the coordinator lacks, and is to record.
     missing: ChargedStatistics | None = None
     position: Position | None = None  # With `missing`: a later rollback must not lose it unnoticed.
+    networks: tuple[UsedNetwork, ...] = ()  # Instead of `missing`: record those that are unknown.
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -252,6 +261,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     is_last: bool = True
     views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
+    unknown_network_count: Number = 0  # Of the query's `networks`: those that cannot be recorded.
 
 
 CoordinatorMessage = Calls | Acknowledgement | HistoryPage

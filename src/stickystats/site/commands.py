@@ -137,6 +137,7 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     snapshot: str = ""
     draws: tuple[RequestedDraw, ...] = ()
     refusal: Refusal | None = None  # A cause that the leader found before it proposed the entry.
+    network_snapshot: bytes = b""  # As in the call, if `UsedNetworks` has no record of it.
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):

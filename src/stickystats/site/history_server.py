@@ -13,6 +13,7 @@ from stickystats.protocol.messages import (
     HistoryQuery,
     Position,
     Section,
+    UsedNetwork,
 )
 from stickystats.runtime.rpc import NotLeader
 from stickystats.runtime.transport import Transport
@@ -44,6 +45,13 @@ class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
     missing: ChargedStatistics | None = None
+    networks: tuple[UsedNetwork, ...] = ()
+
+
+class ReadUsedNetworks(Request[tuple[list[UsedNetwork], bytes | None]], frozen=True):
+    """Return a page and the `start` of the next, which is `None` after the last page."""
+
+    start: bytes = b""
 
 
 class HistoryServer:
@@ -53,6 +61,12 @@ class HistoryServer:
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, GetLocalState, self._get_local_state)
         register_method(transport, ReadHistory, self._read_history)
+        register_method(transport, ReadUsedNetworks, self._read_used_networks)
+
+    async def _read_used_networks(
+        self, request: ReadUsedNetworks
+    ) -> tuple[list[UsedNetwork], bytes | None]:
+        return (await self._replica.read_machine()).networks.read_page(request.start)
 
     async def _get_local_state(self, request: GetLocalState) -> LocalState:
         machine = await self._replica.read_machine()
@@ -86,8 +100,9 @@ class HistoryServer:
         if not self._replica.is_leader:
             raise NotLeader
         position = None if request.missing is None else self._get_checked_position()
+        query_id = secrets.randbits(62)
         query = HistoryQuery(
-            secrets.randbits(62), request.section, request.cursor, request.missing, position
+            query_id, request.section, request.cursor, request.missing, position, request.networks
         )
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)

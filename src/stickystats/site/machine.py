@@ -10,6 +10,7 @@ from stickystats.site import commands
 from stickystats.site.administration import ROSTER_PREFIX, Administration
 from stickystats.site.audit import AuditEvent, AuditTrail
 from stickystats.site.ledger import Ledger
+from stickystats.site.networks import UsedNetworks
 from stickystats.site.state import SiteState
 
 
@@ -25,6 +26,7 @@ class SiteMachine:
         self.state = SiteState() if encoded is None else decode_state(encoded, SiteState)
         self.audit = AuditTrail(self.state, records, keys.noise_key)
         self.ledger = Ledger(self.state, records, self.audit)
+        self.networks = UsedNetworks(records)
         self.administration = Administration(
             self.state, records, self.audit, self.ledger, get_member(name, keys), keys.noise_key
         )
@@ -48,6 +50,8 @@ class SiteMachine:
             case commands.AttemptEntry() if not self.is_serving:
                 pass
             case commands.PrepareAttempt():
+                if entry.network_snapshot:
+                    self.networks.record_network(entry.network_snapshot)
                 self.ledger.prepare(state.datasets[entry.dataset], entry)
             case commands.CommitAttempt():
                 self.ledger.commit(state.datasets[entry.dataset], entry)

@@ -351,6 +351,8 @@ class Participant:
     def _start_prepare(self, dataset: Dataset, call: messages.Prepare) -> None:
         ledger = self.machine.ledger
         entry, statistics = self._validator.create_entry(dataset, call, self._get_time_ms())
+        if entry.refusal is None and self.machine.networks.should_record(call.network_snapshot):
+            entry = replace(entry, network_snapshot=call.network_snapshot)
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):
             return self._propose(entry)
         # Checked again when the entry is applied. Here it only saves a scan.

@@ -11,7 +11,7 @@ from stickystats.site import commands
 from stickystats.site.audit import decode_audit_event
 from stickystats.site.audit_report import iterate_events
 from stickystats.site.audit_server import GetAuditHead
-from stickystats.site.history_server import GetLocalState, ReadHistory
+from stickystats.site.history_server import GetLocalState, ReadHistory, ReadUsedNetworks
 from stickystats.site.reconciliation import Comparison, Difference, Source
 from stickystats.site.steward_client import StewardClient
 
@@ -27,6 +27,17 @@ def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
         definitions = tuple(charge.definition for charge in batch.charges)
         missing = ChargedStatistics(batch.dataset, batch.snapshot, definitions)
         client.call_leader(ReadHistory("view", 0, missing))
+
+
+def report_used_networks(client: StewardClient) -> int:
+    """Report every network snapshot that the site has used. Return how many stay unknown."""
+    unknown_count = 0
+    start: bytes | None = b""
+    while start is not None:
+        networks, start = client.call_leader(ReadUsedNetworks(start))
+        page = client.call_leader(ReadHistory("view", networks=tuple(networks)))
+        unknown_count += page.unknown_network_count
+    return unknown_count
 
 
 def _iterate_site_only_charges(

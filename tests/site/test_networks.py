@@ -1,0 +1,41 @@
+from stickystats.protocol.messages import HistoryQuery, UsedNetwork
+from stickystats.site import commands, networks
+from tests.simulation.direct import SITE_NAMES, HonestCoordinator, HonestSite, create_prepare
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+
+
+def test_each_network_is_logged_once_and_read_in_pages(monkeypatch):
+    site = HonestSite("site-a")
+    for attempt, name in enumerate(["s0", "s1", "s0", "s2", "s2"], 1):
+        site.send_calls(create_prepare(attempt, PROBE_QUERIES[:1], snapshots=("s0", "s0", name)))
+    entries = map(commands.decode_entry, site.log)
+    assert sum(bool(getattr(entry, "network_snapshot", b"")) for entry in entries) == 3
+
+    monkeypatch.setattr(networks, "PAGE_NETWORK_COUNT", 2)
+    first_page, cursor = site.application.machine.networks.read_page(b"")
+    last_page, cursor = site.application.machine.networks.read_page(cursor)
+    assert (len(first_page), cursor) == (2, None)
+    assert sorted(used.snapshots["site-c"] for used in first_page + last_page) == ["s0", "s1", "s2"]
+
+
+def test_coordinator_logs_only_unknown_networks_of_the_sender_with_bound_snapshots():
+    coordinator = HonestCoordinator()
+    snapshots, log_length = dict.fromkeys(SITE_NAMES, "s0"), len(coordinator.log)
+    ignored = (
+        UsedNetwork(DATASET, 1, snapshots),
+        UsedNetwork("unknown", 2, snapshots),
+        UsedNetwork(DATASET, 2, {"site-b": "s0"}),
+        UsedNetwork(DATASET, 2, snapshots | {"site-b": "unbound"}),
+        UsedNetwork(DATASET, 2, snapshots | {"site-z": "s0"}),
+    )
+    coordinator.receive("site-a", HistoryQuery(1, "view", 0, networks=ignored))
+    coordinator.flush()
+    assert len(coordinator.log) == log_length
+
+    lost, machine = UsedNetwork(DATASET, 2, snapshots), coordinator.application.machine
+    dataset = machine.state.datasets[DATASET]
+    current_ids = (dataset.roster_id, dataset.network_snapshot_id)
+    coordinator.receive("site-a", HistoryQuery(2, "view", 0, networks=(*ignored, lost)))
+    coordinator.flush()
+    assert machine.registry.is_network_known(lost)
+    assert (dataset.roster_id, dataset.network_snapshot_id) == current_ids
