@@ -123,7 +123,7 @@ Runs with the same commit shared the machines and their faults.
 | M | cab5219 | 6 runs on one machine each | 236 | 40,057 | 13,421 | Held |
 | N | 672c3ca | Separate, 40 and 66 sites, seeds 2003 and 2004 | Power loss of all coordinators 3 times and of whole sites 3 times, half with the witness lost; 2 partitions, a kill; 10 roster changes and 4 restores each | 12,664 | 2,210 | 66 sites held. **40 sites failed one check**: see below. |
 | O | **77527db** | Separate, 40 and 66 sites, seeds 2005 and 2006 | Power loss of all coordinators twice and of whole sites twice, half with the witness lost; 3 partitions, a kill; at 40 sites, 14 roster changes, 87 publications and 5 restores | 14,108 | 2,933 | Held |
-| P | **77527db** | Separate, 40 sites, seed 2007 | The same faults; then a restore of the coordinator's backup | 4,121 | 762 | Held. The restore lost 195 releases, and the repair, of about 3 minutes, made the ledgers equal. Requesting the 195 again, one at a time, had not finished when the machines were released, after 1.5 minutes or more. |
+| P | **77527db** | Separate, 40 sites, seed 2007 | The same faults; then a restore of the coordinator's backup | 4,121 | 762 | Held. The restore lost 195 releases, and the repair, of about 3 minutes, made the ledgers equal. Requesting the 195 again, one at a time, had not finished when the machines were released, after 1.5 minutes or more. See [below](#lost-releases-after-a-coordinator-restore). |
 | Q | **77527db** | 6 runs on one machine each, seeds 5029 to 5034 | 245 | 42,432 | 11,358 | Held |
 
 In run N, a site was restored from a backup after it had committed four draws of requests that were still
@@ -133,8 +133,10 @@ exception to P4. `ledgers_lose_nothing` predated the rule that a restore reserve
 final. It now accepts that transition only for a request that was open during the rollback, and a refund
 only if another site refunded the statistic too. The record passes it. Run O used the earlier form.
 
-Seen, and not examined: during run L, coordinators logged that their ledger lacks a site's charges,
-probably between a drop and its settlement. The final ledgers agreed.
+During run L, coordinators logged that their ledger lacks a site's charges. A test reproduces that: a
+drop ends the dropped site's reservations at once, and its last charges are recorded only by the
+settlement. The difference is real but harmless, since the site cannot return before it has settled, and
+the advice to repair was false. The comparison now skips a site's dataset while it has unsettled attempts.
 
 ## Second review of changed checks
 
@@ -151,5 +153,34 @@ replacements accept more than they need to.
 
 The last two gaps are closed: `undecidable_draws` is subtracted only for a site that was rolled back and
 dropped, and the operator requires injected damage. 3,000 default and 1,000 `membership` seeds pass with
-both. The first is open: `_is_settled` should require that the other site's draw became refunded after the
-open request began, on that request's snapshot, with a doctored record that has an unrelated refund.
+both. The first is closed too: `_is_settled` requires that the other site's draw became refunded after an
+open request began, on a snapshot that this request can have had. Two doctored records, with an earlier
+refund and with one on another snapshot, pass the old check and fail the new one; a related refund passes.
+
+## Lost releases after a coordinator restore
+
+Run P left open whether requesting 195 lost releases again was slow or stalled. It was repeated on one
+busy machine, on 16 cores: 40 sites of three replicas, 10 rows each, a backup, 195 releases in five stages,
+a restore, `reconcile --repair`, and the same requests with their snapshots pinned. One run each.
+
+| Between backup and restore | 0.1.0: repair | Identical | Now: repair | Identical |
+|---|---|---|---|---|
+| No change | 47 s | 195, in 7 s | 12 s | 195, in 12 s |
+| 4 rotations | 85 s | 117; 78 got 404 | 11 s | 195, in 9 s |
+| 4 rotations, a drop and a return | 82 s | 39; 156 got 404 | 15 s | 195, in 20 s with the roster changes |
+
+Nothing stalled. Run P made its requests one at a time, with round trips of up to 160 ms and loss, so
+half a second each would explain it; that was not measured. But the repetition found three faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| **A wrong count.** `arm <> 'a'` gave 1 instead of 2. | The restored coordinator lacked a schema extension, and capped the network snapshot's schema version at its own. The negation then omitted the new value, and the record kept that version after the extension was repeated. | A snapshot of an unknown schema version makes the dataset unavailable until the extension is repeated. |
+| A release between two lost rotations could never be requested again. Without the pin it was charged again. | Its id hashes every site's snapshot id, and the sites' views show only the current ones. | A site records each network snapshot with the first prepare on it, and the repair reports them. |
+| The repair was slow. | One replicated write per release and site, one after another | Up to 50 draws per write |
+
+Two other designs for the second fault were rejected without being built. Joining the sites' audit events by
+release id needs no new record, but a site that did not rotate has no missing draw to report, and the audit
+trail has no roster id. Having sites seal their committed replies again would also recover releases on
+retired snapshots and earlier rosters, but opens a second path by which values leave a site, around
+retirement and unpinned rosters. So those on a retired snapshot stay lost, and those of an earlier roster need
+the roster changes repeated in order, which gives the same roster ids.

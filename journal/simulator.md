@@ -98,6 +98,15 @@ total that was set while the ledger lacked them (`dropped_doubts`, 2 of 700 in a
 - After a rollback, a site can forget its no, and another site's "aborted" is then the only refusal.
   The check blamed that other site.
 
+A review of 4ee602e, by someone who did not write it, found both narrowed exemptions at least as strict
+as before, and right. The overspending audit now counts every recorded draw, except at a site that was
+rolled back and is still dropped, where nothing changed. Any other site reserved those draws within its
+total, or has had its total set above its charges by the final probe. The operator's read can raise
+`DamagedState` only for a corrupt record, so it rightly lacks the exception for discarded entries; on the
+in-memory disk that requirement cannot fail today. 1,000 default, 600 `dropped_doubts` and 300 `membership`
+seeds passed. The first exemption is rarely reached: those seeds kept 3 undecidable charges in the default
+run, and none in `dropped_doubts`.
+
 ## Planted bugs
 
 Seeds that detect each, of the first 64 of its preset.
