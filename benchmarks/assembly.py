@@ -17,10 +17,13 @@ from benchmarks.report import format_line
 from benchmarks.traffic import Traffic
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.coordinator import worker
+from stickystats.coordinator.driver import MAX_RESENT_VALUES
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.protocol.document import AssemblyJob
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
+from stickystats.query.statistic import encode_statistic
+from stickystats.query.value_width import fits_int32
 from tests.support.documents import create_assembly_job
 
 SHAPES = ("count", "baseline_table", "large_histogram")
@@ -33,8 +36,12 @@ def create_job(shape: str, site_count: int) -> AssemblyJob:
     schema, pooling = parse_schema(SCHEMA_PATH.read_text()), Pooling("rho", site_count)
     definitions = canonicalize_request(decode_request(request.body), schema, pooling)
     size = (site_count, sum(definition.value_count for definition in definitions))
-    values = np.random.default_rng(0).normal(100, 60, size).astype(np.int64)
-    return create_assembly_job(definitions, values)
+    # As in the network benchmark: most cells are small, a few are large, and the noise is small.
+    random = np.random.default_rng(0)
+    counts = random.poisson(random.lognormal(0, 2, size[1]) * 20_000 / size[1], size)
+    values = counts + random.normal(0, 3, size).round().astype(np.int64)
+    is_narrow = size[1] > MAX_RESENT_VALUES and fits_int32(map(encode_statistic, definitions))
+    return create_assembly_job(definitions, values, is_narrow)
 
 
 async def time_assembly(pool: WorkerPool, job: AssemblyJob) -> dict[str, float]:

@@ -143,6 +143,23 @@ def test_unusable_values_name_their_site(statistic, valid_values, invalid_values
     assert error.value.sites == ["site-002"]
 
 
+def test_narrow_and_wide_replies_mix_and_give_the_same_document():
+    wide, narrow = (create_assembly_job(STATISTICS, SITE_VALUES, flag) for flag in (False, True))
+    assert len(wide.replies[0]) - len(narrow.replies[0]) == 4 * len(SITE_VALUES[0])
+    mixed = replace(wide, replies=[wide.replies[0], narrow.replies[1]])
+    for job in (narrow, mixed):
+        assert expand_document(assemble_document(job)) + b"\n" == GOLDEN_PATH.read_bytes()
+
+
+@pytest.mark.parametrize("value", [2**31, -(2**31) - 1, 2**32])
+def test_truncated_value_has_the_usual_reply_size_and_fails_its_signature(value):
+    job = create_assembly_job([COUNT], [[2**31 - 1], [value], [-(2**31)]], is_narrow=True)
+    assert len(set(map(len, job.replies))) == 1
+    with pytest.raises(InvalidReply, match="signature") as error:
+        assemble_document(job)
+    assert error.value.sites == ["site-002"]
+
+
 def test_signature_over_another_as_of_names_its_site():
     job = replace(create_assembly_job(STATISTICS, SITE_VALUES), as_of=[None, None])
     with pytest.raises(InvalidReply, match="signature") as error:

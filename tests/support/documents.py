@@ -29,7 +29,7 @@ def create_sealer(site_count, name):
     return Sealer(create_roster(site_count), name, create_site_keys(name))
 
 
-def create_assembly_job(statistics, site_values):
+def create_assembly_job(statistics, site_values, is_narrow=False):
     """`site_values` holds one row per site: the values of all statistics, concatenated."""
     roster = create_roster(len(site_values))
     snapshots = [f"2027-{index % 12 + 1:02d}" for index in range(len(site_values))]
@@ -39,7 +39,11 @@ def create_assembly_job(statistics, site_values):
     release_id = get_release_id(network_snapshot_id, list(map(get_statistic_id, definitions)))
     replies = [
         create_sealer(len(site_values), name).seal(
-            release_id, snapshots[index], as_of[index], np.array(values, dtype="<i8").tobytes()
+            release_id,
+            snapshots[index],
+            as_of[index],
+            np.array(values, dtype="<i8").tobytes(),
+            is_narrow,
         )
         for index, (name, values) in enumerate(zip(roster.site_names, site_values, strict=True))
     ]

@@ -32,6 +32,7 @@ from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.seal import get_reply_size
 from stickystats.query.limits import MAX_CELLS
+from stickystats.query.value_width import fits_int32
 
 MAX_VALUES_PER_RELEASE = 3 * MAX_CELLS  # A variance has three values per cell.
 MAX_IMMEDIATE_RESENDS = 8
@@ -210,7 +211,10 @@ class Driver:
             self.publisher.publish(Publish(release_id, number, positions, document, (), is_sealed))
 
     def fail_assembly(self, number: int) -> None:
-        """Ask every site for its reply again: at once if a follower failed, else after a pause."""
+        """Ask every site for its reply again: at once if a follower failed, else after a pause.
+
+        The repeated call asks for 64-bit values, in case one did not fit in 32.
+        """
         attempt = self._active.get(number)
         if attempt is None or attempt.phase != "assembling":
             return
@@ -218,7 +222,8 @@ class Driver:
             self._start_commit(attempt, "")
         else:
             attempt.phase = "committing"
-            attempt.round = Round(attempt.round.call, attempt.links, attempt.round.is_large)
+            call = messages.Commit(attempt.request.dataset, number)
+            attempt.round = Round(call, attempt.links, attempt.round.is_large)
             attempt.round.set_max_backoff(self.now_ms)
             self.outbox.set_timer(attempt.round, self.now_ms + MAX_RESEND_TIMEOUT_MS)
 
@@ -261,8 +266,10 @@ class Driver:
 
     def _start_commit(self, attempt: Attempt, assembler: str) -> None:
         request, attempt.assembler = attempt.request, assembler
-        call = messages.Commit(request.dataset, request.attempt, assembler)
-        self._start_round(attempt, "committing", call, request.value_count > MAX_RESENT_VALUES)
+        is_large = request.value_count > MAX_RESENT_VALUES
+        is_narrow = is_large and not attempt.has_sent_commit and fits_int32(request.definitions)
+        call = messages.Commit(request.dataset, request.attempt, assembler, is_narrow)
+        self._start_round(attempt, "committing", call, is_large)
 
     def _start_round(
         self, attempt: Attempt, phase: Phase, call: messages.AnyCall, is_large: bool = False

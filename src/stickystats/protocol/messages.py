@@ -111,6 +111,7 @@ class Prepare(Call, frozen=True, tag=1):
 
 class Commit(Call, frozen=True, tag=2):
     assembler: Name = ""  # The coordinator replica to send the sealed reply to, if not the caller.
+    is_narrow: bool = False  # Asks for 32-bit values. Version 0.1.0 ignores it, and sends 64.
 
 
 class Abort(Call, frozen=True, tag=3):

@@ -6,7 +6,9 @@ from the XOR of all shares addressed to it, and its reply discloses the shares t
 the others. Every encryption key therefore depends on a share from every other site.
 
 Reply layout: format (1 byte), one share per roster member (zero at the sender's own index), then
-AES-SIV (RFC 5297) of the signature and the values.
+AES-SIV (RFC 5297) of the signature and the values. Format 1 holds int64 values. Format 2, which a
+site sends only on request, holds the low 32 bits of each, whether or not it fits, so the size
+reveals nothing. The signature always covers the int64 values, so a truncated one is detected.
 """
 
 from collections.abc import Sequence
@@ -26,10 +28,13 @@ from stickystats.protocol.roster import PUBLIC_KEY_SIZE_BYTES, Member, Roster, g
 from stickystats.query.identity import hash_fields
 
 SEAL_FORMAT = 1
+NARROW_SEAL_FORMAT = 2
 SHARE_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
 _TAG_SIZE_BYTES = 16
 _HEADER = bytes([SEAL_FORMAT])
+_NARROW_HEADER = bytes([NARROW_SEAL_FORMAT])
+_VALUE_SIZES_BYTES = {SEAL_FORMAT: 8, NARROW_SEAL_FORMAT: 4}
 
 Buffer = bytes | memoryview
 
@@ -67,7 +72,14 @@ class Sealer:
             if member is not roster.members[self._site_index]
         ]
 
-    def seal(self, release_id: bytes, snapshot: str, as_of: str | None, values: bytes) -> bytes:
+    def seal(
+        self,
+        release_id: bytes,
+        snapshot: str,
+        as_of: str | None,
+        values: bytes,
+        is_narrow: bool = False,
+    ) -> bytes:
         """Return the site's reply: deterministic, and of a size that depends on lengths only."""
         # The first half of a pair's PRF output goes from the lower roster index to the higher.
         prf_outputs = b"".join([blake2s(release_id, key=key).digest() for key in self._pair_keys])
@@ -76,9 +88,12 @@ class Sealer:
         combined_share = np.bitwise_xor.reduce(np.concatenate((lower[:, 0], higher[:, 1])))
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
         cipher = _create_cipher(release_id, self._site_name, combined_share.tobytes())
-        ciphertext = cipher.encrypt(self._signing_key.sign(message) + values, [_HEADER])
+        header = _HEADER
+        if is_narrow:
+            header, values = _NARROW_HEADER, np.frombuffer(values, "<i8").astype("<i4").tobytes()
+        ciphertext = cipher.encrypt(self._signing_key.sign(message) + values, [header])
         outgoing_shares = (lower[:, 1].tobytes(), bytes(SHARE_SIZE_BYTES), higher[:, 0].tobytes())
-        return b"".join((_HEADER, *outgoing_shares, ciphertext))
+        return b"".join((header, *outgoing_shares, ciphertext))
 
 
 def get_signed_message(
@@ -128,12 +143,12 @@ def open_replies(
     malformed_sites = [
         name
         for name, reply in zip(site_names, replies, strict=True)
-        if len(reply) < minimum_size_bytes or reply[0] != SEAL_FORMAT
+        if len(reply) < minimum_size_bytes or reply[0] not in _VALUE_SIZES_BYTES
     ]
     if malformed_sites:
         raise InvalidReply(
             f"the reply of {', '.join(malformed_sites)} is shorter than {minimum_size_bytes} "
-            f"bytes or is not in seal format {SEAL_FORMAT}",
+            f"bytes or is not in seal format {SEAL_FORMAT} or {NARROW_SEAL_FORMAT}",
             malformed_sites,
         )
     ciphertext_offset = len(_HEADER) + site_count * SHARE_SIZE_BYTES
@@ -145,7 +160,7 @@ def open_replies(
         name, reply = site_names[index], replies[index]
         cipher = _create_cipher(release_id, name, combined_shares[index].tobytes())
         try:
-            plaintext = cipher.decrypt(memoryview(reply)[ciphertext_offset:], [_HEADER])
+            plaintext = cipher.decrypt(memoryview(reply)[ciphertext_offset:], [bytes(reply[:1])])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
@@ -153,7 +168,10 @@ def open_replies(
                 "is invalid",
                 site_names,
             ) from None
-        return plaintext[:SIGNATURE_SIZE_BYTES], memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
+        values = memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
+        if reply[0] == NARROW_SEAL_FORMAT:
+            values = np.frombuffer(values, "<i4", len(values) // 4).astype("<i8").data.cast("B")
+        return plaintext[:SIGNATURE_SIZE_BYTES], values
 
     return map_in_threads(open_reply, range(site_count), thread_count)
 

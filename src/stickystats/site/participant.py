@@ -328,7 +328,7 @@ class Participant:
                 return messages.NotPrepared(call.attempt)
             if attempt.state == "prepared":
                 return None
-            return messages.Committed(call.attempt, self._seal(dataset, attempt))
+            return messages.Committed(call.attempt, self._seal(dataset, attempt, call.is_narrow))
         if attempt is None and is_open:
             return None
         if isinstance(call, messages.Abort):
@@ -372,12 +372,12 @@ class Participant:
             DrawJob(entry, sources, version, fingerprint, list(missing), list(missing.values()))
         )
 
-    def _seal(self, dataset: Dataset, attempt: Attempt) -> bytes:
+    def _seal(self, dataset: Dataset, attempt: Attempt, is_narrow: bool) -> bytes:
         values = b"".join(map(self.machine.ledger.get_charged_values, attempt.draw_ids))
         self._sealed_bytes += len(values)
         as_of = dataset.snapshots[attempt.snapshot].as_of
         sealer = self._get_sealer(attempt.roster_id)
-        return sealer.seal(attempt.release_id, attempt.snapshot, as_of, values)
+        return sealer.seal(attempt.release_id, attempt.snapshot, as_of, values, is_narrow)
 
     def _get_roster(self, roster_id: bytes) -> Roster:
         return self.machine.get_roster(roster_id)

@@ -1,0 +1,63 @@
+import json
+
+import pytest
+
+from stickystats.coordinator import driver
+from stickystats.protocol.document import expand_document, verify_document
+from stickystats.protocol.seal import NARROW_SEAL_FORMAT, SEAL_FORMAT, Sealer
+from tests.simulation import fixtures
+from tests.simulation.direct import ROSTER, HonestCoordinator
+
+FIRST_SITE = ROSTER.site_names[0]
+
+
+@pytest.fixture
+def reply_formats(monkeypatch):
+    """The seal format of each reply of the first site. Every release counts as large."""
+    formats, seal = [], Sealer.seal
+
+    def record_format(sealer, *arguments):
+        reply = seal(sealer, *arguments)
+        if sealer._site_name == FIRST_SITE:
+            formats.append(reply[0])
+        return reply
+
+    monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
+    monkeypatch.setattr(Sealer, "seal", record_format)
+    return formats
+
+
+def publish_release(query):
+    coordinator = HonestCoordinator()
+    release_id = coordinator.admit_request(query).release_id
+    for _ in range(5):
+        coordinator.exchange_messages(1000)
+    machine = coordinator.application.machine
+    document = expand_document(machine.archive.get_document(machine.get_release(release_id)))
+    verify_document(document, ROSTER)
+    return document
+
+
+@pytest.mark.parametrize(
+    ("kind", "epsilon", "expected_format"),
+    [
+        ("count", "0.1", NARROW_SEAL_FORMAT),
+        ("histogram", "0.000001", NARROW_SEAL_FORMAT),
+        ("histogram", "0.0000009", SEAL_FORMAT),
+        ("mean", "0.1", SEAL_FORMAT),
+    ],
+)
+def test_width_follows_from_the_definitions(reply_formats, kind, epsilon, expected_format):
+    publish_release(fixtures.create_query(30, epsilon, kind))
+    assert set(reply_formats) == {expected_format}
+
+
+def test_truncated_value_is_requested_again_in_64_bits(reply_formats, monkeypatch):
+    query = fixtures.create_query(30, "0.00000000001")
+    expected = publish_release(query)
+    sites = json.loads(expected)["statistics"][0]["sites"]
+    assert max(abs(site["values"][0]) for site in sites.values()) > 2**31
+    reply_formats.clear()
+    monkeypatch.setattr(driver, "fits_int32", lambda definitions: True)
+    assert publish_release(query) == expected
+    assert (reply_formats[0], reply_formats[-1]) == (NARROW_SEAL_FORMAT, SEAL_FORMAT)
