@@ -6,6 +6,7 @@ from stickystats.coordinator import scheduler as limits
 from stickystats.coordinator.backlog import Backlog
 from stickystats.coordinator.scheduler import Scheduler
 from stickystats.coordinator.state import Request, Requester
+from stickystats.query.weight import MAX_LIGHT_VALUES
 
 HEAVY = 20_000
 
@@ -61,7 +62,7 @@ def test_mixed_workload_of_one_analyst_fills_the_window():
     queue = Queue()
     queue.close(queue.add("ben"))
     for index in range(500):
-        queue.add("ana", 1 if index % 10 else limits.MAX_LIGHT_VALUES + 1)
+        queue.add("ana", 1 if index % 10 else MAX_LIGHT_VALUES + 1)
     assert len(queue.start_all()) == limits.MAX_ACTIVE_ATTEMPTS
 
 

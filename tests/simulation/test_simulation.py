@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from stickystats.coordinator import driver, outbox, publisher, scheduler
+from stickystats.query import weight
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
@@ -81,7 +82,7 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch):
     monkeypatch.setattr(outbox, "CALLS_PER_S_PER_INTERVAL_MS", 3)
     monkeypatch.setattr(driver, "MAX_RESENT_DEFINITION_BYTES", -1)
     monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
-    monkeypatch.setattr(scheduler, "MAX_LIGHT_STATISTICS", 1)
+    monkeypatch.setattr(weight, "MAX_LIGHT_STATISTICS", 1)
     monkeypatch.setattr(scheduler, "MAX_OVERTAKING_ATTEMPTS", 4)
     monkeypatch.setattr(publisher, "PART_BYTES", 150)
     monkeypatch.setattr(publisher, "MAX_PUBLISHED_BYTES", 300)

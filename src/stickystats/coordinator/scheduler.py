@@ -11,15 +11,12 @@ from itertools import chain
 
 from stickystats.coordinator.state import Request
 from stickystats.protocol.seal import get_reply_size
+from stickystats.query.weight import is_heavy_release
 
 MAX_ACTIVE_ATTEMPTS = 256  # Under load each is active for 3 to 5 batch intervals.
 MAX_ACTIVE_HEAVY_ATTEMPTS = 64
 # For light and for heavy attempts, each. It is checked before a start, so any attempt can start.
 MAX_ACTIVE_BYTES = 128 * 2**20
-# An attempt with more than any of these is heavy.
-MAX_LIGHT_STATISTICS = 8
-MAX_LIGHT_VALUES = 1024
-MAX_LIGHT_DEFINITION_BYTES = 8192
 # An analyst may have one heavy attempt active, or this many while no other analyst is present.
 SOLE_ANALYST_HEAVY_ATTEMPTS = 4
 ANALYST_PRESENCE_MS = 60_000.0
@@ -35,11 +32,7 @@ AGING_THRESHOLD_MS = 3000.0
 
 
 def is_heavy(request: Request) -> bool:
-    return (
-        len(request.definitions) > MAX_LIGHT_STATISTICS
-        or request.value_count > MAX_LIGHT_VALUES
-        or request.size_bytes > MAX_LIGHT_DEFINITION_BYTES
-    )
+    return is_heavy_release(request.definitions, request.value_count)
 
 
 @dataclass(slots=True)

@@ -6,7 +6,7 @@ import time
 from functools import partial
 
 from stickystats.privacy.noise import sample_noise
-from stickystats.query.statistic import CasesAxis
+from stickystats.query.weight import is_heavy_release
 from stickystats.site.drift import DriftMonitor, SourceCheck
 from stickystats.site.jobs import DrawJob, DrawResult, DrawValues
 from stickystats.site.reconciler import StoreReconciler
@@ -14,10 +14,6 @@ from stickystats.site.replica import SiteReplica
 from stickystats.site.scheduler import Scheduler, Task
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
 from stickystats.store.snapshot import Store
-
-MAX_LIGHT_STATISTIC_COUNT = 8
-MAX_LIGHT_DEFINITION_BYTES = 8 * 2**10
-MAX_LIGHT_VALUE_COUNT = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -35,13 +31,8 @@ def compute_noisy_values(store: Store, job: DrawJob, noise_key: bytes) -> list[b
 
 
 def is_heavy(job: DrawJob) -> bool:
-    """Estimate from the request alone, so that scheduling reveals nothing about the records."""
-    return (
-        len(job.statistics) > MAX_LIGHT_STATISTIC_COUNT
-        or sum([len(draw.definition) for draw in job.entry.draws]) > MAX_LIGHT_DEFINITION_BYTES
-        or sum([statistic.value_count for statistic in job.statistics]) > MAX_LIGHT_VALUE_COUNT
-        or any(isinstance(axis, CasesAxis) for item in job.statistics for axis in item.axes)
-    )
+    value_count = sum([statistic.value_count for statistic in job.statistics])
+    return is_heavy_release([draw.definition for draw in job.entry.draws], value_count)
 
 
 class DrawWorkers:
