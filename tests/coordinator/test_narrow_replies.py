@@ -1,4 +1,5 @@
 import json
+from unittest.mock import patch
 
 import pytest
 
@@ -29,9 +30,10 @@ def reply_formats(monkeypatch):
 
 def publish_release(query):
     coordinator = HonestCoordinator()
-    release_id = coordinator.admit_request(query).release_id
-    for _ in range(5):
-        coordinator.exchange_messages(1000)
+    with patch.dict(fixtures._QUERIES_BY_STATISTIC, {query.statistic: query}):
+        release_id = coordinator.admit_request(query).release_id
+        for _ in range(5):
+            coordinator.exchange_messages(1000)
     machine = coordinator.application.machine
     document = expand_document(machine.archive.get_document(machine.get_release(release_id)))
     verify_document(document, ROSTER)
