@@ -37,6 +37,8 @@ class NodeFields(msgspec.Struct, omit_defaults=True, rename={"and_": "and", "or_
 
 
 Node = bool | NodeFields
+NOT_CANONICAL = "invalid definition: the encoding is not canonical"
+_NODE_DECODER = msgspec.json.Decoder(NodeFields)
 
 
 def encode_scale(column_type: ColumnType, scale: int) -> int | None:
@@ -102,6 +104,13 @@ class PredicateDecoder:
             return Constant(node)
         self._pattern_count = 0
         return self._decode_node(node, 1)
+
+    def decode_canonical_node(self, encoded: bytes, depth: int) -> Predicate:
+        """Decode the JSON of a predicate that is not a constant. A root has `depth` 1."""
+        predicate = self._decode_node(_NODE_DECODER.decode(encoded), depth)
+        if msgspec.json.encode(_encode_node(predicate)) != encoded:
+            raise InvalidRequest(NOT_CANONICAL)
+        return predicate
 
     def _decode_node(self, node: NodeFields, depth: int) -> Predicate:
         self.node_count += 1

@@ -4,7 +4,7 @@ A statistic is self-contained: it can be labelled without a schema, and evaluate
 that is bound to an older schema version. The encoding is frozen by golden vectors.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise
 from math import prod
@@ -17,6 +17,7 @@ from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
 from stickystats.query.predicate import (
+    FALSE,
     TRUE,
     CategorySet,
     HasCode,
@@ -26,6 +27,7 @@ from stickystats.query.predicate import (
     iterate_leaves,
 )
 from stickystats.query.predicate_codec import (
+    NOT_CANONICAL,
     Node,
     PredicateDecoder,
     Scale,
@@ -40,6 +42,7 @@ from stickystats.query.units import (
     MAX_WIDTH,
     ColumnType,
     format_units,
+    parse_unit_list,
     parse_units,
 )
 
@@ -47,7 +50,6 @@ Kind = Literal["count", "histogram", "mean", "variance"]
 
 DEFINITION_VERSION = 1
 COST_DECIMAL_PLACES = 12
-_NOT_CANONICAL = "invalid definition: the encoding is not canonical"
 _VALUES_PER_CELL = {"count": 1, "histogram": 1, "mean": 2, "variance": 3}
 
 
@@ -144,6 +146,9 @@ class Statistic(msgspec.Struct, frozen=True):
         return self.cell_count * self.values_per_cell
 
 
+_ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | Measure
+
+
 def get_columns(statistic: Statistic) -> set[str]:
     """Return the names of all columns that the statistic reads."""
     return {reference.column for reference in _iterate_references(statistic)}
@@ -151,7 +156,11 @@ def get_columns(statistic: Statistic) -> set[str]:
 
 def check_statistic(statistic: Statistic, schema: Schema) -> None:
     """Raise InvalidRequest if a decoded statistic cannot be evaluated on `schema`."""
-    for reference in _iterate_references(statistic):
+    check_references(_iterate_references(statistic), schema)
+
+
+def check_references(references: Iterable[_ColumnReference], schema: Schema) -> None:
+    for reference in references:
         column = schema.get_column(reference.column)
         if column.name != reference.column or not _fits_column(reference, column):
             raise InvalidRequest(
@@ -214,7 +223,6 @@ class _VersionField(msgspec.Struct):
 
 
 _DECODER = msgspec.json.Decoder(_Definition)
-_NODE_DECODER: msgspec.json.Decoder[Node] = msgspec.json.Decoder(Node)
 
 
 def encode_statistic(statistic: Statistic) -> bytes:
@@ -255,7 +263,7 @@ def decode_statistic(definition: bytes) -> Statistic:
         raise InvalidRequest(f"invalid definition: {error}") from None
     check_invariants(statistic)
     if _encode_definition(statistic, fields.where) != definition:
-        raise InvalidRequest(_NOT_CANONICAL)
+        raise InvalidRequest(NOT_CANONICAL)
     return statistic
 
 
@@ -263,11 +271,12 @@ def decode_statistic(definition: bytes) -> Statistic:
 @lru_cache(maxsize=1)
 def _decode_where(encoded: bytes) -> tuple[Predicate, int]:
     """Return the predicate and its number of nodes."""
+    if encoded in (b"", b"false"):
+        return FALSE if encoded else TRUE, 0
+    if encoded == b"true":
+        raise InvalidRequest(NOT_CANONICAL)
     decoder = PredicateDecoder()
-    where = decoder.decode_predicate(_NODE_DECODER.decode(encoded) if encoded else True)
-    if _encode_where(where) != encoded:
-        raise InvalidRequest(_NOT_CANONICAL)
-    return where, decoder.node_count
+    return decoder.decode_canonical_node(encoded, depth=1), decoder.node_count
 
 
 def _decode_fields(definition: bytes) -> _Definition:
@@ -331,7 +340,7 @@ def _decode_axis(fields: _AxisFields, decoder: PredicateDecoder) -> Axis:
     if fields.column and fields.type in ("integer", "decimal", "date") and len(texts) > 1:
         check_limit("the cell count", len(texts) - 1, limits.MAX_CELLS)
         scale = decode_scale(fields.type, fields.scale)
-        edges = tuple([parse_units(text, fields.type, scale) for text in texts])
+        edges = parse_unit_list(texts, fields.type, scale)
         check_ascending(edges, "edges")
         return EdgesAxis(fields.column, fields.type, scale, edges, fields.null)
     raise ValueError("an axis needs values, at least two edges, or cases")
@@ -358,9 +367,6 @@ def _check_measure(measure: Measure, max_width: int) -> None:
             f"the clamp [{lower}, {upper}] is too wide; narrow it so that upper - lower is at "
             f"most {format_units(max_width, measure.type, measure.scale)}"
         )
-
-
-_ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | Measure
 
 
 def _iterate_references(statistic: Statistic) -> Iterator[_ColumnReference]:
@@ -399,6 +405,8 @@ def _fits_column(reference: _ColumnReference, column: Column) -> bool:
 
 
 def format_edges(axis: EdgesAxis) -> list[str]:
+    if axis.type == "integer":
+        return list(map(str, axis.edges))
     return [format_units(edge, axis.type, axis.scale) for edge in axis.edges]
 
 

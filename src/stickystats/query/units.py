@@ -100,3 +100,10 @@ def parse_units(text: str, column_type: ColumnType, scale: int) -> int:
     if abs(units) > MAX_MAGNITUDE:
         raise InvalidRequest(f"the magnitude of {quote_input(text)} is out of range")
     return units
+
+
+def parse_unit_list(texts: list[str], column_type: ColumnType, scale: int) -> tuple[int, ...]:
+    """As `parse_units`. Short integers, such as the edges of a large histogram, take one pass."""
+    if column_type == "integer" and max(map(len, texts)) < len(str(MAX_MAGNITUDE)):
+        return tuple(map(int, texts))
+    return tuple([parse_units(text, column_type, scale) for text in texts])
