@@ -139,3 +139,18 @@ second, busy, in ms of site CPU per release:
 | One light and one heavy thread, with batches of 16 | 200, 174 |
 
 Neither was kept. What is left is per-site Python work that every one of 40 sites repeats.
+
+## The interpreter
+
+Wrong guess: that the interpreter's build was a large part of the cost. The first figures used a CPython
+3.11 built without profile-guided optimisation, which takes 347 µs for a loop of small objects and calls
+where Debian's 3.11 takes 243, conda-forge's 3.13 takes 223 and its 3.14 takes 233. Whole releases gain
+far less. Version 0.1.0, 40 sites of tiny stores, three alternating runs (the 3.14 runs had three later
+fixes, none on this path):
+
+| Interpreter | p50, ms | Drain, a second | Site CPU per release, ms |
+|---|---|---|---|
+| Debian 3.11 | 36, 33, 36 | 192, 202, 231 | 87, 83, 77 |
+| conda-forge 3.14 | 33, 35, 38 | 203, 238, 229 | 93, 76, 89 |
+
+The unoptimised build gave 38 ms, 200 and 95 ms in earlier runs. Later figures use Debian's 3.11.
