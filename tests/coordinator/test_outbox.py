@@ -126,3 +126,31 @@ def test_calls_and_replies_share_messages_under_load(monkeypatch):
     assert network.counts[messages.Prepare] == network.counts[messages.Committed] == 5 * 3
     assert network.counts[messages.Calls] == network.counts[messages.Replies] == 3 * 3
     assert not network.counts[messages.InProgress]
+
+
+def test_prompt_vote_replaces_its_receipt():
+    network = TimedNetwork([1, 1, 1], scan_ms=4)
+    for _ in range(4):
+        network.time_release()
+        assert not network.counts[messages.InProgress]
+        assert network.counts[messages.Prepare] == network.counts[messages.Vote] == 3
+
+
+@pytest.mark.parametrize(
+    ("lost_type", "expected_delay_ms"),
+    [(messages.Prepare, 9), (messages.Vote, 5), (messages.Commit, 3), (messages.Committed, 3)],
+)
+def test_silent_loss_is_detected_when_the_other_sites_respond(lost_type, expected_delay_ms):
+    network = TimedNetwork([1, 1, 1], scan_ms=4)
+    usual_ms = min(network.time_release() for _ in range(4))
+    network.lost_types = [lost_type]
+    assert network.time_release() <= usual_ms + expected_delay_ms
+    assert network.counts[messages.Prepare] + network.counts[messages.Commit] == 7
+
+
+def test_slowest_site_is_called_first():
+    network = TimedNetwork([2, 8, 4], scan_ms=1)
+    network.time_release()
+    network.submit_request()
+    network.coordinator.application.tick(network.coordinator.now_ms)
+    assert [peer.group for peer, _ in network.coordinator.flush()] == ["site-b", "site-c", "site-a"]

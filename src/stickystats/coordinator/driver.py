@@ -24,7 +24,7 @@ from stickystats.coordinator.links import MAX_RESEND_TIMEOUT_MS, Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.outbox import Outbox
 from stickystats.coordinator.publisher import Publisher
-from stickystats.coordinator.rounds import Round
+from stickystats.coordinator.rounds import STRAGGLER_DELAY_MS, Round
 from stickystats.coordinator.scheduler import Scheduler
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
@@ -38,7 +38,6 @@ MAX_VALUES_PER_RELEASE = 3 * MAX_CELLS  # A variance has three values per cell.
 MAX_IMMEDIATE_RESENDS = 8
 # Per request and term. A cheating site can claim that every attempt number is closed.
 MAX_READMISSIONS = 4
-STRAGGLER_DELAY_MS = 1.0
 # Past these, a timeout sends a probe: a spurious resend would repeat a large call or reply.
 MAX_RESENT_DEFINITION_BYTES = 4096
 MAX_RESENT_VALUES = 1024
@@ -197,10 +196,11 @@ class Driver:
                 if call_round.is_timed:
                     call_round.record_response(link, self.now_ms)
                 del unanswered[link]
-                if not unanswered:
+                call_round.receipts_ms.pop(link, None)
+                if unanswered:
+                    self._check_stragglers(call_round)
+                else:
                     self._finish_round(attempt)
-                elif len(unanswered) == call_round.straggler_count:
-                    self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
 
     def finish_assembly(self, number: int, document: bytes) -> None:
         attempt = self._active.get(number)
@@ -356,8 +356,15 @@ class Driver:
     def _record_receipt(self, call_round: Round, link: Link) -> None:
         if call_round.sent_ms <= self.now_ms:
             call_round.record_receipt(link, self.now_ms)
-            if len(call_round.unanswered) <= call_round.straggler_count:
-                self.outbox.set_timer(call_round, self.outbox.get_due_ms(call_round, link))
+            self._check_stragglers(call_round)
+
+    def _check_stragglers(self, call_round: Round) -> None:
+        """After a response, start the short timeouts if only a few sites have yet to respond."""
+        unanswered_count, straggler_count = len(call_round.unanswered), call_round.straggler_count
+        silent_count = unanswered_count - len(call_round.receipts_ms)
+        if unanswered_count <= straggler_count or 0 < silent_count <= straggler_count:
+            call_round.response_ms = self.now_ms
+            self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
 
     def _handle_non_answer(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> None:
         call_round = attempt.round

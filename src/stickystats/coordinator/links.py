@@ -28,6 +28,8 @@ class RoundTripEstimate:
     mean_ms: float = 0.0
     deviation_ms: float = 0.0
     timeout_ms: float = INITIAL_RESEND_TIMEOUT_MS
+    # For the last few sites of a round, where a spurious resend costs few messages.
+    short_timeout_ms: float = INITIAL_RESEND_TIMEOUT_MS
 
     def add_sample(self, sample_ms: float) -> None:
         if not self.mean_ms:
@@ -37,6 +39,7 @@ class RoundTripEstimate:
         self.deviation_ms += (abs(error_ms) - self.deviation_ms) / 4
         # The term in `mean_ms` covers a long path whose jitter has been near zero.
         self.timeout_ms = 1.1 * mean_ms + 4 * self.deviation_ms + MIN_RESEND_MARGIN_MS
+        self.short_timeout_ms = 1.05 * mean_ms + self.deviation_ms + MIN_RESEND_MARGIN_MS / 2
 
 
 @dataclass(slots=True, eq=False)
@@ -50,7 +53,8 @@ class Link:
     last_attempt: int = 0  # The highest attempt number that the site reports.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
-    receipt_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)
+    # Until the first response to a prepare: the vote, or else the receipt.
+    prepare_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)
     commit_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)  # With a sync.
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
     log_credit_ms: float = 0.0

@@ -8,7 +8,7 @@ per interval instead of per call. See journal/coordinator-throughput.md.
 import heapq
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.links import Link
@@ -95,15 +95,16 @@ class Outbox:
         for call_round in rounds:
             call_type = type(call_round.call)
             if call_type not in timeouts_ms:
-                timeouts_ms[call_type] = min(
-                    [call_round.get_estimate(link).timeout_ms for link in links]
-                )
+                timeouts_ms[call_type] = min(map(call_round.get_timeout_ms, links))
             if not call_round.is_large and call_type not in timed_types:
                 timed_types.add(call_type)
                 call_round.is_timed = True
             call_round.sent_ms = now_ms
             self.set_timer(call_round, now_ms + timeouts_ms[call_type])
-        return self._address_calls([call_round.call for call_round in rounds], links)
+        # A socket write takes about 60 µs, so the slowest site gets its call first.
+        get_estimate = rounds[0].get_estimate
+        ordered_links = sorted(links, key=lambda link: -get_estimate(link).mean_ms)
+        return self._address_calls([call_round.call for call_round in rounds], ordered_links)
 
     def _send_resends(
         self, link: Link, resends: dict[Round, bool], now_ms: float
@@ -119,7 +120,7 @@ class Outbox:
         return self._address_calls(calls, (link,)) if calls else []
 
     def _address_calls(
-        self, calls: list[messages.AnyCall | messages.Probe], links: tuple[Link, ...]
+        self, calls: list[messages.AnyCall | messages.Probe], links: Sequence[Link]
     ) -> list[tuple[Peer, bytes]]:
         get_position, interval_ms = self._get_position, self.interval_ms
         return [

@@ -1,8 +1,8 @@
 """One call to every site of a roster, and when to repeat it to those that have not answered.
 
-A site acknowledges a prepare at once and votes after its scan. So a lost request shows as a missing
-receipt within a round trip, however long the scan takes. A lost vote delays the round only once
-the other sites have voted, so only the last few sites are polled at short intervals.
+A site responds to a prepare within `RECEIPT_DELAY_MS`, with its vote or else with a receipt. So a
+lost request shows as a missing response, however long the scan takes. A loss delays the round only
+once the other sites have responded, so only the last few sites, the stragglers, get short timeouts.
 """
 
 import math
@@ -17,6 +17,7 @@ MIN_SLOW_POLL_INTERVAL_MS = 100.0
 LARGE_CALL_ALLOWANCE_MS = 8.0  # For validating or sealing; round trips are timed on small calls.
 SITES_PER_STRAGGLER = 32
 MIN_STRAGGLER_COUNT = 2
+STRAGGLER_DELAY_MS = 1.0  # After the latest response of any site.
 
 
 class Resend(NamedTuple):
@@ -36,12 +37,17 @@ class Round:
         self.sent_ms = math.inf  # Set when its batch leaves.
         self.deadline_ms = math.inf
         self.is_timed = False  # One small call of each type in a batch is.
-        self.receipts_ms: dict[Link, float] = {}
+        self.response_ms = math.inf  # Of the latest response that left only stragglers.
+        self.receipts_ms: dict[Link, float] = {}  # Of unanswered sites.
         self.resends: dict[Link, Resend] = {}
         self._is_prepare = isinstance(call, messages.Prepare)
 
     def get_estimate(self, link: Link) -> RoundTripEstimate:
-        return link.receipt_estimate if self._is_prepare else link.commit_estimate
+        return link.prepare_estimate if self._is_prepare else link.commit_estimate
+
+    def get_timeout_ms(self, link: Link) -> float:
+        """Return the time within which `link` responds, unless a message was lost."""
+        return self.get_estimate(link).timeout_ms + self._is_prepare * messages.RECEIPT_DELAY_MS
 
     def record_response(self, link: Link, now_ms: float) -> None:
         """Time the site's first response, which is a receipt or the answer."""
@@ -74,7 +80,8 @@ class Round:
 
     def get_due_ms(self, link: Link, min_timeout_ms: float) -> float:
         """Return when to repeat the call to `link`, unless it responds first."""
-        timeout_ms = max(self.get_estimate(link).timeout_ms, min_timeout_ms)
+        estimate = self.get_estimate(link)
+        timeout_ms = max(estimate.timeout_ms, min_timeout_ms)
         if (resend := self.resends.get(link)) is not None:
             if link.peer is None:
                 return resend.sent_ms + MAX_RESEND_TIMEOUT_MS
@@ -84,9 +91,14 @@ class Round:
             start_ms = self.receipts_ms[link]
             age_ms = start_ms - self.sent_ms
             if len(self.unanswered) <= self.straggler_count:
-                timeout_ms = max(timeout_ms, age_ms / 4)
+                timeout_ms = max(link.commit_estimate.short_timeout_ms, min_timeout_ms, age_ms / 4)
             else:
                 timeout_ms = max(timeout_ms, 2 * age_ms, MIN_SLOW_POLL_INTERVAL_MS)
         else:
-            start_ms = self.sent_ms + self.is_large * LARGE_CALL_ALLOWANCE_MS
+            start_ms = self.sent_ms
+            timeout_ms = max(self.get_timeout_ms(link), min_timeout_ms)
+            timeout_ms += self.is_large * LARGE_CALL_ALLOWANCE_MS
+            if not min_timeout_ms:  # Under load, a slow site is a straggler of every round.
+                quiet_ms = self.response_ms + STRAGGLER_DELAY_MS - start_ms
+                timeout_ms = min(timeout_ms, max(estimate.short_timeout_ms, quiet_ms))
         return start_ms + min(timeout_ms, MAX_RESEND_TIMEOUT_MS)

@@ -17,6 +17,8 @@ from stickystats.protocol.roster import MAX_MEMBERS, Roster
 logger = logging.getLogger(__name__)
 
 MAX_BATCH_BYTES = 4 * 2**20
+# A site holds the receipt for a new prepare this long, so that a prompt vote replaces it.
+RECEIPT_DELAY_MS = 10.0
 
 Item = TypeVar("Item")
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]

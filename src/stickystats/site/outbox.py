@@ -13,17 +13,20 @@ class ReplyOutbox:
         self.interval_ms = 0
         self.deadline_ms = math.inf
 
-    def add_reply(self, peer: Peer, reply: messages.AnyReply, now_ms: float) -> None:
+    def add_reply(self, peer: Peer | None, reply: messages.AnyReply, now_ms: float) -> None:
+        """A reply with no `peer` is discarded, and still replaces its receipt."""
         self._receipts.pop(reply.attempt, None)
-        self._replies.setdefault(peer, []).append(reply)
-        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms / 2)
+        if peer is not None:
+            self._replies.setdefault(peer, []).append(reply)
+            self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms / 2)
 
-    def add_receipt(self, peer: Peer, attempt: int, now_ms: float) -> None:
+    def add_receipt(self, peer: Peer, attempt: int, now_ms: float, is_resend: bool) -> None:
         self._receipts[attempt] = peer
-        self.deadline_ms = min(self.deadline_ms, now_ms + self.interval_ms / 2)
+        delay_ms = max(self.interval_ms / 2, 0 if is_resend else messages.RECEIPT_DELAY_MS)
+        self.deadline_ms = min(self.deadline_ms, now_ms + delay_ms)
 
     def is_due(self, now_ms: float, expects_more: bool) -> bool:
-        return now_ms >= self.deadline_ms or (self.deadline_ms < math.inf and not expects_more)
+        return now_ms >= self.deadline_ms or (bool(self._replies) and not expects_more)
 
     def take_messages(self, position: messages.Position) -> list[tuple[Peer, bytes]]:
         replies_by_peer, self._replies = self._replies, {}

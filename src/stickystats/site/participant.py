@@ -270,10 +270,10 @@ class Participant:
             reply_type = messages.InProgress if is_in_progress else messages.NotInProgress
             return self._send_reply(peer, reply_type(call.attempt))
         key = (type(call), call.dataset, call.attempt)
-        needs_receipt = isinstance(call, messages.Prepare) or key in self._calls
+        is_resend = key in self._calls
         self._start_call(peer, call)
-        if needs_receipt and key in self._calls:
-            self._outbox.add_receipt(sender, call.attempt, self._now_ms)
+        if is_resend or (isinstance(call, messages.Prepare) and key in self._calls):
+            self._outbox.add_receipt(sender, call.attempt, self._now_ms, is_resend)
 
     def _start_call(self, peer: Peer | None, call: messages.AnyCall) -> None:
         key = (type(call), call.dataset, call.attempt)
@@ -396,7 +396,7 @@ class Participant:
         self._send_reply(peer, answer)
 
     def _send_reply(self, peer: Peer | None, reply: messages.AnyReply | None) -> None:
-        if peer is not None and reply is not None:
+        if reply is not None:
             self._outbox.add_reply(peer, reply, self._now_ms)
 
     def _propose(self, entry: commands.AnyEntry) -> None:
