@@ -53,7 +53,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.path, self.headers, body))
         self.server.client_ports.add(self.client_address[1])
-        status, fields, headers = self.server.responses.pop(0)
+        response = self.server.responses.pop(0)
+        status, fields, headers = response() if callable(response) else response
         encoded = json.dumps(fields).encode()
         self.send_response(status)
         for name, value in {**headers, "Content-Length": len(encoded)}.items():
@@ -143,6 +144,58 @@ def test_failover_from_a_coordinator_that_never_responds(start_server, monkeypat
     with socket.create_server(("127.0.0.1", 0)) as paused:
         urls = [f"http://127.0.0.1:{paused.getsockname()[1]}", start_server(SAVED).url]
         assert Client(urls, "secret").get_release("aa").id == "aa"
+
+
+def delay_response(event, response):
+    return lambda: event.wait(30) and response
+
+
+def test_paused_coordinator_is_hedged_with_the_same_key(start_server, monkeypatch):
+    monkeypatch.setattr(connections, "HEDGE_DELAY_S", 0.05)
+    monkeypatch.setattr(connections, "INITIAL_RESPONSE_TIMEOUT_S", 60)
+    has_arrived, is_resumed = threading.Event(), threading.Event()
+    paused = start_server(lambda: has_arrived.set() or delay_response(is_resumed, SAVED)())
+    rejecting = start_server(build_problem(503, "unavailable"))
+    healthy = start_server(delay_response(has_arrived, SAVED), SAVED)
+    with Client([paused.url, rejecting.url, healthy.url], "secret") as client:
+        assert client.count("patients", rho=1).id == "aa"
+        assert paused.requests[0][1]["Idempotency-Key"] == healthy.requests[0][1]["Idempotency-Key"]
+        monkeypatch.setattr(connections, "HEDGE_DELAY_S", 60)
+        client.count("patients", rho=1)
+    assert (len(paused.requests), len(healthy.requests)) == (1, 2)
+    is_resumed.set()
+
+
+def test_rate_limited_hedge_leaves_the_first_request_running(start_server, monkeypatch):
+    monkeypatch.setattr(connections, "HEDGE_DELAY_S", 0.01)
+    is_rejected = threading.Event()
+    monkeypatch.setattr(connections, "_get_retry_after_s", lambda _: is_rejected.set() or 0)
+    slow, limited = start_server(delay_response(is_rejected, SAVED)), start_server()
+    limited.responses.append(build_problem(429, "rate_limited"))
+    unused = start_server()
+    client = Client([slow.url, limited.url, unused.url], "secret", retry_timeout_s=0)
+    assert client.count("patients", rho=1).id == "aa"
+    assert not unused.requests
+
+
+def test_refused_hedge_yields_to_an_admitted_first_request(start_server, monkeypatch):
+    monkeypatch.setattr(connections, "HEDGE_DELAY_S", 0.01)
+    is_refused, finish = threading.Event(), connections._Failover.finish
+    monkeypatch.setattr(
+        connections._Failover, "finish", lambda *arguments: is_refused.set() or finish(*arguments)
+    )
+    slow = start_server(delay_response(is_refused, SAVED))
+    refusing = start_server(build_problem(409, "data_drift"))
+    assert Client([slow.url, refusing.url], "secret").count("patients", rho=1).id == "aa"
+    assert refusing.requests
+
+
+def test_token_request_is_not_hedged(start_server, monkeypatch):
+    monkeypatch.setattr(connections, "HEDGE_DELAY_S", 0)
+    first, second = start_server(build_problem(404, "not_found")), start_server()
+    with pytest.raises(errors.ApiError, match="detail of not_found"):
+        Client([first.url, second.url], "secret").replace_token("alice")
+    assert not second.requests
 
 
 def test_retry_after_is_honoured(start_server, sleep_durations):

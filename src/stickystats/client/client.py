@@ -44,12 +44,13 @@ from stickystats.client.statistics import (
 from stickystats.client.tables import format_value
 
 CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
-# Long-polls stay short, because their length bounds the time to detect a paused coordinator.
-FIRST_WAIT_S = 1.0
+# Below the hedge delay, so that a responsive coordinator is the only one to admit the request.
+FIRST_WAIT_S = 0.5
 POLL_WAIT_S = 5.0
 # A call that issues a token is not idempotent, so it outlasts the server's own timeouts.
 CREDENTIALS_WAIT_S = 6.0
 MAX_PAGE_SIZE = 100
+ESTIMATES_PATH = "/v1/estimates"
 
 T = TypeVar("T")
 ProgressCallback = Callable[[Pending], None]
@@ -183,7 +184,7 @@ class Client:
         """Return the cost, margins and expected refusals of `release`, without charging."""
         snapshot = snapshot or self._pinned_snapshots.get(dataset)
         body = encode_request(dataset, statistics, snapshot, self.purpose)
-        return self._call("POST", "/v1/estimates", ReleaseEstimate, msgspec.Raw(body))
+        return self._call("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
 
     def search(
         self, text: str = "", *, dataset: str | None = None, limit: int = 50
@@ -261,6 +262,8 @@ class Client:
             None if fields is None else msgspec.json.encode(fields),
             wait_s=CREDENTIALS_WAIT_S if method == "POST" else 0.0,
             deadline_s=time.monotonic() + self.retry_timeout_s,
+            # A late copy of a write could undo a later one, or revoke the token just issued.
+            is_hedged=method == "GET" or path == ESTIMATES_PATH,
         )
         return _decode_response(response, response_type)
 
@@ -284,6 +287,7 @@ class Client:
                 headers=headers,
                 wait_s=wait_s,
                 deadline_s=min(deadline_s, now_s + self.retry_timeout_s),
+                is_hedged=True,
             )
             if response.status == 200:
                 return Release(response.body, self._fetch_roster)

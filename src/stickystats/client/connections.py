@@ -1,20 +1,25 @@
-"""Persistent HTTP connections to the coordinators, with failover and retries."""
+"""Persistent HTTP connections to the coordinators, with failover, hedging and retries."""
 
 import http.client
 import os
+import queue
 import random
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from stickystats.client.errors import ApiError, ConfigurationError, Unavailable, decode_problem
 from stickystats.runtime.config import is_loopback
 
-# A paused coordinator accepts connections and never responds, so only a timeout detects it. The
-# allowance beyond the requested wait doubles after each timeout, so a slow one still succeeds.
+# A paused coordinator accepts connections and never responds, which looks like a long-poll. So an
+# idempotent request goes to a second coordinator as well after this long, and the first one wins.
+HEDGE_DELAY_S = 0.75
+MAX_DISCARDED_BODY_BYTES = 64 << 10  # The loser reads a body up to this, to keep its connection.
+# The allowance beyond the requested wait. It doubles after each timeout, so a slow one succeeds.
 INITIAL_RESPONSE_TIMEOUT_S = 2.0
 MAX_RESPONSE_TIMEOUT_S = 60.0
 MIN_BACKOFF_S = 0.05
@@ -27,6 +32,13 @@ class Response(NamedTuple):
     status: int
     headers: http.client.HTTPMessage
     body: bytes
+
+
+class _Request(NamedTuple):
+    method: str
+    path: str
+    body: bytes | None
+    headers: Mapping[str, str]
 
 
 class _Endpoint:
@@ -46,6 +58,7 @@ class _Endpoint:
         self._host = parts.hostname
         self._path_prefix = parts.path.rstrip("/")
         self._idle_connections: list[http.client.HTTPConnection] = []
+        self._close_count = 0
         self._process_id = os.getpid()
         self._lock = threading.Lock()
         self._context: ssl.SSLContext | None = None
@@ -57,33 +70,39 @@ class _Endpoint:
 
     def send_request(
         self,
-        method: str,
-        path: str,
-        body: bytes | None,
-        headers: Mapping[str, str],
+        request: _Request,
         timeout_s: float,
+        accept_headers: Callable[[http.client.HTTPResponse], bool],
     ) -> Response:
-        connection = self._take_connection()
+        """If `accept_headers` returns False, close the connection and return an empty body."""
+        connection, close_count = self._take_connection(), self._close_count
         try:
             connection.timeout = timeout_s
             if connection.sock is not None:
                 connection.sock.settimeout(timeout_s)
-            connection.request(method, self._path_prefix + path, body, headers)
+            path = self._path_prefix + request.path
+            connection.request(request.method, path, request.body, request.headers)
             reply = connection.getresponse()
+            if not accept_headers(reply):
+                connection.close()
+                return Response(reply.status, reply.headers, b"")
             response = Response(reply.status, reply.headers, reply.read())
         except BaseException:
             connection.close()
             self.close_connections()
             raise
         with self._lock:
-            if len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
+            is_current = close_count == self._close_count
+            if is_current and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
                 self._idle_connections.append(connection)
             else:
                 connection.close()
         return response
 
     def close_connections(self) -> None:
+        """Close the idle connections now, and those in use when their requests end."""
         with self._lock:
+            self._close_count += 1
             while self._idle_connections:
                 self._idle_connections.pop().close()
 
@@ -98,6 +117,72 @@ class _Endpoint:
         if self._context is None:
             return http.client.HTTPConnection(self._host, self._port)
         return http.client.HTTPSConnection(self._host, self._port, context=self._context)
+
+
+class _Failover:
+    """One request, sent to `endpoints` in turn. If `is_hedged`, two of them can overlap."""
+
+    def __init__(
+        self, endpoints: Sequence[_Endpoint], request: _Request, wait_s: float, is_hedged: bool
+    ) -> None:
+        self.untried_endpoints = deque(endpoints)
+        self._request = request
+        self._wait_s = wait_s
+        self._is_hedged = is_hedged and len(endpoints) > 1
+        self._results: queue.SimpleQueue[tuple[_Endpoint, Response | Exception]]
+        self._results = queue.SimpleQueue()
+        self._running_count = 0
+        self._has_document = self._is_finished = False
+
+    def wait_for_result(self, timeout_s: float) -> tuple[_Endpoint, Response | Exception] | None:
+        """Return the next response or error, or None after the last."""
+        if not self._running_count and not self.untried_endpoints:
+            return None
+        if not self._running_count:
+            self._start_request(timeout_s)
+        try:
+            result = self._results.get(timeout=HEDGE_DELAY_S)
+        except queue.Empty:
+            # A slow download is no sign of a pause, and a second one would slow it further.
+            if self._running_count == 1 and self.untried_endpoints and not self._has_document:
+                self._start_request(timeout_s)
+            result = self._results.get()
+        self._running_count -= 1
+        return result
+
+    def finish(self, response: Response) -> Response:
+        """Return the final response, given the first one that needs no retry.
+
+        A refusal frees its idempotency key, so another copy of that POST may still be admitted
+        and charged. If it is, the caller gets that copy's response.
+        """
+        if response.status >= 400 and self._request.method == "POST" and self._running_count:
+            _, other = self._results.get()
+            if isinstance(other, Response) and other.status < 400:
+                response = other
+        self._is_finished = True
+        return response
+
+    def _start_request(self, timeout_s: float) -> None:
+        self._running_count += 1
+        arguments = (self.untried_endpoints.popleft(), self._wait_s + timeout_s)
+        if self._is_hedged:
+            threading.Thread(target=self._send_request, args=arguments, daemon=True).start()
+        else:
+            self._send_request(*arguments)
+
+    def _send_request(self, endpoint: _Endpoint, timeout_s: float) -> None:
+        result: Response | Exception
+        try:
+            result = endpoint.send_request(self._request, timeout_s, self._accept_headers)
+        except Exception as error:
+            result = error
+        self._results.put((endpoint, result))
+
+    def _accept_headers(self, reply: http.client.HTTPResponse) -> bool:
+        self._has_document |= reply.status == 200
+        is_small = reply.length is not None and reply.length <= MAX_DISCARDED_BODY_BYTES
+        return is_small or not self._is_finished
 
 
 class ConnectionPool:
@@ -123,37 +208,40 @@ class ConnectionPool:
         headers: Mapping[str, str] | None = None,
         wait_s: float = 0.0,
         deadline_s: float,
+        is_hedged: bool = False,
     ) -> Response:
         """Return the first response below status 400, retrying until monotonic `deadline_s`.
 
         `wait_s` is how long the server may hold the request. Every coordinator is tried at least
-        once, so that an expired deadline still yields a response from a healthy cluster.
+        once, so that an expired deadline still yields a response from a healthy cluster. Set
+        `is_hedged` only if a second copy of the request is harmless, whenever it takes effect.
         """
-        all_headers = {**self._headers, **(headers or {})}
+        request = _Request(method, path, body, {**self._headers, **(headers or {})})
         timeout_s, backoff_s = INITIAL_RESPONSE_TIMEOUT_S, MIN_BACKOFF_S
         while True:
             failures: list[tuple[str, Exception]] = []
             retry_after_s = 0.0
-            for index in self._get_endpoint_order():
-                endpoint = self._endpoints[index]
-                try:
-                    response = endpoint.send_request(
-                        method, path, body, all_headers, wait_s + timeout_s
-                    )
-                except (OSError, http.client.HTTPException) as error:
-                    if isinstance(error, TimeoutError):
+            failover = _Failover(self._get_endpoint_order(), request, wait_s, is_hedged)
+            while result := failover.wait_for_result(timeout_s):
+                endpoint, response = result
+                if isinstance(response, Exception):
+                    if not isinstance(response, OSError | http.client.HTTPException):
+                        raise response
+                    if isinstance(response, TimeoutError):
                         timeout_s = min(2 * timeout_s, MAX_RESPONSE_TIMEOUT_S)
-                    failures.append((endpoint.url, error))
+                    failures.append((endpoint.url, response))
                     continue
                 if response.status not in RETRYABLE_STATUSES:
-                    self._preferred_index = index
+                    response = failover.finish(response)
+                    self._preferred_index = self._endpoints.index(endpoint)
                     if response.status >= 400:
                         raise decode_problem(response.status, response.body)
                     return response
                 failures.append((endpoint.url, decode_problem(response.status, response.body)))
                 retry_after_s = max(retry_after_s, _get_retry_after_s(response))
                 if response.status == 429:
-                    break  # The limit is the analyst's, so another coordinator is no remedy.
+                    # The limit is the analyst's, so another coordinator is no remedy.
+                    failover.untried_endpoints.clear()
             delay_s = max(retry_after_s, backoff_s) + random.uniform(0, backoff_s)
             is_untrusted = all(isinstance(e, ssl.SSLCertVerificationError) for _, e in failures)
             if is_untrusted:
@@ -170,9 +258,9 @@ class ConnectionPool:
         for endpoint in self._endpoints:
             endpoint.close_connections()
 
-    def _get_endpoint_order(self) -> list[int]:
-        first_index, count = self._preferred_index, len(self._endpoints)
-        return [(first_index + offset) % count for offset in range(count)]
+    def _get_endpoint_order(self) -> list[_Endpoint]:
+        first_index = self._preferred_index
+        return self._endpoints[first_index:] + self._endpoints[:first_index]
 
 
 def _get_retry_after_s(response: Response) -> float:
