@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import NamedTuple, TypeVar
 
 import msgspec
-from aiohttp import web
+from aiohttp import StreamReader, web
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.limits import RateLimiter
@@ -142,15 +142,23 @@ async def read_body(request: web.Request) -> bytes:
         raise Problem("invalid_request", f"Content-Encoding {quote_input(encoding)} is unsupported")
     try:
         if request.content.is_eof():
-            return await request.read()
+            return await _read_content(request.content)
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise Problem("too_large", f"the body exceeds {MAX_BODY_BYTES:,} bytes") from None
+            return await _read_content(request.content)
     except TimeoutError:
         raise Problem("invalid_request", f"the body took over {BODY_TIMEOUT_S:g} s") from None
     except web.RequestPayloadError as error:
         raise Problem("invalid_request", f"the body is malformed: {error}") from None
+
+
+async def _read_content(content: StreamReader) -> bytes:
+    """Unlike `Request.read`, keep no copy: a request lives on while its connection is idle."""
+    body = bytearray()
+    while chunk := await content.readany():
+        body += chunk
+        if len(body) > MAX_BODY_BYTES:
+            raise Problem("too_large", f"the body exceeds {MAX_BODY_BYTES:,} bytes")
+    return bytes(body)
 
 
 async def read_json(request: web.Request, body_type: type[T]) -> T:
