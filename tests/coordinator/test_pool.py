@@ -12,8 +12,10 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from benchmarks.usage import list_process_tree
 from stickystats.coordinator import pool as pool_module
 from stickystats.coordinator.pool import WorkerError, WorkerPool
+from tests.support.pool_worker import handle_job
 
 WORKER_MODULE = "tests.support.pool_worker"
 
@@ -23,9 +25,9 @@ def set_import_path(monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
 
 
-def run_with_pool(scenario):
+def run_with_pool(scenario, handle_job=None):
     async def run_scenario():
-        async with aclosing(WorkerPool(WORKER_MODULE, 2)) as pool, asyncio.timeout(60):
+        async with aclosing(WorkerPool(WORKER_MODULE, 2, handle_job)) as pool, asyncio.timeout(60):
             await scenario(pool)
 
     uvloop.run(run_scenario())
@@ -90,6 +92,31 @@ def test_hung_worker_is_killed_and_its_job_is_retried(monkeypatch):
             os.kill(hung_pid, 0)
 
     run_with_pool(check_retry)
+
+
+def test_jobs_run_in_this_process_only_while_no_worker_is_ready():
+    async def check_lifecycle(pool):
+        assert (await run_echo(pool))["pid"] == os.getpid()
+        assert list_process_tree(os.getpid()) == initial_pids
+        assert (await run_echo(pool))["pid"] == os.getpid()
+        while (await run_echo(pool))["pid"] == os.getpid():
+            pass
+
+    initial_pids = list_process_tree(os.getpid())
+    run_with_pool(check_lifecycle, handle_job)
+
+
+def test_idle_pool_ends_every_worker_and_starts_them_again(monkeypatch):
+    async def check_exit(pool):
+        for _ in range(2):
+            reply = json.loads(await pool.run_job(b"x", is_heavy=True, needs_worker=True))
+            assert reply["pid"] != os.getpid()
+            await asyncio.wait(pool._tasks)
+            assert list_process_tree(os.getpid()) == initial_pids
+
+    initial_pids = list_process_tree(os.getpid())
+    monkeypatch.setattr(pool_module, "POOL_IDLE_TIMEOUT_S", 0.001)
+    run_with_pool(check_exit, handle_job)
 
 
 def test_workers_do_not_inherit_sockets():

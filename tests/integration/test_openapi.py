@@ -83,7 +83,7 @@ def build_body(*statistics):
 
 def test_description_is_valid_and_has_exactly_the_routes(api):
     async def list_routes():
-        routes = create_application(Mock(), Mock(), Mock(), Mock()).router.routes()
+        routes = create_application(Mock(), Mock(), Mock(), Mock())[0].router.routes()
         return {f"{item.method} {item.resource.canonical}" for item in routes}
 
     OpenAPIV31SpecValidator(api.description).validate()

@@ -4,17 +4,22 @@
 its workers outlive a parent that gets SIGKILL, and its single queue puts small jobs behind heavy
 ones. Here each worker is a fresh interpreter whose only inherited descriptors are one socket and
 standard error, and it exits when that socket closes.
+
+An idle pool has no process. Until one has started, which takes far longer than a release, jobs run
+on a thread of this process. See journal/memory.md.
 """
 
 import asyncio
 import gc
 import logging
+import math
 import os
 import signal
 import socket
 import struct
 import subprocess
 import sys
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -29,7 +34,8 @@ MAX_QUEUED_JOBS = 20_000
 MAX_JOB_ATTEMPTS = 2
 # For a job and for a worker's start. The largest job takes seconds, so only a hang reaches this.
 JOB_TIMEOUT_S = 120.0
-IDLE_TIMEOUT_S = 300.0
+IDLE_TIMEOUT_S = 300.0  # A worker beyond the minimum exits after this long without a job.
+POOL_IDLE_TIMEOUT_S = 20.0  # Every worker exits after this long without a job in the pool.
 RESTART_DELAY_S = 1.0
 _STREAM_BUFFER_BYTES = 4 << 20
 _WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
@@ -55,7 +61,16 @@ def _get_core_count() -> int:
 class WorkerPool:
     """Runs jobs in `python -m module_name` processes, which must call `serve_jobs`."""
 
-    def __init__(self, module_name: str, max_worker_count: int | None = None) -> None:
+    def __init__(
+        self,
+        module_name: str,
+        max_worker_count: int | None = None,
+        handle_job: Callable[[bytes], bytes] | None = None,
+    ) -> None:
+        """`handle_job` is the function that the workers serve; without it, jobs wait for them."""
+        self._handle_job = handle_job
+        self._local_lock = asyncio.Lock()
+        self._last_job_time_s = -math.inf
         self._module_name = module_name
         self.core_count = _get_core_count()
         self._max_worker_count = max_worker_count or max(
@@ -76,8 +91,15 @@ class WorkerPool:
         running_count = self._ready_count - len(self._idle_workers)
         return running_count + len(self._small_jobs) + len(self._heavy_jobs)
 
-    async def run_job(self, *buffers: bytes, is_heavy: bool) -> bytes:
-        """The worker gets the concatenation of `buffers`, which this process never builds."""
+    async def run_job(self, *buffers: bytes, is_heavy: bool, needs_worker: bool = False) -> bytes:
+        """The job is the concatenation of `buffers`. `needs_worker` keeps it off this process."""
+        previous_time_s, self._last_job_time_s = self._last_job_time_s, time.monotonic()
+        if not self._ready_count and not needs_worker and self._handle_job is not None:
+            if self._last_job_time_s - previous_time_s < POOL_IDLE_TIMEOUT_S:
+                self.start_workers()
+            async with self._local_lock:
+                if not self._ready_count:
+                    return await asyncio.to_thread(self._handle_job, b"".join(buffers))
         if len(self._small_jobs) + len(self._heavy_jobs) >= MAX_QUEUED_JOBS:
             raise WorkerError(f"{MAX_QUEUED_JOBS} jobs are already queued")
         job = _Job(buffers, is_heavy, asyncio.get_running_loop().create_future())
@@ -130,9 +152,13 @@ class WorkerPool:
         assignment: asyncio.Future[_Job] = asyncio.get_running_loop().create_future()
         self._idle_workers.append(assignment)
         self._dispatch_jobs()
+        deadline_s = time.monotonic() + IDLE_TIMEOUT_S
         while not assignment.done():
-            await asyncio.wait([assignment], timeout=IDLE_TIMEOUT_S)
-            if not assignment.done() and self._ready_count > MIN_WORKER_COUNT:
+            await asyncio.wait([assignment], timeout=POOL_IDLE_TIMEOUT_S / 4)
+            is_surplus = time.monotonic() >= deadline_s and self._ready_count > MIN_WORKER_COUNT
+            is_pool_idle = time.monotonic() >= self._last_job_time_s + POOL_IDLE_TIMEOUT_S
+            is_pool_idle &= not self.get_job_count()  # A queued heavy job needs two workers.
+            if not assignment.done() and (is_surplus or is_pool_idle):
                 self._idle_workers.remove(assignment)
                 return None
         return assignment.result()

@@ -14,6 +14,7 @@ from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.application import create_application
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.indexing import CatalogueIndex
+from stickystats.coordinator.api.limits import clear_idle_caches
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
 from stickystats.coordinator.assembly import Assembler
@@ -21,12 +22,13 @@ from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, deco
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.coordinator.health import CoordinatorHealth
 from stickystats.coordinator.membership import MembershipServer
-from stickystats.coordinator.pool import WorkerError, WorkerPool
-from stickystats.coordinator.worker import WORKER_MODULE
+from stickystats.coordinator.pool import WorkerError
+from stickystats.coordinator.worker import create_pool
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
+from stickystats.runtime.memory import trim_heap_periodically
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.transport import Transport
@@ -44,7 +46,7 @@ class CoordinatorService:
         self._config = config
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._pool = WorkerPool(WORKER_MODULE)
+        self._pool = create_pool()
         self._transport = Transport(config)
         self._assembler = Assembler(self._pool, self._transport)
         self._host = Host(
@@ -64,13 +66,15 @@ class CoordinatorService:
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
         index = CatalogueIndex(self._backend, self._pool, self._config.data_directory)
-        application = create_application(self._backend, self._transport, self._pool, index)
+        application, caches = create_application(self._backend, self._transport, self._pool, index)
         application.add_routes(extra_routes)
         application.middlewares.insert(0, self._health.measure_request)
         self._start_task(self._host.run())
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
         self._start_task(index.run())
+        self._start_task(clear_idle_caches(caches))
+        self._start_task(trim_heap_periodically())
         for name in self._config.peers.keys() - {self._config.name}:
             self._start_task(self._assembler.monitor_follower(name))
         try:
@@ -137,21 +141,10 @@ class CoordinatorService:
             self._host.application.finish_assembly(attempt, document)
 
     async def _run_maintenance(self) -> None:
-        previous_attempt: int | None = None
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             await self._backend.check_long_polls()
             self._assembler.collector.remove_expired(time.monotonic())
-            if self._host.get_state() == "recovering":
-                continue
-            # Starting a worker takes far longer than a release. So the leader starts its workers
-            # once a release is possible, and a follower once it sees one, ready for a failover.
-            state = self._backend.machine.state
-            has_snapshot = any(dataset.network_snapshot_id for dataset in state.datasets.values())
-            is_active = previous_attempt not in (None, state.last_attempt)
-            if is_active or (has_snapshot and self._host.application.driver is not None):
-                self._pool.start_workers()
-            previous_attempt = state.last_attempt
 
 
 async def run_coordinator(

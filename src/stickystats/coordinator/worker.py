@@ -37,6 +37,8 @@ WORKER_MODULE = "stickystats.coordinator.worker"
 MAX_INLINE_BODY_BYTES = 1024
 MAX_INLINE_STEPS = 2000
 HEAVY_BODY_BYTES = 16 << 10
+# A larger body can take seconds, for which it must not compete with the event loop for the GIL.
+MAX_LOCAL_JOB_BYTES = 64 << 10
 HEAVY_ASSEMBLY_BYTES = 1 << 20
 # A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
 DEFINITION_BYTE_WEIGHT = 16
@@ -180,10 +182,16 @@ def _handle_job(payload: bytes) -> bytes:
     return msgspec.msgpack.encode(result)
 
 
+def create_pool() -> WorkerPool:
+    return WorkerPool(WORKER_MODULE, handle_job=_handle_job)
+
+
 async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool, *attachments: bytes) -> object:
     encoded = msgspec.msgpack.encode(job)
     buffers = (_JOB_LENGTH.pack(len(encoded)), encoded, *attachments)
-    result = _decode_result(await pool.run_job(*buffers, is_heavy=is_heavy))
+    needs_worker = not isinstance(job, _Assemble) and len(encoded) > MAX_LOCAL_JOB_BYTES
+    reply = await pool.run_job(*buffers, is_heavy=is_heavy, needs_worker=needs_worker)
+    result = _decode_result(reply)
     if isinstance(result, _Failure):
         raise _ERROR_CLASSES.get(result.error_name, WorkerError)(result.message)
     return result

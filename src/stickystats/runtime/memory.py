@@ -21,6 +21,12 @@ def trim_heap() -> None:
         _malloc_trim(ctypes.c_size_t(0))
 
 
+def release_memory() -> None:
+    """For an idle process. A full collection also empties the interpreter's free lists."""
+    gc.collect()
+    trim_heap()
+
+
 async def trim_heap_periodically() -> None:
     while True:
         await asyncio.sleep(TRIM_INTERVAL_S * random.uniform(0.5, 1.5))

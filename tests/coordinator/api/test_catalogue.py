@@ -30,7 +30,7 @@ class GeneratedArchive:
 
 
 class InlinePool:
-    async def run_job(self, *buffers, is_heavy):
+    async def run_job(self, *buffers, **options):
         return worker._handle_job(b"".join(buffers))
 
 

@@ -1,6 +1,7 @@
 """The routes of the HTTP API, and the mapping from exceptions to problem documents."""
 
 import logging
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -10,9 +11,11 @@ from stickystats.coordinator.api.analysts import AnalystHandlers
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
+from stickystats.coordinator.api.documents import DocumentSender
 from stickystats.coordinator.api.estimates import EstimateHandlers
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.indexing import CatalogueIndex
+from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.openapi import get_description
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.releases import ReleaseHandlers
@@ -28,7 +31,6 @@ from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.state import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.runtime.transport import Transport
 
 logger = logging.getLogger(__name__)
@@ -56,7 +58,9 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 
 def create_application(
     backend: Backend, transport: Transport, pool: WorkerPool, index: CatalogueIndex
-) -> web.Application:
+) -> tuple[web.Application, list[SizedCache[bytes, Any]]]:
+    """Return the application and its caches."""
+
     async def get_liveness(request: web.Request) -> web.Response:
         return create_json_response({"status": "ok"})
 
@@ -67,9 +71,9 @@ def create_application(
     authenticator = Authenticator(backend)
     queues = AnalystQueues()
     parser = BodyParser(backend, pool, queues)
-    releases = ReleaseHandlers(backend, authenticator, WaitingSites(backend, transport), parser)
-    # Older aiohttp versions treat the size as exclusive; `decode_request` has the exact limit.
-    application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES + 1)
+    documents, waiting_sites = DocumentSender(backend), WaitingSites(backend, transport)
+    releases = ReleaseHandlers(backend, authenticator, waiting_sites, parser, documents)
+    application = web.Application(middlewares=[convert_errors])
     application.add_routes(
         [
             *releases.get_routes(),
@@ -83,4 +87,4 @@ def create_application(
             web.get("/readyz", get_readiness),
         ]
     )
-    return application
+    return application, [parser.cache, documents.cache]

@@ -35,15 +35,15 @@ class _Transfer:
 class DocumentSender:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._small_documents: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)
+        self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)
         self._transfers: dict[bytes, _Transfer] = {}
 
     def get_cached_response(self, release_id: bytes) -> web.Response | None:
-        document = self._small_documents.get(release_id)
+        document = self.cache.get(release_id)
         return None if document is None else web.Response(body=document, headers=_HEADERS)
 
     def is_cached(self, release_id: bytes) -> bool:
-        return self._small_documents.get(release_id) is not None
+        return self.cache.get(release_id) is not None
 
     async def send_document(
         self, request: web.Request, caller: Caller, release_id: bytes, saved: Saved
@@ -55,7 +55,7 @@ class DocumentSender:
             stored = self._backend.machine.archive.get_document(saved)
             if zstandard.frame_content_size(stored) <= CHUNK_BYTES:
                 document = expand_document(stored)
-                self._small_documents.put(release_id, document, len(document))
+                self.cache.put(release_id, document, len(document))
                 return web.Response(body=document, headers=_HEADERS)
             if self._has_capacity(caller):
                 expansion = asyncio.ensure_future(asyncio.to_thread(expand_document, stored))

@@ -1,12 +1,16 @@
 """Per-analyst rate limits, and a cache bounded by size. Both are local to one replica."""
 
+import asyncio
 from collections import OrderedDict
-from collections.abc import Hashable
-from typing import Generic, TypeVar
+from collections.abc import Hashable, Sequence
+from typing import Any, Generic, TypeVar
+
+from stickystats.runtime.memory import release_memory
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 ValueT = TypeVar("ValueT")
 
+IDLE_CHECK_INTERVAL_S = 15.0
 _CACHE_ENTRY_OVERHEAD_BYTES = 256
 
 
@@ -39,9 +43,11 @@ class SizedCache(Generic[KeyT, ValueT]):
     def __init__(self, capacity_bytes: int) -> None:
         self._capacity_bytes = capacity_bytes
         self._size_bytes = 0
+        self._is_used = False
         self._entries: OrderedDict[KeyT, tuple[ValueT, int]] = OrderedDict()
 
     def get(self, key: KeyT) -> ValueT | None:
+        self._is_used = True
         entry = self._entries.get(key)
         if entry is None:
             return None
@@ -58,3 +64,18 @@ class SizedCache(Generic[KeyT, ValueT]):
         self._size_bytes += size_bytes
         while self._size_bytes > self._capacity_bytes:
             self._size_bytes -= self._entries.popitem(last=False)[1][1]
+
+    def clear_if_unused(self) -> bool:
+        """Drop every entry if no lookup came since the last call. Return whether there was any."""
+        is_cleared = bool(self._entries) and not self._is_used
+        if is_cleared:
+            self._entries, self._size_bytes = OrderedDict(), 0
+        self._is_used = False
+        return is_cleared
+
+
+async def clear_idle_caches(caches: Sequence[SizedCache[Any, Any]]) -> None:
+    while True:
+        await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
+        if sum(cache.clear_if_unused() for cache in caches):
+            release_memory()

@@ -84,16 +84,16 @@ class BodyParser:
         self._backend = backend
         self._pool = pool
         self._queues = queues
-        self._bodies: SizedCache[bytes, ParsedBody] = SizedCache(CACHE_BYTES)
+        self.cache: SizedCache[bytes, ParsedBody] = SizedCache(CACHE_BYTES)
 
     def is_cached(self, body: Body) -> bool:
-        return self._bodies.get(body.digest) is not None
+        return self.cache.get(body.digest) is not None
 
     async def build_command(
         self, caller: Caller, body: Body, idempotency_key: str | None = None
     ) -> tuple[Admit, ParsedBody]:
         """Canonicalize `body` for the schema and site count of the snapshot that it resolves to."""
-        parsed = self._bodies.get(body.digest)
+        parsed = self.cache.get(body.digest)
         name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else _read_target(body.data)
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
@@ -117,7 +117,7 @@ class BodyParser:
             parsed = ParsedBody(name, pinned_id, version, site_count, canonical)
             size_bytes = sum(len(item) + STATISTIC_OVERHEAD_BYTES for item in canonical.definitions)
             size_bytes += len(canonical.purpose) + ENTRY_OVERHEAD_BYTES
-            self._bodies.put(body.digest, parsed, size_bytes)
+            self.cache.put(body.digest, parsed, size_bytes)
         canonical = parsed.canonical
         command = Admit(
             *(caller.name, name, pinned_id, version, canonical.definitions, canonical.costs),

@@ -40,12 +40,13 @@ class ReleaseHandlers:
         authenticator: Authenticator,
         waiting_sites: WaitingSites,
         parser: BodyParser,
+        documents: DocumentSender,
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
         self._parser = parser
-        self._documents = DocumentSender(backend)
+        self._documents = documents
         self._shedder = LoadShedder(lambda: backend.machine.state.requests, backend.is_network_up)
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -66,6 +67,7 @@ class ReleaseHandlers:
         if release_id is None:
             await self._authenticator.confirm_token(caller.token_hash)
             release_id = await self._admit_request(caller, body, idempotency_key)
+        del body  # A long-poll lasts minutes.
         while isinstance(
             result := await self._wait_for_response(request, caller, release_id, deadline_s),
             Redirect,
