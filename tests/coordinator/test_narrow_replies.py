@@ -1,4 +1,3 @@
-import json
 from unittest.mock import patch
 
 import pytest
@@ -37,7 +36,6 @@ def publish_release(query):
     machine = coordinator.application.machine
     document = expand_document(machine.archive.get_document(machine.get_release(release_id)))
     verify_document(document, ROSTER)
-    return document
 
 
 @pytest.mark.parametrize(
@@ -52,14 +50,3 @@ def publish_release(query):
 def test_width_follows_from_the_definitions(reply_formats, kind, epsilon, expected_format):
     publish_release(fixtures.create_query(30, epsilon, kind))
     assert set(reply_formats) == {expected_format}
-
-
-def test_truncated_value_is_requested_again_in_64_bits(reply_formats, monkeypatch):
-    query = fixtures.create_query(30, "0.00000000001")
-    expected = publish_release(query)
-    sites = json.loads(expected)["statistics"][0]["sites"]
-    assert max(abs(site["values"][0]) for site in sites.values()) > 2**31
-    reply_formats.clear()
-    monkeypatch.setattr(driver, "fits_int32", lambda definitions: True)
-    assert publish_release(query) == expected
-    assert (reply_formats[0], reply_formats[-1]) == (NARROW_SEAL_FORMAT, SEAL_FORMAT)

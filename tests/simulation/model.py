@@ -16,7 +16,7 @@ import numpy as np
 from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.roster import Roster, get_roster_id
-from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_release
+from tests.simulation.attacks import decrypt_reply, has_plaintext_values, open_partial_release
 from tests.simulation.fixtures import QUERIES, get_expected_values
 from tests.simulation.scheduler import require
 
@@ -131,6 +131,7 @@ class Model:
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release id -> site -> sealed reply.
+        self._replies_by_format = defaultdict(dict)  # By release id and site.
         self._latest_replies = {}
 
     def add_roster(self, roster):
@@ -266,10 +267,13 @@ class Model:
         """Try to open every reply of this release that any coordinator can have received."""
         release_id, site_names = attempt.call.release_id, list(attempt.snapshots)
         replies = self._replies[release_id]
-        if site in replies:
-            return require(replies[site] == sealed, f"P3: {site} sent two replies for one release")
-        replies[site] = sealed
-        is_plaintext = attempt.get_values(site) in get_ciphertext(sealed, len(site_names))
+        # A cheating or older coordinator can ask for the other width. Each has one reply.
+        by_format = self._replies_by_format[release_id, site]
+        if sealed[0] in by_format:
+            is_same = by_format[sealed[0]] == sealed
+            return require(is_same, f"P3: {site} sent two replies for one release")
+        by_format[sealed[0]] = replies[site] = sealed
+        is_plaintext = has_plaintext_values(sealed, len(site_names), attempt.get_values(site))
         require(not is_plaintext, f"P1: the reply of {site} holds its values in plaintext")
         if len(replies) < len(site_names):
             self._counters["partial opening tried"] += 1
@@ -277,8 +281,9 @@ class Model:
             require(not opened, f"P1: {len(replies)} of {len(site_names)} replies opened {opened}")
         else:
             for name in site_names:
-                values = decrypt_reply(site_names, release_id, name, replies)
-                require(values == attempt.get_values(name), f"P3: {name} sealed another draw")
+                for reply in self._replies_by_format[release_id, name].values():
+                    values = decrypt_reply(site_names, release_id, name, replies | {name: reply})
+                    require(values == attempt.get_values(name), f"P3: {name} sealed another draw")
         self._latest_replies[site] = sealed
 
     def _close_attempt(self, number):

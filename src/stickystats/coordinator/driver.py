@@ -211,10 +211,7 @@ class Driver:
             self.publisher.publish(Publish(release_id, number, positions, document, (), is_sealed))
 
     def fail_assembly(self, number: int) -> None:
-        """Ask every site for its reply again: at once if a follower failed, else after a pause.
-
-        The repeated call asks for 64-bit values, in case one did not fit in 32.
-        """
+        """Ask every site for its reply again: at once if a follower failed, else after a pause."""
         attempt = self._active.get(number)
         if attempt is None or attempt.phase != "assembling":
             return
@@ -222,8 +219,7 @@ class Driver:
             self._start_commit(attempt, "")
         else:
             attempt.phase = "committing"
-            call = messages.Commit(attempt.request.dataset, number)
-            attempt.round = Round(call, attempt.links, attempt.round.is_large)
+            attempt.round = Round(attempt.round.call, attempt.links, attempt.round.is_large)
             attempt.round.set_max_backoff(self.now_ms)
             self.outbox.set_timer(attempt.round, self.now_ms + MAX_RESEND_TIMEOUT_MS)
 
@@ -267,7 +263,7 @@ class Driver:
     def _start_commit(self, attempt: Attempt, assembler: str) -> None:
         request, attempt.assembler = attempt.request, assembler
         is_large = request.value_count > MAX_RESENT_VALUES
-        is_narrow = is_large and not attempt.has_sent_commit and fits_int32(request.definitions)
+        is_narrow = is_large and fits_int32(request.definitions)
         call = messages.Commit(request.dataset, request.attempt, assembler, is_narrow)
         self._start_round(attempt, "committing", call, is_large)
 
