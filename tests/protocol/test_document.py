@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from stickystats.privacy.amounts import parse_cost
 from stickystats.privacy.noise import sample_noise
+from stickystats.protocol import parallel
 from stickystats.protocol.document import (
     InvalidDocument,
     assemble_document,
@@ -158,6 +159,19 @@ def test_truncated_value_has_the_usual_reply_size_and_fails_its_signature(value)
     with pytest.raises(InvalidReply, match="signature") as error:
         assemble_document(job)
     assert error.value.sites == ["site-002"]
+
+
+@pytest.mark.parametrize("thread_count", [1, 8])
+def test_tasks_and_threads_change_no_byte_and_skip_no_signature(monkeypatch, thread_count):
+    job = create_assembly_job(STATISTICS, SITE_VALUES * 13)
+    expected = expand_document(assemble_document(job))
+    monkeypatch.setattr(parallel, "VALUES_PER_TASK", 20)
+    assert expand_document(assemble_document(job, thread_count)) == expected
+    for index, name in enumerate(job.roster.site_names):
+        as_of = [*job.as_of[:index], "2000-01-01", *job.as_of[index + 1 :]]
+        with pytest.raises(InvalidReply, match="signature") as error:
+            assemble_document(replace(job, as_of=as_of), thread_count)
+        assert error.value.sites == [name]
 
 
 def test_signature_over_another_as_of_names_its_site():

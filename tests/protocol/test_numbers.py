@@ -3,7 +3,7 @@ import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from stickystats.protocol._numbers import format_rows
+from stickystats.protocol._numbers import format_objects, format_rows
 
 
 def format_reference(value, places):
@@ -41,3 +41,23 @@ def test_template_is_repeated_per_row():
 def test_inconsistent_arguments_are_refused(template, places):
     with pytest.raises(ValueError, match="expected"):
         format_rows(np.zeros(3, dtype=np.int64), template, places)
+
+
+def test_both_ends_of_the_table_of_small_integers():
+    values = np.arange(-300, 4200)
+    assert format_rows(values, b"%", b"\0").decode() == str(values.tolist()).replace(" ", "")
+
+
+def test_each_key_gets_its_share_of_every_field():
+    first = (b'"v"', np.array([[15], [-(2**63)]]), b"%", b"\1")
+    second = (b'"s"', np.array([[1, 2], [-3, 10**18]]), b"[%,%]", bytes(2))
+    assert format_objects((b'"a"', b'"b"'), first) == b'"a":{"v":[1.5]},"b":{"v":[null]}'
+    assert format_objects((b'"a"', b'"b"'), first, second) == (
+        b'"a":{"v":[1.5],"s":[[1,2]]},"b":{"v":[null],"s":[[-3,1000000000000000000]]}'
+    )
+
+
+@pytest.mark.parametrize("keys", [(), (b"a", b"b")])
+def test_rows_that_do_not_divide_among_the_keys_are_refused(keys):
+    with pytest.raises(ValueError, match="expected a multiple"):
+        format_objects(keys, (b"v", np.zeros(3, dtype=np.int64), b"%", b"\0"))

@@ -11,13 +11,13 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import (
     SHARE_SIZE_BYTES,
     InvalidReply,
+    Opener,
     Sealer,
     _create_cipher,
     get_reply_size,
     get_signed_message,
-    is_signature_valid,
-    open_replies,
 )
+from stickystats.protocol.signatures import SignatureBatch
 
 RELEASE_ID = bytes(range(32))
 
@@ -45,6 +45,11 @@ def seal_replies(roster, release_id=RELEASE_ID):
     return [seal_reply(roster, index, release_id) for index in range(len(roster.members))]
 
 
+def open_replies(roster, release_id, replies):
+    opened = map(Opener(roster, release_id, replies).open_reply, range(len(replies)))
+    return [(signature, values.astype("<i8").tobytes()) for signature, values in opened]
+
+
 def get_share(reply, recipient_index):
     return reply[1 + recipient_index * SHARE_SIZE_BYTES :][:SHARE_SIZE_BYTES]
 
@@ -68,7 +73,7 @@ def test_all_replies_open_to_signed_values(site_count):
     assert [values for _, values in opened] == [get_values(index) for index in range(site_count)]
     for member, (signature, values) in zip(roster.members, opened, strict=True):
         message = get_signed_message(RELEASE_ID, member.name, "2027-01", "2026-12-31", values)
-        assert is_signature_valid(member, signature, message)
+        assert SignatureBatch([(signature, message, member.signing_key)]).wait_for_results()[0]
 
 
 @pytest.mark.parametrize("site_count", [2, 3, 6])

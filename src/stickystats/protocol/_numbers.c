@@ -8,7 +8,10 @@
 #define MAX_COLUMNS 16
 #define MAX_PLACES 64
 #define WORD_SIZE_BYTES 8
-#define MIN_GIL_RELEASE_BYTES 8192
+#define MIN_GIL_RELEASE_BYTES 65536
+#define MAX_FIELDS 2
+#define SMALL_MINIMUM (-256)
+#define SMALL_COUNT 4096
 
 typedef struct {
     const char *text;
@@ -22,11 +25,29 @@ typedef struct {
     uint64_t divisors[MAX_COLUMNS]; /* 10**places, capped at 10**19, which no magnitude reaches. */
     Py_ssize_t column_count;
     Py_ssize_t max_row_size_bytes;
+    int is_plain_integer;
 } RowFormat;
 
+/* One member of every object: a name, and that object's rows of a table. */
+typedef struct {
+    Literal name;
+    Py_buffer table;
+    RowFormat format;
+    Py_ssize_t row_count; /* Per object. */
+} Field;
+
+/* Most cells of a large histogram are small. Each entry is the text of an integer and a comma, with
+ * their size in its last byte. */
+static char small_integers[SMALL_COUNT][WORD_SIZE_BYTES];
+
 static inline char *write_literal(char *output, Literal literal) {
-    for (Py_ssize_t index = 0; index < literal.size_bytes; index++) *output++ = literal.text[index];
-    return output;
+    if (literal.size_bytes > 2) {
+        memcpy(output, literal.text, literal.size_bytes);
+    } else if (literal.size_bytes > 0) {
+        output[0] = literal.text[0];
+        output[literal.size_bytes - 1] = literal.text[literal.size_bytes - 1];
+    }
+    return output + literal.size_bytes;
 }
 
 /* Writes value < 10**8, zero-padded to min_digits in [1, 8], and stores WORD_SIZE_BYTES bytes.
@@ -66,9 +87,31 @@ static inline char *write_number(char *output, int64_t value, int places, uint64
     return output;
 }
 
+/* Writes a comma after every integer. */
+static char *write_integers(char *output, const char *table, Py_ssize_t count) {
+    for (Py_ssize_t index = 0; index < count; index++) {
+        int64_t value;
+        memcpy(&value, table + index * sizeof value, sizeof value);
+        uint64_t small_index = (uint64_t)value - SMALL_MINIMUM;
+        if (small_index < SMALL_COUNT) {
+            memcpy(output, small_integers[small_index], WORD_SIZE_BYTES);
+            output += small_integers[small_index][WORD_SIZE_BYTES - 1];
+        } else {
+            output = write_number(output, value, 0, 1);
+            *output++ = ',';
+        }
+    }
+    return output;
+}
+
 static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
                         const RowFormat *format) {
     *output++ = '[';
+    if (format->is_plain_integer && row_count > 0) {
+        output = write_integers(output, table, row_count);
+        output[-1] = ']';
+        return output;
+    }
     for (Py_ssize_t row = 0; row < row_count; row++) {
         if (row > 0) *output++ = ',';
         for (Py_ssize_t column = 0; column < format->column_count; column++) {
@@ -102,6 +145,7 @@ static int parse_format(Literal template, Literal places, RowFormat *format) {
         format->max_row_size_bytes += format->places[column] + 22;
         start = placeholder + 1;
     }
+    format->is_plain_integer = template.size_bytes == 1 && format->places[0] == 0;
     format->literals[format->column_count] = (Literal){start, end - start};
     if (memchr(start, '%', end - start) == NULL) return 0;
 invalid:
@@ -111,18 +155,56 @@ invalid:
     return -1;
 }
 
-static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
-    Py_ssize_t row_size_bytes = format->column_count * (Py_ssize_t)sizeof(int64_t);
-    Py_ssize_t row_count = table->len / row_size_bytes;
-    if (table->len % row_size_bytes) {
-        return PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
-                            table->len, row_size_bytes);
+/* Parses `field->format`, divides `field->table` among the objects, and adds the field's largest
+ * output to `max_size_bytes`. Returns -1 with an exception set. */
+static int prepare_field(Field *field, Literal template, Literal places, Py_ssize_t object_count,
+                         Py_ssize_t *max_size_bytes) {
+    if (parse_format(template, places, &field->format) < 0) return -1;
+    Py_ssize_t unit_bytes = object_count * field->format.column_count * sizeof(int64_t);
+    if (unit_bytes == 0 || field->table.len % unit_bytes) {
+        PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
+                     field->table.len, unit_bytes);
+        return -1;
     }
-    if (row_count > PY_SSIZE_T_MAX / 2 / format->max_row_size_bytes) return PyErr_NoMemory();
-    char *buffer = PyMem_Malloc(row_count * format->max_row_size_bytes + 2 + WORD_SIZE_BYTES);
+    field->row_count = field->table.len / unit_bytes;
+    double size_bytes = (double)field->row_count * field->format.max_row_size_bytes;
+    size_bytes = (size_bytes + field->name.size_bytes + sizeof ":[],") * object_count;
+    if (size_bytes > INT32_MAX) {
+        PyErr_NoMemory();
+        return -1;
+    }
+    *max_size_bytes += (Py_ssize_t)size_bytes;
+    return 0;
+}
+
+/* `keys` is a tuple of bytes, which is immutable and so is read without the GIL. */
+static char *write_objects(char *output, PyObject *keys, const Field *fields, int field_count) {
+    for (Py_ssize_t index = 0; index < PyTuple_GET_SIZE(keys); index++) {
+        PyObject *key = PyTuple_GET_ITEM(keys, index);
+        if (index > 0) *output++ = ',';
+        output = write_literal(output, (Literal){PyBytes_AS_STRING(key), PyBytes_GET_SIZE(key)});
+        *output++ = ':';
+        for (const Field *field = fields; field < fields + field_count; field++) {
+            *output++ = field == fields ? '{' : ',';
+            output = write_literal(output, field->name);
+            *output++ = ':';
+            Py_ssize_t offset = field->table.len / PyTuple_GET_SIZE(keys) * index;
+            const char *rows = (const char *)field->table.buf + offset;
+            output = write_rows(output, rows, field->row_count, &field->format);
+        }
+        *output++ = '}';
+    }
+    return output;
+}
+
+/* Renders one object per key, or without `keys` the rows of the one field. */
+static PyObject *render_fields(PyObject *keys, const Field *fields, int field_count,
+                               Py_ssize_t max_size_bytes) {
+    char *buffer = PyMem_Malloc(max_size_bytes + WORD_SIZE_BYTES);
     if (buffer == NULL) return PyErr_NoMemory();
-    PyThreadState *thread = table->len >= MIN_GIL_RELEASE_BYTES ? PyEval_SaveThread() : NULL;
-    char *end = write_rows(buffer, table->buf, row_count, format);
+    PyThreadState *thread = fields->table.len >= MIN_GIL_RELEASE_BYTES ? PyEval_SaveThread() : NULL;
+    char *end = keys ? write_objects(buffer, keys, fields, field_count)
+                     : write_rows(buffer, fields->table.buf, fields->row_count, &fields->format);
     if (thread != NULL) PyEval_RestoreThread(thread);
     PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);
     PyMem_Free(buffer);
@@ -130,25 +212,68 @@ static PyObject *render_table(const Py_buffer *table, const RowFormat *format) {
 }
 
 static PyObject *format_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer table;
+    Field field = {0};
     Literal template, places;
-    if (!PyArg_ParseTuple(arguments, "y*y#y#", &table, &template.text, &template.size_bytes,
+    if (!PyArg_ParseTuple(arguments, "y*y#y#", &field.table, &template.text, &template.size_bytes,
                           &places.text, &places.size_bytes)) {
         return NULL;
     }
-    RowFormat format;
-    PyObject *result =
-        parse_format(template, places, &format) < 0 ? NULL : render_table(&table, &format);
-    PyBuffer_Release(&table);
+    Py_ssize_t max_size_bytes = 0;
+    int status = prepare_field(&field, template, places, 1, &max_size_bytes);
+    PyObject *result = status < 0 ? NULL : render_fields(NULL, &field, 1, max_size_bytes);
+    PyBuffer_Release(&field.table);
+    return result;
+}
+
+static PyObject *format_objects(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *keys, *specifications[MAX_FIELDS] = {NULL}, *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "O!O!|O!", &PyTuple_Type, &keys, &PyTuple_Type,
+                          &specifications[0], &PyTuple_Type, &specifications[1])) {
+        return NULL;
+    }
+    Py_ssize_t key_count = PyTuple_GET_SIZE(keys), max_size_bytes = 0;
+    for (Py_ssize_t index = 0; index < key_count; index++) {
+        Py_ssize_t size_bytes = PyBytes_Size(PyTuple_GET_ITEM(keys, index));
+        if (size_bytes < 0) return NULL;
+        max_size_bytes += size_bytes + sizeof ":{},";
+    }
+    Field fields[MAX_FIELDS];
+    int field_count = 0;
+    while (field_count < MAX_FIELDS && specifications[field_count] != NULL) {
+        Field *field = &fields[field_count];
+        Literal template, places;
+        if (!PyArg_ParseTuple(specifications[field_count], "y#y*y#y#", &field->name.text,
+                              &field->name.size_bytes, &field->table, &template.text,
+                              &template.size_bytes, &places.text, &places.size_bytes)) {
+            goto release_tables;
+        }
+        field_count++;
+        if (prepare_field(field, template, places, key_count, &max_size_bytes) < 0) {
+            goto release_tables;
+        }
+    }
+    result = render_fields(keys, fields, field_count, max_size_bytes);
+release_tables:
+    while (field_count > 0) PyBuffer_Release(&fields[--field_count].table);
     return result;
 }
 
 static PyMethodDef methods[] = {
     {"format_rows", format_rows, METH_VARARGS, "Render an int64 table as JSON; see _numbers.pyi."},
+    {"format_objects", format_objects, METH_VARARGS, "Render keyed tables; see _numbers.pyi."},
     {NULL, NULL, 0, NULL},
 };
 
 static struct PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, .m_name = "_numbers", .m_size = 0, .m_methods = methods};
 
-PyMODINIT_FUNC PyInit__numbers(void) { return PyModuleDef_Init(&definition); }
+PyMODINIT_FUNC PyInit__numbers(void) {
+    for (int index = 0; index < SMALL_COUNT; index++) {
+        char text[2 * WORD_SIZE_BYTES] = {0};
+        char *end = write_number(text, SMALL_MINIMUM + index, 0, 1);
+        *end++ = ',';
+        text[WORD_SIZE_BYTES - 1] = end - text;
+        memcpy(small_integers[index], text, WORD_SIZE_BYTES);
+    }
+    return PyModuleDef_Init(&definition);
+}

@@ -7,3 +7,11 @@ def format_rows(table: NDArray[np.int64], template: bytes, places: bytes, /) -> 
     Placeholder `%` number i becomes column i divided by 10**places[i], in plain decimal notation.
     Trailing zeros after the first decimal place are dropped, and -2**63 becomes null.
     """
+
+_Field = tuple[bytes, NDArray[np.int64], bytes, bytes]
+
+def format_objects(keys: tuple[bytes, ...], first: _Field, second: _Field = ..., /) -> bytes:
+    """Return `KEY:{NAME:ROWS,NAME:ROWS}` for each key, separated by commas.
+
+    A field is a name and the arguments of `format_rows`. Each key gets an equal share of the rows.
+    """

@@ -5,23 +5,21 @@ Verification checks the signatures, renders the document again and compares the 
 escapes it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import accumulate, chain, pairwise
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
-from stickystats.protocol.parallel import map_in_threads
+from stickystats.protocol.parallel import map_in_threads, split_sites
 from stickystats.protocol.results import IntArray, decode_integers, get_value_limit, render_result
-from stickystats.protocol.roster import Member, Roster, get_roster_id
-from stickystats.protocol.seal import (
-    Buffer,
-    InvalidReply,
-    get_signed_message,
-    is_signature_valid,
-    open_replies,
-)
+from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.protocol.seal import InvalidReply, Opener, get_signed_message
+from stickystats.protocol.signatures import SignatureBatch
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.query.statistic import Statistic, decode_statistic
@@ -31,9 +29,6 @@ DOCUMENT_FORMAT = 1
 _COMPRESSION_LEVEL = 1
 _COMPRESSION_HASH_LOG = 10
 _COMPRESSION_JOB_BYTES = 512 * 2**10
-# With fewer values per site, only the signature checks gain from threads.
-_MIN_THREADED_VALUES = 1024
-_MIN_SIGNATURES_PER_THREAD = 10
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -88,10 +83,20 @@ class _FormatField(msgspec.Struct):
     format: int
 
 
-class _Identifiers(NamedTuple):
+class _Release(NamedTuple):
+    """All of a document but the sites' signatures and values."""
+
+    roster: Roster
+    snapshots: Sequence[str]
+    as_of: Sequence[str | None]
+    definitions: Sequence[bytes]
     roster_id: bytes
     network_snapshot_id: bytes
     release_id: bytes
+
+
+# Returns the signature and the values of the site at a roster index.
+_SiteReader = Callable[[int], tuple[bytes, NDArray[np.integer]]]
 
 
 def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
@@ -99,34 +104,20 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
 
     Raises InvalidReply, which names the sites to ask again.
     """
-    roster = job.roster
-    identifiers = _derive_identifiers(roster, job.snapshots, job.definitions)
-    if identifiers[1:] != (job.network_snapshot_id, job.release_id):
+    release = _identify_release(job.roster, job.snapshots, job.as_of, job.definitions)
+    if (release.network_snapshot_id, release.release_id) != (
+        job.network_snapshot_id,
+        job.release_id,
+    ):
         raise ValueError(
             f"release_id {job.release_id.hex()} or network_snapshot_id does not follow from the "
             "job's roster, snapshots and definitions"
         )
-    statistics = [decode_statistic(definition) for definition in job.definitions]
-    value_threads = _select_thread_count(sum(item.value_count for item in statistics), thread_count)
-    opened = open_replies(roster, job.release_id, job.replies, value_threads)
-    sites = [
-        _Site(member.name, snapshot, as_of, signature.hex())
-        for member, snapshot, as_of, (signature, _) in zip(
-            roster.members, job.snapshots, job.as_of, opened, strict=True
-        )
-    ]
-    site_values = [values for _, values in opened]
-    document = _render_document(
-        roster, identifiers, sites, job.definitions, statistics, site_values, thread_count
-    )
-    parameters = zstandard.ZstdCompressionParameters.from_level(
-        _COMPRESSION_LEVEL,
-        hash_log=_COMPRESSION_HASH_LOG,
-        write_checksum=1,
-        threads=0 if value_threads == 1 else value_threads,
-        job_size=_COMPRESSION_JOB_BYTES,
-    )
-    return zstandard.ZstdCompressor(compression_params=parameters).compress(document)
+    statistics = list(map(decode_statistic, job.definitions))
+    read_site = Opener(job.roster, job.release_id, job.replies).open_reply
+    with _render_signed_document(release, statistics, read_site, thread_count) as document:
+        stored = _compress_document(document, thread_count)
+    return stored
 
 
 def expand_document(stored: bytes) -> bytes:
@@ -141,15 +132,17 @@ def verify_document(document: bytes, roster: Roster) -> None:
     """Raise InvalidDocument unless `document` is, byte for byte, a release by `roster`'s sites."""
     try:
         fields = _decode_document(document)
-        definitions = [bytes(result.definition) for result in fields.statistics]
-        identifiers = _check_header(fields, roster, definitions)
-        statistics = [decode_statistic(definition) for definition in definitions]
-        site_values = [
-            _extract_values(name, fields.statistics, statistics) for name in roster.site_names
+        release = _check_header(fields, roster)
+        statistics = list(map(decode_statistic, release.definitions))
+        sites = [
+            (
+                bytes.fromhex(site.signature),
+                _extract_values(site.name, fields.statistics, statistics),
+            )
+            for site in fields.sites
         ]
-        expected = _render_document(
-            roster, identifiers, fields.sites, definitions, statistics, site_values
-        )
+        with _render_signed_document(release, statistics, sites.__getitem__, 1) as expected:
+            pass
     except InvalidDocument:
         raise
     except (InvalidReply, InvalidRequest) as error:
@@ -160,95 +153,116 @@ def verify_document(document: bytes, roster: Roster) -> None:
         raise InvalidDocument(_describe_difference(document, expected))
 
 
-def _select_thread_count(value_count: int, max_thread_count: int) -> int:
-    return max_thread_count if value_count >= _MIN_THREADED_VALUES else 1
-
-
-def _derive_identifiers(
-    roster: Roster, snapshots: Sequence[str], definitions: Sequence[bytes]
-) -> _Identifiers:
+def _identify_release(
+    roster: Roster,
+    snapshots: Sequence[str],
+    as_of: Sequence[str | None],
+    definitions: Sequence[bytes],
+) -> _Release:
     roster_id = get_roster_id(roster)
-    network_snapshot_id = get_network_snapshot_id(roster_id, roster.lineage, snapshots)
-    release_id = get_release_id(network_snapshot_id, list(map(get_statistic_id, definitions)))
-    return _Identifiers(roster_id, network_snapshot_id, release_id)
+    network_id = get_network_snapshot_id(roster_id, roster.lineage, snapshots)
+    release_id = get_release_id(network_id, list(map(get_statistic_id, definitions)))
+    return _Release(roster, snapshots, as_of, definitions, roster_id, network_id, release_id)
+
+
+@contextmanager
+def _render_signed_document(
+    release: _Release, statistics: Sequence[Statistic], read_site: _SiteReader, thread_count: int
+) -> Iterator[bytes]:
+    """Yield the JSON while other threads check its signatures. Entry or exit raises InvalidReply.
+
+    Nothing that is derived from the JSON may be used before the block has exited.
+    """
+    offsets = list(accumulate([statistic.value_count for statistic in statistics], initial=0))
+    matrix = np.empty((len(release.roster.members), offsets[-1]), _VALUE_TYPE)
+    tasks = map_in_threads(
+        lambda sites: _load_sites(release, read_site, matrix, sites),
+        split_sites(*matrix.shape),
+        thread_count,
+    )
+    signed_items = list(chain.from_iterable(items for items, _ in tasks))
+    batch = SignatureBatch(signed_items, thread_count)
+    tables = [matrix[:, start:end].astype(np.int64, copy=False) for start, end in pairwise(offsets)]
+    _check_magnitudes(release.roster, statistics, tables, max(magnitude for _, magnitude in tasks))
+    signatures = [signature for signature, _, _ in signed_items]
+    yield _render_document(release, signatures, statistics, tables, thread_count)
+    _reject_sites(
+        release.roster,
+        [not is_valid for is_valid in batch.wait_for_results()],
+        "the signature does not match the snapshot, as_of and values",
+    )
+
+
+def _load_sites(
+    release: _Release, read_site: _SiteReader, matrix: IntArray, sites: slice
+) -> tuple[list[tuple[bytes, bytes, bytes]], int]:
+    """Fill `matrix[sites]`. Return the items of a `SignatureBatch`, and the largest magnitude."""
+    items = []
+    for index in range(sites.start, sites.stop):
+        member, row = release.roster.members[index], matrix[index]
+        signature, values = read_site(index)
+        if len(values) != len(row):
+            reason = f"the number of values is not {len(row)}"
+            raise InvalidReply(f"{member.name}: {reason}", [member.name])
+        row[:] = values
+        message = get_signed_message(
+            release.release_id,
+            member.name,
+            release.snapshots[index],
+            release.as_of[index],
+            row.data,
+        )
+        items.append((signature, message, member.signing_key))
+    return items, max(-int(matrix[sites].min()), int(matrix[sites].max()))
+
+
+def _check_magnitudes(
+    roster: Roster, statistics: Sequence[Statistic], tables: Sequence[IntArray], max_magnitude: int
+) -> None:
+    for statistic, table in zip(statistics, tables, strict=True):
+        limit = get_value_limit(statistic, len(table))
+        if max_magnitude > limit:
+            is_invalid = ((table.min(axis=1) < -limit) | (table.max(axis=1) > limit)).tolist()
+            _reject_sites(roster, is_invalid, f"a value's magnitude exceeds {limit}")
 
 
 def _render_document(
-    roster: Roster,
-    identifiers: _Identifiers,
-    sites: list[_Site],
-    definitions: Sequence[bytes],
+    release: _Release,
+    signatures: Sequence[bytes],
     statistics: Sequence[Statistic],
-    site_values: Sequence[Buffer],
-    thread_count: int = 1,
+    tables: Sequence[IntArray],
+    thread_count: int,
 ) -> bytes:
-    """Check the sites' signatures and values, raising InvalidReply, and return the JSON."""
-    _check_signatures(roster, identifiers.release_id, sites, site_values, thread_count)
-    tables = _split_values(roster, statistics, site_values)
+    site_names = release.roster.site_names
     header = _Header(
         DOCUMENT_FORMAT,
-        identifiers.release_id.hex(),
-        roster.dataset,
-        identifiers.network_snapshot_id.hex(),
-        identifiers.roster_id.hex(),
-        sites,
+        release.release_id.hex(),
+        release.roster.dataset,
+        release.network_snapshot_id.hex(),
+        release.roster_id.hex(),
+        list(map(_Site, site_names, release.snapshots, release.as_of, map(bytes.hex, signatures))),
     )
-    site_keys = [msgspec.json.encode(site.name) for site in sites]
+    site_keys = tuple(map(msgspec.json.encode, site_names))
     fragments = [msgspec.json.encode(header).removesuffix(b"}"), b',"statistics":[']
-    for index, (definition, statistic) in enumerate(zip(definitions, statistics, strict=True)):
+    for index, (definition, table) in enumerate(zip(release.definitions, tables, strict=True)):
         if index:
             fragments.append(b",")
-        value_threads = _select_thread_count(statistic.value_count, thread_count)
-        fragments += render_result(definition, statistic, site_keys, tables[index], value_threads)
+        fragments += render_result(definition, statistics[index], site_keys, table, thread_count)
     fragments.append(b"]}")
     return b"".join(fragments)
 
 
-def _check_signatures(
-    roster: Roster,
-    release_id: bytes,
-    sites: Sequence[_Site],
-    site_values: Sequence[Buffer],
-    thread_count: int,
-) -> None:
-    def get_arguments(index: int) -> tuple[Member, bytes, bytes]:
-        member, site, values = roster.members[index], sites[index], site_values[index]
-        message = get_signed_message(release_id, member.name, site.snapshot, site.as_of, values)
-        return member, bytes.fromhex(site.signature), message
-
-    # Two passes, because the threads of the second would contend for the GIL with the first.
-    value_threads = _select_thread_count(len(site_values[0]) // _VALUE_TYPE.itemsize, thread_count)
-    arguments = map_in_threads(get_arguments, range(len(roster.members)), value_threads)
-    is_invalid = map_in_threads(
-        lambda item: not is_signature_valid(*item),
-        arguments,
-        min(thread_count, len(arguments) // _MIN_SIGNATURES_PER_THREAD or 1),
+def _compress_document(document: bytes, thread_count: int) -> bytes:
+    job_count = -(-len(document) // _COMPRESSION_JOB_BYTES)
+    thread_count = min(thread_count, job_count)
+    parameters = zstandard.ZstdCompressionParameters.from_level(
+        _COMPRESSION_LEVEL,
+        hash_log=_COMPRESSION_HASH_LOG,
+        write_checksum=1,
+        threads=0 if thread_count == 1 else thread_count,
+        job_size=_COMPRESSION_JOB_BYTES,
     )
-    _reject_sites(roster, is_invalid, "the signature does not match the snapshot, as_of and values")
-    # The document's text of a signature is copied to the rendering, so only one spelling may pass.
-    is_invalid = [site.signature != bytes.fromhex(site.signature).hex() for site in sites]
-    _reject_sites(roster, is_invalid, "the signature is not lower-case hexadecimal")
-
-
-def _split_values(
-    roster: Roster, statistics: Sequence[Statistic], site_values: Sequence[Buffer]
-) -> list[IntArray]:
-    """Return one array of shape (sites, value_count) per statistic."""
-    value_counts = [statistic.value_count for statistic in statistics]
-    total_count = sum(value_counts)
-    is_invalid = [len(values) != total_count * _VALUE_TYPE.itemsize for values in site_values]
-    _reject_sites(roster, is_invalid, f"the number of values is not {total_count}")
-    matrix = np.frombuffer(b"".join(site_values), _VALUE_TYPE).astype(np.int64, copy=False)
-    matrix = matrix.reshape(len(site_values), total_count)
-    tables, start = [], 0
-    for statistic, value_count in zip(statistics, value_counts, strict=True):
-        table = matrix[:, start : start + value_count]
-        limit = get_value_limit(statistic, len(site_values))
-        is_invalid = ((table.min(axis=1) < -limit) | (table.max(axis=1) > limit)).tolist()
-        _reject_sites(roster, is_invalid, f"a value's magnitude exceeds {limit}")
-        tables.append(table)
-        start += value_count
-    return tables
+    return zstandard.ZstdCompressor(compression_params=parameters).compress(document)
 
 
 def _reject_sites(roster: Roster, is_invalid: Sequence[bool], reason: str) -> None:
@@ -267,26 +281,33 @@ def _decode_document(document: bytes) -> _Document:
     return msgspec.json.decode(document, type=_Document)
 
 
-def _check_header(header: _Header, roster: Roster, definitions: Sequence[bytes]) -> _Identifiers:
-    identifiers = _derive_identifiers(roster, [site.snapshot for site in header.sites], definitions)
+def _check_header(header: _Document, roster: Roster) -> _Release:
+    if not header.statistics:
+        raise InvalidDocument("the document has no statistics")
+    release = _identify_release(
+        roster,
+        [site.snapshot for site in header.sites],
+        [site.as_of for site in header.sites],
+        [bytes(result.definition) for result in header.statistics],
+    )
     for field, actual, expected, source in (
-        ("roster", header.roster, identifiers.roster_id.hex(), "the given roster"),
+        ("roster", header.roster, release.roster_id.hex(), "the given roster"),
         ("dataset", header.dataset, roster.dataset, "the given roster"),
         ("sites", [site.name for site in header.sites], roster.site_names, "the given roster"),
-        ("snapshot", header.snapshot, identifiers.network_snapshot_id.hex(), "its sites"),
-        ("id", header.id, identifiers.release_id.hex(), "its snapshot and definitions"),
+        ("snapshot", header.snapshot, release.network_snapshot_id.hex(), "its sites"),
+        ("id", header.id, release.release_id.hex(), "its snapshot and definitions"),
     ):
         if actual != expected:
             raise InvalidDocument(
                 f"the document has {field}={actual!r}; expected {expected!r} from {source}"
             )
-    return identifiers
+    return release
 
 
 def _extract_values(
     site_name: str, results: Sequence[_Result], statistics: Sequence[Statistic]
-) -> bytes:
-    """Return the bytes that the site signed: its counts, or its sums, of every statistic."""
+) -> IntArray:
+    """Return the values that the site signed: its counts, or its sums, of every statistic."""
     parts = []
     for index, (result, statistic) in enumerate(zip(results, statistics, strict=True)):
         entry = result.sites.get(site_name)
@@ -298,8 +319,8 @@ def _extract_values(
                 f"statistics[{index}] has {len(values)} values of {site_name}; "
                 f"expected {statistic.value_count}"
             )
-        parts.append(values.astype(_VALUE_TYPE, copy=False).tobytes())
-    return b"".join(parts)
+        parts.append(values)
+    return np.concatenate(parts)
 
 
 def _describe_difference(document: bytes, expected: bytes) -> str:

@@ -7,16 +7,24 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-MAX_THREAD_COUNT = 4  # 8 were no faster; see journal/coordinator-throughput.md.
+MAX_THREAD_COUNT = 8
+# Large enough that a task outlasts a thread's wake-up, and small enough to balance the threads.
+VALUES_PER_TASK = 50_000
 
 _executor = ThreadPoolExecutor(MAX_THREAD_COUNT - 1)  # It starts threads on first use.
+
+
+def split_sites(site_count: int, value_count: int) -> list[slice]:
+    """Return one range of roster indexes per task, given the number of values per site."""
+    step = max(VALUES_PER_TASK // value_count, 1)
+    return [slice(start, min(start + step, site_count)) for start in range(0, site_count, step)]
 
 
 def map_in_threads(
     function: Callable[[Item], Result], items: Sequence[Item], thread_count: int
 ) -> list[Result]:
     """Return the results in order. The calling thread is one of the `thread_count`."""
-    if thread_count == 1:
+    if min(thread_count, len(items)) <= 1:
         return list(map(function, items))
     results: dict[int, Result] = {}
     # One shared iterator, so that a thread which the scheduler starts late delays nothing.

@@ -4,7 +4,8 @@ The bytes are frozen by golden vectors. Estimates are rounded to fixed point her
 `_numbers.c`, so they depend on no library's float formatting.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -13,8 +14,8 @@ from numpy.typing import NDArray
 
 from stickystats.privacy import intervals
 from stickystats.privacy.intervals import Estimates, FloatArray
-from stickystats.protocol._numbers import format_rows
-from stickystats.protocol.parallel import map_in_threads
+from stickystats.protocol._numbers import format_objects, format_rows
+from stickystats.protocol.parallel import map_in_threads, split_sites
 from stickystats.query.description import get_axis_labels
 from stickystats.query.statistic import Measure, Statistic
 
@@ -75,7 +76,7 @@ def get_value_limit(statistic: Statistic, site_count: int) -> int:
 def render_result(
     definition: bytes,
     statistic: Statistic,
-    site_keys: Sequence[bytes],
+    site_keys: tuple[bytes, ...],
     values: IntArray,
     thread_count: int = 1,
 ) -> list[bytes]:
@@ -83,17 +84,18 @@ def render_result(
 
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """
-    if statistic.measure is None:
-        site_fields, pooled = _render_counts(statistic, values, thread_count)
-    else:
-        sums = values.reshape(len(site_keys), -1, statistic.values_per_cell)
-        render = _render_variances if statistic.kind == "variance" else _render_means
-        site_fields, pooled = render(statistic, statistic.measure, sums, thread_count)
+    tasks = [partial(_render_pooled, statistic, values)] + [
+        partial(_render_sites, statistic, site_keys[sites], values[sites])
+        for sites in split_sites(*values.shape)
+    ]
+    pooled, *site_groups = map_in_threads(
+        lambda task: task(), tasks, thread_count if len(tasks) > 2 else 1
+    )
     axes = msgspec.json.encode(get_axis_labels(statistic))
     fragments = [b'{"definition":', definition, b',"axes":', axes, b',"sites":{']
-    for site_key, fields in zip(site_keys, site_fields, strict=True):
-        fragments += (site_key, b':{"values":', fields, b"},")
-    fragments[-1] = b'}},"pooled":'
+    for site_group in site_groups:
+        fragments += (site_group, b",")
+    fragments[-1] = b'},"pooled":'
     fragments += (pooled, b"}")
     return fragments
 
@@ -107,62 +109,53 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
     return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
 
 
-def _render_counts(
-    statistic: Statistic, counts: IntArray, thread_count: int
-) -> tuple[list[bytes], bytes]:
-    margin = intervals.get_count_margin(statistic.cost, len(counts))
-    table = counts.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
-    tables = [(table, _POOLED_TEMPLATE, bytes(3)), *((row, b"%", b"\0") for row in counts)]
-    pooled, *site_fields = map_in_threads(lambda item: format_rows(*item), tables, thread_count)
-    return site_fields, pooled
-
-
-def _render_means(
-    statistic: Statistic, measure: Measure, sums: IntArray, thread_count: int
-) -> tuple[list[bytes], bytes]:
-    width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
-    site_means = mean_format.quantize(intervals.get_mean_fractions(sums) * width)
-    pooled = intervals.estimate_means(_pool_sums(sums), statistic.cost, width, len(sums))
-    table = np.stack(mean_format.quantize_interval(pooled), axis=1)
-    return (
-        _render_site_fields(site_means, mean_format, sums, thread_count),
-        format_rows(table, _POOLED_TEMPLATE, mean_format.places * 3),
+def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: IntArray) -> bytes:
+    values = np.ascontiguousarray(values)
+    if (measure := statistic.measure) is None:
+        return format_objects(site_keys, (b'"values"', values, b"%", b"\0"))
+    width, sum_count = measure.upper - measure.lower, statistic.values_per_cell
+    sums = values.reshape(len(values), -1, sum_count)
+    if statistic.kind == "variance":
+        number_format = _get_variance_format(measure)
+        estimates = number_format.quantize(intervals.get_variance_fractions(sums) * width**2)
+    else:
+        number_format = _get_mean_format(measure)
+        estimates = number_format.quantize(intervals.get_mean_fractions(sums) * width)
+    return format_objects(
+        site_keys,
+        (b'"values"', estimates, b"%", number_format.places),
+        (b'"sums"', sums, b"[" + b",".join([b"%"] * sum_count) + b"]", bytes(sum_count)),
     )
 
 
-def _render_variances(
-    statistic: Statistic, measure: Measure, sums: IntArray, thread_count: int
-) -> tuple[list[bytes], bytes]:
-    width, variance_format = measure.upper - measure.lower, _FixedPoint(0, 2 * measure.scale)
-    site_variances = variance_format.quantize(intervals.get_variance_fractions(sums) * width**2)
-    moments = intervals.estimate_moments(_pool_sums(sums), statistic.cost, width, len(sums))
+def _render_pooled(statistic: Statistic, values: IntArray) -> bytes:
+    site_count, cost = len(values), statistic.cost
+    if (measure := statistic.measure) is None:
+        margin = intervals.get_count_margin(cost, site_count)
+        table = values.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
+        return format_rows(table, _POOLED_TEMPLATE, bytes(3))
+    width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
+    sums = _pool_sums(values).reshape(-1, statistic.values_per_cell)
+    if statistic.kind == "variance":
+        moments = intervals.estimate_moments(sums, cost, width, site_count)
+        template = _POOLED_VARIANCE_TEMPLATE
+        fields = [
+            (moments.variance, _get_variance_format(measure)),
+            (moments.standard_deviation, _FixedPoint(0, measure.scale)),
+            (moments.mean, mean_format),
+        ]
+    else:
+        template = _POOLED_TEMPLATE
+        fields = [(intervals.estimate_means(sums, cost, width, site_count), mean_format)]
     columns, places = [], b""
-    for estimates, number_format in (
-        (moments.variance, variance_format),
-        (moments.standard_deviation, _FixedPoint(0, measure.scale)),
-        (moments.mean, _get_mean_format(measure)),
-    ):
+    for estimates, number_format in fields:
         columns += number_format.quantize_interval(estimates)
         places += number_format.places * 3
-    return (
-        _render_site_fields(site_variances, variance_format, sums, thread_count),
-        format_rows(np.stack(columns, axis=1), _POOLED_VARIANCE_TEMPLATE, places),
-    )
+    return format_rows(np.stack(columns, axis=1), template, places)
 
 
-def _render_site_fields(
-    estimates: IntArray, number_format: _FixedPoint, sums: IntArray, thread_count: int
-) -> list[bytes]:
-    sum_count, places = sums.shape[-1], number_format.places
-    sums_template = b"[" + b",".join([b"%"] * sum_count) + b"]"
-
-    def render_site(index: int) -> bytes:
-        return b'%b,"sums":%b' % (
-            format_rows(estimates[index], b"%", places),
-            format_rows(sums[index], sums_template, bytes(sum_count)),
-        )
-
-    return map_in_threads(render_site, range(len(sums)), thread_count)
+def _get_variance_format(measure: Measure) -> _FixedPoint:
+    return _FixedPoint(0, 2 * measure.scale)
 
 
 def _get_mean_format(measure: Measure) -> _FixedPoint:

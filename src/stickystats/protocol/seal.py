@@ -19,12 +19,10 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
-from nacl.bindings import crypto_sign_open
-from nacl.exceptions import BadSignatureError
+from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member
-from stickystats.protocol.parallel import map_in_threads
-from stickystats.protocol.roster import PUBLIC_KEY_SIZE_BYTES, Member, Roster, get_roster_id
+from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
 SEAL_FORMAT = 1
@@ -34,7 +32,10 @@ SIGNATURE_SIZE_BYTES = 64
 _TAG_SIZE_BYTES = 16
 _HEADER = bytes([SEAL_FORMAT])
 _NARROW_HEADER = bytes([NARROW_SEAL_FORMAT])
-_VALUE_SIZES_BYTES = {SEAL_FORMAT: 8, NARROW_SEAL_FORMAT: 4}
+_VALUE_TYPES: dict[int, np.dtype[np.integer]] = {
+    SEAL_FORMAT: np.dtype("<i8"),
+    NARROW_SEAL_FORMAT: np.dtype("<i4"),
+}
 
 Buffer = bytes | memoryview
 
@@ -110,70 +111,56 @@ def get_signed_message(
     )
 
 
-def is_signature_valid(member: Member, signature: bytes, message: bytes) -> bool:
-    """Return whether `member` signed `message`, a result of `get_signed_message`."""
-    # libsodium takes the two concatenated, and reads the key without checking its length.
-    if len(signature) != SIGNATURE_SIZE_BYTES or len(member.signing_key) != PUBLIC_KEY_SIZE_BYTES:
-        return False
-    try:
-        crypto_sign_open(signature + message, member.signing_key)
-    except BadSignatureError:
-        return False
-    return True
-
-
 def get_reply_size(site_count: int, value_count: int) -> int:
     """Return the size in bytes of a sealed reply that holds `value_count` int64 values."""
     overhead_bytes = len(_HEADER) + SIGNATURE_SIZE_BYTES + _TAG_SIZE_BYTES
     return overhead_bytes + site_count * SHARE_SIZE_BYTES + 8 * value_count
 
 
-def open_replies(
-    roster: Roster, release_id: bytes, replies: Sequence[Buffer], thread_count: int = 1
-) -> list[tuple[bytes, memoryview]]:
-    """Return each site's (signature, values), given one reply per member in roster order.
+class Opener:
+    """Opens one release's replies, given one per member in roster order. Thread-safe."""
 
-    The caller verifies the signatures and the length of the values.
-    """
-    site_names = roster.site_names
-    site_count = len(site_names)
-    if len(replies) != site_count:
-        raise InvalidReply(f"got {len(replies)} replies for {site_count} sites", site_names)
-    minimum_size_bytes = get_reply_size(site_count, 0)
-    malformed_sites = [
-        name
-        for name, reply in zip(site_names, replies, strict=True)
-        if len(reply) < minimum_size_bytes or reply[0] not in _VALUE_SIZES_BYTES
-    ]
-    if malformed_sites:
-        raise InvalidReply(
-            f"the reply of {', '.join(malformed_sites)} is shorter than {minimum_size_bytes} "
-            f"bytes or is not in seal format {SEAL_FORMAT} or {NARROW_SEAL_FORMAT}",
-            malformed_sites,
-        )
-    ciphertext_offset = len(_HEADER) + site_count * SHARE_SIZE_BYTES
-    share_bytes = b"".join([reply[len(_HEADER) : ciphertext_offset] for reply in replies])
-    shares = np.frombuffer(share_bytes, np.uint64).reshape(site_count, site_count, 2)
-    combined_shares = np.bitwise_xor.reduce(shares)
+    def __init__(self, roster: Roster, release_id: bytes, replies: Sequence[Buffer]) -> None:
+        site_names = self._site_names = roster.site_names
+        site_count = len(site_names)
+        if len(replies) != site_count:
+            raise InvalidReply(f"got {len(replies)} replies for {site_count} sites", site_names)
+        minimum_size_bytes = get_reply_size(site_count, 0)
+        malformed_sites = [
+            name
+            for name, reply in zip(site_names, replies, strict=True)
+            if len(reply) < minimum_size_bytes
+            or reply[0] not in _VALUE_TYPES
+            or (len(reply) - minimum_size_bytes) % _VALUE_TYPES[reply[0]].itemsize
+        ]
+        if malformed_sites:
+            raise InvalidReply(
+                f"the reply of {', '.join(malformed_sites)} is truncated, or is not in seal format "
+                f"{SEAL_FORMAT} or {NARROW_SEAL_FORMAT}",
+                malformed_sites,
+            )
+        self._release_id, self._replies = release_id, replies
+        offset = self._ciphertext_offset = len(_HEADER) + site_count * SHARE_SIZE_BYTES
+        share_bytes = b"".join([reply[len(_HEADER) : offset] for reply in replies])
+        shares = np.frombuffer(share_bytes, np.uint64).reshape(site_count, -1)
+        self._combined_shares: bytes = np.bitwise_xor.reduce(shares).tobytes()
 
-    def open_reply(index: int) -> tuple[bytes, memoryview]:
-        name, reply = site_names[index], replies[index]
-        cipher = _create_cipher(release_id, name, combined_shares[index].tobytes())
+    def open_reply(self, index: int) -> tuple[bytes, NDArray[np.integer]]:
+        """Return a site's signature and values. The caller checks both."""
+        name, reply = self._site_names[index], memoryview(self._replies[index])
+        share = self._combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
+        cipher = _create_cipher(self._release_id, name, share)
         try:
-            plaintext = cipher.decrypt(memoryview(reply)[ciphertext_offset:], [bytes(reply[:1])])
+            plaintext = cipher.decrypt(reply[self._ciphertext_offset :], [reply[: len(_HEADER)]])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
                 f"the reply of {name} does not decrypt: its ciphertext or a share addressed to it "
                 "is invalid",
-                site_names,
+                self._site_names,
             ) from None
-        values = memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
-        if reply[0] == NARROW_SEAL_FORMAT:
-            values = np.frombuffer(values, "<i4", len(values) // 4).astype("<i8").data.cast("B")
+        values = np.frombuffer(plaintext, _VALUE_TYPES[reply[0]], -1, SIGNATURE_SIZE_BYTES)
         return plaintext[:SIGNATURE_SIZE_BYTES], values
-
-    return map_in_threads(open_reply, range(site_count), thread_count)
 
 
 def _derive_pair_key(
