@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from scipy import stats
 
 from stickystats.privacy import noise
-from stickystats.privacy._sampler import fill_noise
+from stickystats.privacy._sampler import add_keystream_noise
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, parse_cost
 from stickystats.privacy.noise import (
     MAX_SCALE,
@@ -198,6 +198,7 @@ def test_any_other_input_gives_independent_noise(change):
 def test_values_depend_on_neither_the_count_nor_the_keystream_estimate(cost, monkeypatch):
     expected = sample_values(cost, 1, 5000)
     monkeypatch.setattr(noise, "_estimate_bytes_per_value", lambda _: 0)
+    monkeypatch.setattr(noise, "_describe_sampler", noise._describe_sampler.__wrapped__)
     for value_count in (0, 1, 9, 100, 5000):
         assert np.array_equal(sample_values(cost, 1, value_count), expected[:value_count])
 
@@ -208,20 +209,19 @@ def test_truncated_keystream_never_gives_other_values(cost):
     keystream = hashlib.shake_128(b"keystream").digest(1000)
     outputs = []
     for size_bytes in range(len(keystream)):
-        output = np.empty(20, dtype=np.int64)
-        if fill_noise(output, keystream[:size_bytes], *distribution):
-            outputs.append(tuple(output))
+        if output := add_keystream_noise(np.arange(20), keystream[:size_bytes], *distribution):
+            outputs.append(output)
     assert 0 < len(outputs) < 900
     assert len(set(outputs)) == 1
 
 
 def test_kernel_refuses_a_constant_keystream_and_parameters_out_of_range():
-    output = np.empty(1, dtype=np.int64)
+    values = np.zeros(1, dtype=np.int64)
     with pytest.raises(OverflowError, match="not uniformly random"):
-        fill_noise(output, b"\0\1" + bytes(10_000), 10, 0, 0)
+        add_keystream_noise(values, b"\0\1" + bytes(10_000), 10, 0, 0)
     for parameters in [(0, 0, 0), (2**48, 0, 0), (1, 41, 0), (1, -1, 0), (1, 30, 2**30)]:
         with pytest.raises(ValueError, match="out of range"):
-            fill_noise(output, bytes(100), *parameters)
+            add_keystream_noise(values, bytes(100), *parameters)
 
 
 @pytest.mark.parametrize(

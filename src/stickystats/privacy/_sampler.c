@@ -10,6 +10,10 @@
 #include <stdint.h>
 #include <string.h>
 
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "values are copied as little-endian words"
+#endif
+
 typedef unsigned __int128 uint128_t;
 
 /* With these limits a magnitude is below 2**56, and every product fits in 128 bits. */
@@ -114,10 +118,13 @@ static inline bool accept_proposal(Keystream *keystream, const Gaussian *gaussia
 }
 
 static Status fill_values(Keystream keystream, Laplace laplace, const Gaussian *gaussian,
-                          char *output, Py_ssize_t value_count) {
+                          const char *input, char *output, Py_ssize_t value_count) {
     for (Py_ssize_t index = 0; index < value_count && keystream.status == STATUS_OK;) {
         int64_t value = sample_laplace(&keystream, &laplace);
-        memcpy(output + index * sizeof value, &value, sizeof value);
+        uint64_t sum;
+        memcpy(&sum, input + index * sizeof sum, sizeof sum);
+        sum += value;
+        memcpy(output + index * sizeof sum, &sum, sizeof sum);
         index += gaussian == NULL || accept_proposal(&keystream, gaussian, value);
     }
     return keystream.status;
@@ -130,19 +137,19 @@ static Laplace create_laplace(uint64_t numerator, int shift) {
     return (Laplace){numerator, shift, word_size_bytes, word_range - word_range % numerator};
 }
 
-static PyObject *fill_noise(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer output;
+static PyObject *add_keystream_noise(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer input;
     const char *bytes;
     Py_ssize_t size_bytes;
     long long numerator, proposal_scale;
     int shift;
-    if (!PyArg_ParseTuple(arguments, "w*y#LiL", &output, &bytes, &size_bytes, &numerator, &shift,
+    if (!PyArg_ParseTuple(arguments, "y*y#LiL", &input, &bytes, &size_bytes, &numerator, &shift,
                           &proposal_scale)) {
         return NULL;
     }
     if (numerator < 1 || (uint64_t)numerator > MAX_NUMERATOR || shift < 0 || shift > MAX_SHIFT ||
         proposal_scale < 0 || (uint64_t)proposal_scale > MAX_NUMERATOR >> shift) {
-        PyBuffer_Release(&output);
+        PyBuffer_Release(&input);
         return PyErr_Format(PyExc_ValueError,
                             "numerator=%lld, shift=%d or proposal_scale=%lld is out of range",
                             numerator, shift, proposal_scale);
@@ -151,24 +158,29 @@ static PyObject *fill_noise(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Laplace laplace =
         proposal_scale ? create_laplace(proposal_scale, 0) : create_laplace(numerator, shift);
     Gaussian gaussian = {numerator, shift, ((uint128_t)2 * proposal_scale * numerator) << shift};
-    Py_ssize_t value_count = output.len / (Py_ssize_t)sizeof(int64_t);
+    Py_ssize_t value_count = input.len / (Py_ssize_t)sizeof(int64_t);
+    PyObject *output = PyBytes_FromStringAndSize(NULL, value_count * sizeof(int64_t));
+    if (output == NULL) {
+        PyBuffer_Release(&input);
+        return NULL;
+    }
 
     PyThreadState *thread = value_count >= MIN_VALUES_TO_RELEASE_GIL ? PyEval_SaveThread() : NULL;
-    Status status =
-        fill_values(keystream, laplace, proposal_scale ? &gaussian : NULL, output.buf, value_count);
+    Status status = fill_values(keystream, laplace, proposal_scale ? &gaussian : NULL, input.buf,
+                                PyBytes_AS_STRING(output), value_count);
     if (thread) PyEval_RestoreThread(thread);
 
-    PyBuffer_Release(&output);
-    if (status == STATUS_OVERFLOW) {
-        return PyErr_Format(PyExc_OverflowError,
-                            "a loop reached %d trials: the keystream is not uniformly random",
-                            MAX_TRIAL_COUNT);
-    }
-    return PyBool_FromLong(status == STATUS_OK);
+    PyBuffer_Release(&input);
+    if (status == STATUS_OK) return output;
+    Py_DECREF(output);
+    if (status == STATUS_EXHAUSTED) Py_RETURN_NONE;
+    return PyErr_Format(PyExc_OverflowError,
+                        "a loop reached %d trials: the keystream is not uniformly random",
+                        MAX_TRIAL_COUNT);
 }
 
 static PyMethodDef methods[] = {
-    {"fill_noise", fill_noise, METH_VARARGS, "Fill an int64 buffer with noise; see _sampler.pyi."},
+    {"add_keystream_noise", add_keystream_noise, METH_VARARGS, "See _sampler.pyi."},
     {NULL, NULL, 0, NULL},
 };
 

@@ -13,9 +13,11 @@ from typing import NamedTuple
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.hmac import HMAC
 from numpy.typing import NDArray
 
-from stickystats.privacy._sampler import fill_noise
+from stickystats.privacy._sampler import add_keystream_noise
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, format_cost
 
 NOISE_KEY_SIZE_BYTES = 32
@@ -92,34 +94,52 @@ def sample_noise(
     value_count: int,
 ) -> NDArray[np.int64]:
     """Return `value_count` independent noise values; value i does not depend on `value_count`."""
+    zeros = np.zeros(value_count, np.int64)
+    noise = add_noise(noise_key, draw_id, fingerprint, cost, sensitivity, zeros)
+    return np.frombuffer(bytearray(noise), np.int64)
+
+
+def add_noise(
+    noise_key: bytes,
+    draw_id: bytes,
+    fingerprint: bytes,
+    cost: Cost,
+    sensitivity: int,
+    true_values: NDArray[np.int64],
+) -> bytes:
+    """Return the contiguous `true_values` plus the draw's noise, as little-endian int64."""
+    distribution, bytes_per_value, parameters = _describe_sampler(cost, sensitivity)
+    sizes = _FIELD_SIZES.pack(
+        len(_KEYSTREAM_LABEL), len(draw_id), len(fingerprint), len(parameters)
+    )
+    prf = _create_prf(noise_key).copy()
+    prf.update(b"".join((sizes, _KEYSTREAM_LABEL, draw_id, fingerprint, parameters)))
+    cipher = Cipher(algorithms.ChaCha20(prf.finalize(), _ZERO_COUNTER_AND_NONCE), None).encryptor()
+    keystream = cipher.update(bytes(bytes_per_value * true_values.size + 96))
+    # The estimate affects speed and never the result: a retry reads the same bytes, and then more.
+    while (values := add_keystream_noise(true_values, keystream, *distribution)) is None:
+        keystream += cipher.update(bytes(len(keystream)))
+    return values
+
+
+@lru_cache(maxsize=1)
+def _create_prf(noise_key: bytes) -> HMAC:
+    """Unlike `hmac.digest`, a copy of this neither looks up the algorithm nor releases the GIL."""
     if len(noise_key) != NOISE_KEY_SIZE_BYTES:
         raise ValueError(f"noise_key has {len(noise_key)} bytes, expected {NOISE_KEY_SIZE_BYTES}")
+    return HMAC(noise_key, SHA256())
+
+
+@lru_cache(maxsize=4096)
+def _describe_sampler(cost: Cost, sensitivity: int) -> tuple[Distribution, int, bytes]:
+    """Return the distribution, its keystream bytes per value, and the parameters for the PRF."""
     distribution = get_distribution(cost, sensitivity)
     # The draw id already covers the parameters. They are repeated here because two noise scales
     # from one keystream reveal the true value.
     parameters = f"{cost.unit}:{cost.amount}:{sensitivity}".encode()
-    fields = (_KEYSTREAM_LABEL, draw_id, fingerprint, parameters)
-    message = _FIELD_SIZES.pack(*map(len, fields)) + b"".join(fields)
-    prf = _create_prf(noise_key).copy()
-    prf.update(message)
-    algorithm = algorithms.ChaCha20(prf.digest(), _ZERO_COUNTER_AND_NONCE)
-    cipher = Cipher(algorithm, mode=None).encryptor()
-
-    noise = np.empty(value_count, dtype=np.int64)
-    keystream = cipher.update(bytes(_estimate_bytes_per_value(distribution) * value_count + 96))
-    # The estimate affects speed and never the result: a retry reads the same bytes, and then more.
-    while not fill_noise(noise, keystream, *distribution):
-        keystream += cipher.update(bytes(len(keystream)))
-    return noise
+    return distribution, _estimate_bytes_per_value(distribution), parameters
 
 
-@lru_cache(maxsize=1)
-def _create_prf(noise_key: bytes) -> hmac.HMAC:
-    """Unlike `hmac.digest`, a copy of this neither looks up the algorithm nor releases the GIL."""
-    return hmac.new(noise_key, digestmod="sha256")
-
-
-@lru_cache(maxsize=4096)
 def _estimate_bytes_per_value(distribution: Distribution) -> int:
     """Return slightly more than the measured mean of the keystream bytes that one value reads."""
     numerator, _, proposal_scale = distribution

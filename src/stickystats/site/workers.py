@@ -5,7 +5,7 @@ import logging
 import time
 from functools import partial
 
-from stickystats.privacy.noise import sample_noise
+from stickystats.privacy.noise import add_noise
 from stickystats.query.weight import is_heavy_release
 from stickystats.site.drift import DriftMonitor, SourceCheck
 from stickystats.site.jobs import DrawJob, DrawResult, DrawValues
@@ -20,14 +20,11 @@ logger = logging.getLogger(__name__)
 
 def compute_noisy_values(store: Store, job: DrawJob, noise_key: bytes) -> list[bytes]:
     """Return each statistic's noisy values as little-endian int64. True values stay in here."""
-    noisy_values = []
     results = zip(job.draw_ids, job.statistics, store.evaluate(job.statistics), strict=True)
-    for draw_id, statistic, true_values in results:
-        cost, sensitivity = statistic.cost, statistic.sensitivity
-        value_count = statistic.value_count
-        noise = sample_noise(noise_key, draw_id, job.fingerprint, cost, sensitivity, value_count)
-        noisy_values.append((true_values.reshape(value_count) + noise).astype("<i8").tobytes())
-    return noisy_values
+    return [
+        add_noise(noise_key, draw_id, job.fingerprint, item.cost, item.sensitivity, true_values)
+        for draw_id, item, true_values in results
+    ]
 
 
 def is_heavy(job: DrawJob) -> bool:
