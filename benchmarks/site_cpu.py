@@ -5,7 +5,7 @@
 One process holds a leader, with its draw threads and a store of 2,000 rows, and a follower. Each
 has a real records database. The traffic is seeded, so every run does the same work. With cold
 caches, a buffer larger than the CPU caches is read before each stage, as other processes would do
-on a shared host. `Store.evaluate` is reported apart, and is not part of the totals.
+on a shared host. The evaluation is reported apart, and is not part of the totals.
 """
 
 import argparse
@@ -42,7 +42,6 @@ from stickystats.site import commands
 from stickystats.site.drift import DriftMonitor
 from stickystats.site.participant import Participant
 from stickystats.site.replica import SiteReplica
-from stickystats.site.scheduler import Scheduler
 from stickystats.site.stores import StoreDirectory, StoreKey
 from stickystats.site.workers import DrawWorkers
 from stickystats.store.ingest import load_snapshot
@@ -110,12 +109,9 @@ class Site:
             LocalGroup(directory / role, name, (create, publish), self._start_job)
             for role in ("leader", "follower")
         )
-        self.scheduler = Scheduler(8, 2)
         host = SimpleNamespace(application=self.leader.application, deliver_input=self._finish_job)
         replica, noise_key = SiteReplica(host), get_site_keys(name).noise_key
-        self._workers = DrawWorkers(
-            replica, stores, None, DriftMonitor(replica), self.scheduler, None, noise_key
-        )
+        self.workers = DrawWorkers(replica, stores, None, DriftMonitor(replica), None, noise_key)
         self._job_count = self._attempt = 0
         self._is_idle = asyncio.Event()
         self._unsent_entries: list[bytes] = []
@@ -196,7 +192,7 @@ class Site:
 
     def _start_job(self, job) -> None:
         self._job_count += 1
-        self._workers.start_job(job)
+        self.workers.start_job(job)
 
     def _finish_job(self, finish_job, *arguments) -> None:
         finish_job(*arguments)
@@ -206,7 +202,7 @@ class Site:
 
 
 async def measure_site(options: argparse.Namespace, batch_size: int, caches: str) -> None:
-    evaluate = Store.evaluate
+    evaluate = Store.evaluate_batch
 
     def time_evaluation(*arguments):
         start_ns = time.thread_time_ns()
@@ -217,7 +213,7 @@ async def measure_site(options: argparse.Namespace, batch_size: int, caches: str
 
     with (
         tempfile.TemporaryDirectory() as directory,
-        patch.object(Store, "evaluate", time_evaluation),
+        patch.object(Store, "evaluate_batch", time_evaluation),
     ):
         site = Site(Path(directory), options.sites, caches == "cold")
         traffic = Traffic(1, 300)
@@ -231,7 +227,7 @@ async def measure_site(options: argparse.Namespace, batch_size: int, caches: str
                     await site.run_releases(prepares)
                 site.write_checkpoints()
         finally:
-            site.scheduler.close()
+            site.workers.close()
     costs_us = {stage: total / 1000 / options.releases for stage, total in site.cpu_ns.items()}
     leader_us = sum(costs_us[stage] for stage in LEADER_STAGES)
     follower_us = costs_us["follower"] + costs_us["checkpoint"]

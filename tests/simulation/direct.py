@@ -82,7 +82,8 @@ class HonestSite(DirectGroup):
         genesis = fixtures.create_join_commands(name, ROSTER, "epsilon", Decimal(total))
 
         def run_job(job):
-            values = compute_noisy_values(fixtures.Table(job.fingerprint), job, keys.noise_key)
+            true_values = fixtures.Table(job.fingerprint).evaluate(job.statistics)
+            values = compute_noisy_values(true_values, job, keys.noise_key)
             self.application.finish_job(job, DrawResult(False, values))
 
         def start_job(job):

@@ -67,7 +67,8 @@ class SiteGroup(Group):
         if is_drifted or world.random.random() < world.profile.failure_rate:
             values = "retry"
         else:
-            values = compute_noisy_values(Table(job.fingerprint), job, self._keys.noise_key)
+            true_values = Table(job.fingerprint).evaluate(job.statistics)
+            values = compute_noisy_values(true_values, job, self._keys.noise_key)
         result = DrawResult(is_drifted, values)
         node.call_later(world.random.random(), node.application.finish_job, job, result)
 

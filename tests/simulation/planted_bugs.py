@@ -64,8 +64,8 @@ def apply_submission_again(self, entry, apply_submission=CoordinatorMachine._app
     apply_submission(self, entry)
 
 
-def sample_noise_per_attempt(store, job, noise_key, compute=groups.compute_noisy_values):
-    return compute(store, job, blake2s(job.entry.attempt.to_bytes(8), key=noise_key).digest())
+def sample_noise_per_attempt(values, job, noise_key, compute=groups.compute_noisy_values):
+    return compute(values, job, blake2s(job.entry.attempt.to_bytes(8), key=noise_key).digest())
 
 
 def ignore_drift(self, job, result, finish_job=Participant.finish_job):

@@ -6,12 +6,19 @@ from contextlib import closing
 
 import uvloop
 
-from stickystats.site.scheduler import Scheduler, Task
+from stickystats.site.scheduler import Scheduler
+
+
+def create_scheduler():
+    def run_batch(tasks):
+        return [function() for function, _ in tasks]
+
+    return Scheduler(1, 1, run_batch, lambda task, result: task[1].set_result(result))
 
 
 def submit_function(scheduler, function, analyst, is_heavy):
     future = asyncio.get_running_loop().create_future()
-    scheduler.submit_task(Task(function, future.set_result), analyst, is_heavy)
+    scheduler.submit_task((function, future), analyst, is_heavy)
     return future
 
 
@@ -19,7 +26,7 @@ def test_analysts_take_turns():
     order = []
 
     async def run_tasks():
-        with closing(Scheduler(1, 1)) as scheduler:
+        with closing(create_scheduler()) as scheduler:
             futures = [
                 submit_function(scheduler, lambda name=name: order.append(name), name[0], False)
                 for name in ("a1", "a2", "a3", "a4", "b1", "b2", "c1")
@@ -33,7 +40,7 @@ def test_analysts_take_turns():
 def test_light_task_does_not_wait_for_heavy_ones():
     async def run_tasks():
         release = threading.Event()
-        with closing(Scheduler(1, 1)) as scheduler:
+        with closing(create_scheduler()) as scheduler:
             heavy = [submit_function(scheduler, lambda: release.wait(60), "a", True) for _ in "12"]
             assert await submit_function(scheduler, lambda: 7, "a", False) == 7
             assert not any(future.done() for future in heavy)
@@ -45,7 +52,7 @@ def test_light_task_does_not_wait_for_heavy_ones():
 
 def test_exception_is_the_result_and_frees_the_slot():
     async def run_tasks():
-        with closing(Scheduler(1, 1)) as scheduler:
+        with closing(create_scheduler()) as scheduler:
             error = await submit_function(scheduler, lambda: 1 / 0, "a", False)
             assert isinstance(error, ZeroDivisionError)
             assert await submit_function(scheduler, lambda: 7, "a", False) == 7

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic
 from stickystats.site.commands import PrepareAttempt
 from stickystats.store.source_files import SourceFile
@@ -25,6 +26,7 @@ class DrawJob:
     fingerprint: bytes
     draw_ids: list[bytes]
     statistics: list[Statistic]
+    schema: Schema  # The one that `statistics` were validated against.
 
 
 @dataclass(slots=True)

@@ -25,7 +25,7 @@ from stickystats.site.machine import SiteMachine
 from stickystats.site.outbox import ReplyOutbox
 from stickystats.site.policy import DRIFT_REFUSAL, STORE_LOST_REFUSAL
 from stickystats.site.reporting import Reporter
-from stickystats.site.requests import RequestValidator
+from stickystats.site.requests import RequestValidator, get_validator
 from stickystats.site.state import Attempt, Dataset
 
 MAX_CALLS_IN_PROGRESS = 1024
@@ -368,9 +368,9 @@ class Participant:
         if missing and not fingerprint:
             return self._propose(replace(entry, refusal=STORE_LOST_REFUSAL))
         sources, version = dataset.sources, dataset.source_version
-        self._start_job(
-            DrawJob(entry, sources, version, fingerprint, list(missing), list(missing.values()))
-        )
+        draws = (list(missing), list(missing.values()))
+        schema = get_validator(dataset, entry.snapshot).schema
+        self._start_job(DrawJob(entry, sources, version, fingerprint, *draws, schema))
 
     def _seal(self, dataset: Dataset, attempt: Attempt, is_narrow: bool) -> bytes:
         values = b"".join(map(self.machine.ledger.get_charged_values, attempt.draw_ids))

@@ -3,23 +3,19 @@
 import asyncio
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from queue import SimpleQueue
-from typing import Any, NamedTuple
+from typing import Generic, TypeVar
 
-MAX_LIGHT_BATCH_SIZE = 8
+MAX_LIGHT_BATCH_SIZE = 16
 
-
-class Task(NamedTuple):
-    """`run` is called on a thread. Then the loop calls `complete` with its result or exception."""
-
-    run: Callable[[], Any]
-    complete: Callable[[Any], None]
+Task = TypeVar("Task")
+Result = TypeVar("Result")
 
 
 @dataclass(slots=True)
-class _Lane:
+class _Lane(Generic[Task]):
     free_slot_count: int
     max_batch_size: int
     queues: dict[str, deque[Task]] = field(default_factory=dict)  # By analyst, next turn first.
@@ -35,29 +31,33 @@ class _Lane:
         return tasks
 
 
-_Inbox = SimpleQueue[tuple[_Lane, list[Task]] | None]
+_Inbox = SimpleQueue[tuple[_Lane[Task], list[Task]] | None]
 
 
-def _run_task(task: Task) -> object:
-    try:
-        return task.run()
-    except Exception as error:
-        return error
-
-
-class Scheduler:
+class Scheduler(Generic[Task, Result]):
     """Light and heavy tasks have separate slots, so that neither kind waits for the other.
 
-    Light tasks that wait together share one thread switch. Threads start on demand. The caller
-    bounds the number of tasks. Valid on the loop thread only.
+    A thread calls `run_batch`, which returns one result per task. Then the loop calls
+    `complete_task` with each result, or with the batch's exception. Light tasks that wait together
+    form one batch. Threads start on demand. The caller bounds the number of tasks. Valid on the
+    loop thread only.
     """
 
-    def __init__(self, light_slot_count: int, heavy_slot_count: int) -> None:
+    def __init__(
+        self,
+        light_slot_count: int,
+        heavy_slot_count: int,
+        run_batch: Callable[[list[Task]], Sequence[Result | Exception]],
+        complete_task: Callable[[Task, Result | Exception], None],
+    ) -> None:
         self._loop = asyncio.get_running_loop()
-        self._light_lane = _Lane(light_slot_count, MAX_LIGHT_BATCH_SIZE)
-        self._heavy_lane = _Lane(heavy_slot_count, 1)
-        self._inboxes: list[_Inbox] = []
-        self._idle_inboxes: list[_Inbox] = []  # A stack: the last thread to finish has warm caches.
+        self._run_batch = run_batch
+        self._complete_task = complete_task
+        self._light_lane: _Lane[Task] = _Lane(light_slot_count, MAX_LIGHT_BATCH_SIZE)
+        self._heavy_lane: _Lane[Task] = _Lane(heavy_slot_count, 1)
+        self._inboxes: list[_Inbox[Task]] = []
+        # A stack: the last thread to finish has warm caches.
+        self._idle_inboxes: list[_Inbox[Task]] = []
         self._is_dispatch_scheduled = False
         self._is_closed = False
 
@@ -86,27 +86,34 @@ class Scheduler:
                 inbox = self._idle_inboxes.pop() if self._idle_inboxes else self._start_thread()
                 inbox.put((lane, lane.take_batch()))
 
-    def _start_thread(self) -> _Inbox:
-        inbox: _Inbox = SimpleQueue()
+    def _start_thread(self) -> _Inbox[Task]:
+        inbox: _Inbox[Task] = SimpleQueue()
         self._inboxes.append(inbox)
         threading.Thread(target=self._run_batches, args=(inbox,), name="draw").start()
         return inbox
 
-    def _run_batches(self, inbox: _Inbox) -> None:
+    def _run_batches(self, inbox: _Inbox[Task]) -> None:
         while batch := inbox.get():
-            results = [_run_task(task) for task in batch[1]]
+            try:
+                results = self._run_batch(batch[1])
+            except Exception as error:
+                results = [error] * len(batch[1])
             if not self._is_closed:
                 self._loop.call_soon_threadsafe(self._complete_batch, inbox, *batch, results)
             del batch, results
 
     def _complete_batch(
-        self, inbox: _Inbox, lane: _Lane, tasks: list[Task], results: list[object]
+        self,
+        inbox: _Inbox[Task],
+        lane: _Lane[Task],
+        tasks: list[Task],
+        results: Sequence[Result | Exception],
     ) -> None:
         if self._is_closed:
             return
         lane.free_slot_count += 1
         self._idle_inboxes.append(inbox)
         for task, result in zip(tasks, results, strict=True):
-            task.complete(result)
+            self._complete_task(task, result)
         if lane.queues:
             self._schedule_dispatch()

@@ -1,8 +1,8 @@
 """A site replica's process: the consensus host, the draw workers and the background tasks."""
 
 import asyncio
-import os
 import time
+from contextlib import ExitStack
 from functools import partial
 
 from stickystats.consensus.interface import Group
@@ -22,36 +22,32 @@ from stickystats.site.jobs import DrawJob
 from stickystats.site.participant import Participant
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica
-from stickystats.site.scheduler import Scheduler
 from stickystats.site.steward_server import StewardServer
 from stickystats.site.stores import StoreDirectory
 from stickystats.site.uploads import UploadReceiver
 from stickystats.site.workers import DrawWorkers
 
-LIGHT_SLOT_COUNT = max(2, min(8, os.cpu_count() or 1))
-HEAVY_SLOT_COUNT = max(1, LIGHT_SLOT_COUNT // 4)
-
 
 async def run_site(config: NodeConfig, lifecycle: Lifecycle) -> None:
     """Run one site replica until cancelled. An exception in any of its tasks ends it."""
     transport = Transport(config)
-    scheduler = Scheduler(LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT)
+    cleanup = ExitStack()
     try:
         async with asyncio.TaskGroup() as task_group:
             # A cancellation reaches the host first, so jobs run while it hands over leadership.
-            await _start_services(config, lifecycle, transport, scheduler, task_group).run()
+            await _start_services(config, lifecycle, transport, cleanup, task_group).run()
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from errors.exceptions[0].__cause__
     finally:
         transport.close()
-        scheduler.close()
+        cleanup.close()
 
 
 def _start_services(
     config: NodeConfig,
     lifecycle: Lifecycle,
     transport: Transport,
-    scheduler: Scheduler,
+    cleanup: ExitStack,
     task_group: asyncio.TaskGroup,
 ) -> Host[Participant]:
     keys = _load_keys(config)
@@ -84,9 +80,8 @@ def _start_services(
     uploads = UploadReceiver(replica, stores, config.data_directory)
     reconciler = StoreReconciler(replica, stores, uploads, peers, task_group)
     drift_monitor = DriftMonitor(replica)
-    workers = DrawWorkers(
-        replica, stores, reconciler, drift_monitor, scheduler, task_group, keys.noise_key
-    )
+    workers = DrawWorkers(replica, stores, reconciler, drift_monitor, task_group, keys.noise_key)
+    cleanup.callback(workers.close)
     reconciler.register_methods(transport)
     AuditServer(replica).register_methods(transport)
     StewardServer(replica, reconciler, drift_monitor).register_methods(transport)

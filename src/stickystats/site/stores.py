@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated
 
@@ -54,8 +55,13 @@ class StoreKey(msgspec.Struct, frozen=True):
 
     @property
     def directory_name(self) -> str:
-        fields = (self.dataset.encode(), self.snapshot.encode(), self.fingerprint)
-        return hash_fields("store-directory", *fields)[:16].hex()
+        return _get_directory_name(self)
+
+
+@lru_cache(maxsize=64)
+def _get_directory_name(key: StoreKey) -> str:
+    fields = (key.dataset.encode(), key.snapshot.encode(), key.fingerprint)
+    return hash_fields("store-directory", *fields)[:16].hex()
 
 
 @dataclass

@@ -2,8 +2,14 @@
 
 import asyncio
 import logging
+import os
 import time
-from functools import partial
+from itertools import groupby
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from stickystats.privacy.noise import add_noise
 from stickystats.query.weight import is_heavy_release
@@ -11,19 +17,33 @@ from stickystats.site.drift import DriftMonitor, SourceCheck
 from stickystats.site.jobs import DrawJob, DrawResult, DrawValues
 from stickystats.site.reconciler import StoreReconciler
 from stickystats.site.replica import SiteReplica
-from stickystats.site.scheduler import Scheduler, Task
+from stickystats.site.scheduler import Scheduler
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
-from stickystats.store.snapshot import Store
+
+LIGHT_SLOT_COUNT = max(2, min(8, os.cpu_count() or 1))
+HEAVY_SLOT_COUNT = max(1, LIGHT_SLOT_COUNT // 4)
 
 logger = logging.getLogger(__name__)
 
 
-def compute_noisy_values(store: Store, job: DrawJob, noise_key: bytes) -> list[bytes]:
-    """Return each statistic's noisy values as little-endian int64. True values stay in here."""
-    results = zip(job.draw_ids, job.statistics, store.evaluate(job.statistics), strict=True)
+class _Task(NamedTuple):
+    job: DrawJob
+    key: StoreKey
+    check: SourceCheck
+    requested_at_ns: int
+    is_after_repair: bool
+
+
+_get_target = attrgetter("key", "check", "job.schema")
+
+
+def compute_noisy_values(
+    true_values: list[NDArray[np.int64]], job: DrawJob, noise_key: bytes
+) -> list[bytes]:
+    """Return each statistic's noisy values as little-endian int64."""
     return [
-        add_noise(noise_key, draw_id, job.fingerprint, item.cost, item.sensitivity, true_values)
-        for draw_id, item, true_values in results
+        add_noise(noise_key, draw_id, job.fingerprint, item.cost, item.sensitivity, values)
+        for draw_id, item, values in zip(job.draw_ids, job.statistics, true_values, strict=True)
     ]
 
 
@@ -41,7 +61,6 @@ class DrawWorkers:
         stores: StoreDirectory,
         reconciler: StoreReconciler,
         drift_monitor: DriftMonitor,
-        scheduler: Scheduler,
         task_group: asyncio.TaskGroup,
         noise_key: bytes,
     ) -> None:
@@ -49,45 +68,67 @@ class DrawWorkers:
         self._stores = stores
         self._reconciler = reconciler
         self._drift_monitor = drift_monitor
-        self._scheduler = scheduler
         self._task_group = task_group
         self._noise_key = noise_key
+        self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
+            LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT, self._run_batch, self._complete_task
+        )
 
     def start_job(self, job: DrawJob, is_after_repair: bool = False) -> None:
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)
         check = self._drift_monitor.get_check(key.dataset, job.sources)
-
-        def complete_job(result: DrawValues | Exception) -> None:
-            if isinstance(result, StoreUnavailable) and not is_after_repair:
-                self._task_group.create_task(self._recover_store(job, key, check))
-                return
-            if isinstance(result, Exception):
-                # A refusal could depend on the records, so the coordinator is left to resend.
-                details = {"attempt": job.entry.attempt}
-                logger.error("a draw job failed", exc_info=result, extra=details)
-                result = "retry"
-            self._replica.finish_job(job, DrawResult(check.is_drifted, result))
-
-        task = Task(partial(self._draw, job, key, check, time.monotonic_ns()), complete_job)
+        task = _Task(job, key, check, time.monotonic_ns(), is_after_repair)
         self._scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
 
-    async def _recover_store(self, job: DrawJob, key: StoreKey, check: SourceCheck) -> None:
-        outcome = await self._reconciler.recover_store(key)
+    def close(self) -> None:
+        self._scheduler.close()
+
+    def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
+        if isinstance(result, StoreUnavailable) and not task.is_after_repair:
+            self._task_group.create_task(self._recover_store(task))
+            return
+        if isinstance(result, Exception):
+            # A refusal could depend on the records, so the coordinator is left to resend.
+            details = {"attempt": task.job.entry.attempt}
+            logger.error("a draw job failed", exc_info=result, extra=details)
+            result = "retry"
+        self._replica.finish_job(task.job, DrawResult(task.check.is_drifted, result))
+
+    async def _recover_store(self, task: _Task) -> None:
+        outcome = await self._reconciler.recover_store(task.key)
         if outcome == "repaired":
-            self.start_job(job, is_after_repair=True)
+            self.start_job(task.job, is_after_repair=True)
         else:
             values: DrawValues = "store_lost" if outcome == "lost" else "retry"
-            self._replica.finish_job(job, DrawResult(check.is_drifted, values))
+            self._replica.finish_job(task.job, DrawResult(task.check.is_drifted, values))
 
-    def _draw(
-        self, job: DrawJob, key: StoreKey, check: SourceCheck, requested_at_ns: int
-    ) -> DrawValues:
-        if not self._replica.is_job_needed(job):
-            return "retry"
-        check.refresh(requested_at_ns)
-        if check.is_drifted:
-            return "retry"
-        if not job.statistics:
-            return []
-        with self._stores.acquire(key) as store:
-            return compute_noisy_values(store, job, self._noise_key)
+    def _run_batch(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
+        results: list[DrawValues | Exception] = []
+        for _, group in groupby(tasks, _get_target):
+            results += self._run_group(list(group))
+        return results
+
+    def _run_group(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
+        try:
+            return self._draw_values(tasks)
+        except Exception as error:
+            if len(tasks) == 1:
+                return [error]
+        # One job must not fail the others, or every resend could meet it again.
+        return [result for task in tasks for result in self._run_group([task])]
+
+    def _draw_values(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
+        """`tasks` share one drift check and one verification of the store. True values end here."""
+        first = tasks[0]
+        jobs = [task.job for task in tasks if self._replica.is_job_needed(task.job)]
+        if jobs:
+            first.check.refresh(max([task.requested_at_ns for task in tasks]))
+        if first.check.is_drifted:
+            return ["retry"] * len(tasks)
+        noisy_values: dict[DrawJob, list[bytes]] = {job: [] for job in jobs}
+        if jobs := [job for job in jobs if job.statistics]:
+            with self._stores.acquire(first.key) as store:
+                outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
+            for job, true_values in zip(jobs, outputs, strict=True):
+                noisy_values[job] = compute_noisy_values(true_values, job, self._noise_key)
+        return [noisy_values.get(task.job, "retry") for task in tasks]

@@ -6,11 +6,13 @@ import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
 
+from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic, check_statistic
 from stickystats.store import _scan
 from stickystats.store.cost import estimate_cost
@@ -46,6 +48,7 @@ class Store:
         self._splitter = ScanSplitter()
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
+        self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
 
     def verify(self) -> None:
         """Raise DamagedStore unless every file matches its checksum. Cheap if none changed."""
@@ -64,12 +67,22 @@ class Store:
 
         Raises InvalidRequest if one does not fit the snapshot's schema, and DamagedStore.
         """
-        for statistic in statistics:
-            check_statistic(statistic, self.manifest.schema)
+        return self.evaluate_batch([statistics])[0]
+
+    def evaluate_batch(
+        self, releases: Sequence[Sequence[Statistic]], checked_schema: Schema | None = None
+    ) -> list[list[npt.NDArray[np.int64]]]:
+        """As `evaluate`, for each release. Its statistics are known to fit `checked_schema`."""
+        if checked_schema is self._equal_schema or checked_schema == self.manifest.schema:
+            self._equal_schema = checked_schema
+        else:
+            for statistic in chain.from_iterable(releases):
+                check_statistic(statistic, self.manifest.schema)
         while True:
             version = self._monitor.verify_files()
             try:
-                values = self._scan_file(self._map_file(version), statistics)
+                file = self._map_file(version)
+                values = [self._scan_file(file, statistics) for statistics in releases]
             except (DamagedStore, LookupError, ValueError):
                 if self._monitor.verify_files() == version:
                     raise
