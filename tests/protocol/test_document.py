@@ -166,6 +166,7 @@ def test_tasks_and_threads_change_no_byte_and_skip_no_signature(monkeypatch, thr
     job = create_assembly_job(STATISTICS, SITE_VALUES * 13)
     expected = expand_document(assemble_document(job))
     monkeypatch.setattr(parallel, "VALUES_PER_TASK", 20)
+    monkeypatch.setattr("stickystats.protocol.document._MIN_THREADED_VALUES", 1)
     assert expand_document(assemble_document(job, thread_count)) == expected
     for index, name in enumerate(job.roster.site_names):
         as_of = [*job.as_of[:index], "2000-01-01", *job.as_of[index + 1 :]]

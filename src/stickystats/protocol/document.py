@@ -7,7 +7,7 @@ escapes it.
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +15,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from stickystats.protocol.parallel import map_in_threads, split_sites
+from stickystats.protocol.parallel import map_in_threads, start_task
 from stickystats.protocol.results import IntArray, decode_integers, get_value_limit, render_result
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, Opener, get_signed_message
@@ -29,6 +29,10 @@ DOCUMENT_FORMAT = 1
 _COMPRESSION_LEVEL = 1
 _COMPRESSION_HASH_LOG = 10
 _COMPRESSION_JOB_BYTES = 512 * 2**10
+# With fewer values per site, only the signature checks gain from threads.
+_MIN_THREADED_VALUES = 4096
+# Decryption and hashing take the GIL once per site, and more threads would queue for it.
+_MAX_SITE_THREAD_COUNT = 3
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -173,47 +177,37 @@ def _render_signed_document(
 
     Nothing that is derived from the JSON may be used before the block has exited.
     """
+    roster = release.roster
     offsets = list(accumulate([statistic.value_count for statistic in statistics], initial=0))
-    matrix = np.empty((len(release.roster.members), offsets[-1]), _VALUE_TYPE)
-    tasks = map_in_threads(
-        lambda sites: _load_sites(release, read_site, matrix, sites),
-        split_sites(*matrix.shape),
-        thread_count,
-    )
-    signed_items = list(chain.from_iterable(items for items, _ in tasks))
-    batch = SignatureBatch(signed_items, thread_count)
-    tables = [matrix[:, start:end].astype(np.int64, copy=False) for start, end in pairwise(offsets)]
-    _check_magnitudes(release.roster, statistics, tables, max(magnitude for _, magnitude in tasks))
-    signatures = [signature for signature, _, _ in signed_items]
-    yield _render_document(release, signatures, statistics, tables, thread_count)
-    _reject_sites(
-        release.roster,
-        [not is_valid for is_valid in batch.wait_for_results()],
-        "the signature does not match the snapshot, as_of and values",
-    )
+    is_large = offsets[-1] >= _MIN_THREADED_VALUES and thread_count > 1
+    site_thread_count = min(thread_count, _MAX_SITE_THREAD_COUNT) if is_large else 1
+    site_indexes = range(len(roster.members))
+    signatures, rows = zip(*map_in_threads(read_site, site_indexes, site_thread_count), strict=True)
+    is_invalid = [len(row) != offsets[-1] for row in rows]
+    _reject_sites(roster, is_invalid, f"the number of values is not {offsets[-1]}")
+    matrix = np.concatenate(rows, dtype=_VALUE_TYPE).reshape(len(rows), -1)
 
-
-def _load_sites(
-    release: _Release, read_site: _SiteReader, matrix: IntArray, sites: slice
-) -> tuple[list[tuple[bytes, bytes, bytes]], int]:
-    """Fill `matrix[sites]`. Return the items of a `SignatureBatch`, and the largest magnitude."""
-    items = []
-    for index in range(sites.start, sites.stop):
-        member, row = release.roster.members[index], matrix[index]
-        signature, values = read_site(index)
-        if len(values) != len(row):
-            reason = f"the number of values is not {len(row)}"
-            raise InvalidReply(f"{member.name}: {reason}", [member.name])
-        row[:] = values
-        message = get_signed_message(
-            release.release_id,
-            member.name,
+    def get_signed_item(index: int) -> tuple[bytes, bytes, bytes]:
+        member, snapshot, as_of = (
+            roster.members[index],
             release.snapshots[index],
             release.as_of[index],
-            row.data,
         )
-        items.append((signature, message, member.signing_key))
-    return items, max(-int(matrix[sites].min()), int(matrix[sites].max()))
+        values = matrix[index].data
+        message = get_signed_message(release.release_id, member.name, snapshot, as_of, values)
+        return signatures[index], message, member.signing_key
+
+    def start_batch() -> SignatureBatch:
+        items = map_in_threads(get_signed_item, site_indexes, site_thread_count)
+        return SignatureBatch(items, thread_count)
+
+    get_batch = start_task(start_batch, is_background=is_large)
+    tables = [matrix[:, start:end].astype(np.int64, copy=False) for start, end in pairwise(offsets)]
+    if any(row.itemsize == _VALUE_TYPE.itemsize for row in rows):
+        _check_magnitudes(roster, statistics, tables, max(-int(matrix.min()), int(matrix.max())))
+    yield _render_document(release, signatures, statistics, tables, thread_count)
+    is_invalid = [not is_valid for is_valid in get_batch().wait_for_results()]
+    _reject_sites(roster, is_invalid, "the signature does not match the snapshot, as_of and values")
 
 
 def _check_magnitudes(

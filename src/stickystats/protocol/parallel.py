@@ -9,7 +9,7 @@ Result = TypeVar("Result")
 
 MAX_THREAD_COUNT = 8
 # Large enough that a task outlasts a thread's wake-up, and small enough to balance the threads.
-VALUES_PER_TASK = 50_000
+VALUES_PER_TASK = 250_000
 
 _executor = ThreadPoolExecutor(MAX_THREAD_COUNT - 1)  # It starts threads on first use.
 
@@ -18,6 +18,14 @@ def split_sites(site_count: int, value_count: int) -> list[slice]:
     """Return one range of roster indexes per task, given the number of values per site."""
     step = max(VALUES_PER_TASK // value_count, 1)
     return [slice(start, min(start + step, site_count)) for start in range(0, site_count, step)]
+
+
+def start_task(function: Callable[[], Result], *, is_background: bool) -> Callable[[], Result]:
+    """Run `function` on another thread or at once. Return a function that waits for its result."""
+    if is_background:
+        return _executor.submit(function).result
+    result = function()
+    return lambda: result
 
 
 def map_in_threads(
