@@ -126,6 +126,7 @@ def test_calls_and_replies_share_messages_under_load(monkeypatch):
     assert network.counts[messages.Prepare] == network.counts[messages.Committed] == 5 * 3
     assert network.counts[messages.Calls] == network.counts[messages.Replies] == 3 * 3
     assert not network.counts[messages.InProgress]
+    assert 0 < network.coordinator.append_interval_ms < outbox.MAX_BATCH_INTERVAL_MS
 
 
 def test_prompt_vote_replaces_its_receipt():

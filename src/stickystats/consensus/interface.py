@@ -52,6 +52,12 @@ class Group(Protocol):
         can be lost, duplicated or reordered.
         """
 
+    def set_append_interval(self, interval_ms: float) -> None:
+        """Make a leader append proposals at most once per `interval_ms`, unless they are large.
+
+        They then share their messages and syncs. The default is 0.
+        """
+
     def request_read(self, callback: Callable[[], None]) -> None:
         """Call `callback` once every entry committed before this call has been applied here.
 

@@ -35,6 +35,7 @@ from stickystats.consensus.segments import Batch
 from stickystats.consensus.settings import Settings
 
 MAX_UNSYNCED_MESSAGES = 256
+MAX_HELD_BYTES = 256 << 10  # more proposals than this do not wait for the append interval
 
 
 class Raft:
@@ -81,9 +82,15 @@ class Raft:
         self.election = Election(self)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
+        self.append_interval_ms = 0.0
+        self._next_append_ms = now_ms
 
     def get_deadline_ms(self) -> float:
-        return self.leader.get_deadline_ms() if self.leader else self.election.deadline_ms
+        if not self.leader:
+            return self.election.deadline_ms
+        if self._proposals and self.leader.successor is None:
+            return min(self.leader.get_deadline_ms(), self._next_append_ms)
+        return self.leader.get_deadline_ms()
 
     def tick(self, now_ms: float) -> None:
         stall_ms = now_ms - max(self.get_deadline_ms(), self.now_ms)
@@ -195,7 +202,9 @@ class Raft:
     def send_messages(self) -> None:
         if self.leader:
             self.leader.expire_successor()
-            if self._proposals and self.leader.successor is None:
+            is_due = self.now_ms >= self._next_append_ms or self._proposal_bytes > MAX_HELD_BYTES
+            if self._proposals and is_due and self.leader.successor is None:
+                self._next_append_ms = self.now_ms + self.append_interval_ms
                 for command in self._take_proposals():
                     self.log.append(Entry(self.term, command))
             self.leader.send_messages()

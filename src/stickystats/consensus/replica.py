@@ -103,6 +103,9 @@ class Replica(Generic[A]):
     def propose(self, command: bytes) -> None:
         self.raft.propose(command)
 
+    def set_append_interval(self, interval_ms: float) -> None:
+        self.raft.append_interval_ms = interval_ms
+
     def request_read(self, callback: Callable[[], None]) -> None:
         self._reads.add(callback)
 

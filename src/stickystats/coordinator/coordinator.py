@@ -28,6 +28,8 @@ from stickystats.protocol.state_format import encode_state
 SUBMISSION_CHECK_INTERVAL_MS = 25.0
 SUBMISSION_RESEND_TIMEOUT_MS = 1000.0
 SUBMISSION_GAP_LIMIT = 4096
+# Under load, admissions and publications share log syncs, once per this part of a batch interval.
+APPEND_INTERVAL_RATIO = 1 / 3
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 4 * 2**20
 # How far past the clock a site can move the attempt numbers, so that it cannot exhaust them.
@@ -244,7 +246,9 @@ class Coordinator:
         output, self._history_pages = self._history_pages, []
         if self._unacknowledged:
             output += self._flush_acknowledgements(self.driver.get_floors())
-        return output + self.driver.flush()
+        if calls := self.driver.flush():
+            self._group.set_append_interval(self.driver.outbox.interval_ms * APPEND_INTERVAL_RATIO)
+        return output + calls
 
     def _receive_status(
         self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
