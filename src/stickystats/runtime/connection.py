@@ -18,6 +18,7 @@ import msgspec
 
 from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
+from stickystats.runtime.tls import HANDSHAKE_TIMEOUT_S, start_tls_client
 
 WIRE_VERSION = 1
 ADMIN_NAME = "admin"
@@ -29,9 +30,7 @@ MAX_PEER_FRAME_BYTES = 16 * 2**20
 MAX_JOIN_FRAME_BYTES = 16 * 2**10
 MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
-HANDSHAKE_TIMEOUT_S = 15.0
 UNACKNOWLEDGED_TIMEOUT_MS = 5000
-LISTEN_BACKLOG = 4096
 
 _MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
 # Linux 6.15 and later; the `socket` module does not define these.
@@ -196,20 +195,6 @@ def read_certificate(transport: asyncio.BaseTransport) -> tuple[Identity, bytes]
     return identity, tls.getpeercert(binary_form=True)
 
 
-async def create_tls_server(
-    create_protocol: Callable[[], asyncio.Protocol], stream: socket.socket, context: ssl.SSLContext
-) -> asyncio.Server:
-    """Return a server on the bound `stream`. It listens after `start_serving`."""
-    return await asyncio.get_running_loop().create_server(
-        create_protocol,
-        sock=stream,
-        backlog=LISTEN_BACKLOG,
-        ssl=context,
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-        start_serving=False,
-    )
-
-
 def create_tls_context(
     certificate_file: Path, key_file: Path, authority_file: Path | None, *, is_server: bool
 ) -> ssl.SSLContext:
@@ -250,13 +235,7 @@ async def dial_connection(
     host, port = parse_address(address)
     stream = await (_open_tunnel(proxy, host, port) if proxy else _open_socket(host, port))
     try:
-        await asyncio.get_running_loop().create_connection(
-            lambda: connection,
-            sock=stream,
-            ssl=context,
-            server_hostname=host,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-        )
+        await start_tls_client(connection, stream, context, host)
         await connection.wait_established()
     except BaseException as error:
         connection.close("the dial was interrupted")

@@ -24,11 +24,11 @@ from stickystats.runtime.connection import (
     MAX_GROUP_FRAME_BYTES,
     MAX_PEER_FRAME_BYTES,
     create_tls_context,
-    create_tls_server,
     read_certificate,
 )
 from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
 from stickystats.runtime.memory import retain_freed_memory
+from stickystats.runtime.tls import create_tls_server
 
 BATCH_BYTES = 192 * 2**10
 CHANNEL_BUFFER_BYTES = 4 * 2**20

@@ -18,10 +18,10 @@ from stickystats.runtime.connection import (
     Connection,
     Identity,
     create_tls_context,
-    create_tls_server,
 )
 from stickystats.runtime.memory import retain_freed_memory
 from stickystats.runtime.relay import Channel, Kind
+from stickystats.runtime.tls import create_tls_server
 
 SITES_PER_RELAY = 64
 CORES_PER_RELAY = 2

@@ -26,7 +26,6 @@ from stickystats.runtime.connection import (
     Identity,
     create_socket,
     create_tls_context,
-    create_tls_server,
     dial_connection,
 )
 from stickystats.runtime.joining import JoinServer
@@ -37,6 +36,7 @@ from stickystats.runtime.revocations import (
 )
 from stickystats.runtime.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
 from stickystats.runtime.site_port import SitePort
+from stickystats.runtime.tls import create_tls_server
 
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.

@@ -1,0 +1,166 @@
+"""TLS over a TCP transport, for connections that are aborted and never shut down.
+
+OpenSSL does the handshake, the certificate checks and the encryption. This module replaces only the
+event loop's `SSLProtocol`, which reads until an exception and adds more than twice as much CPU time
+to a small message. See journal/transport.md.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+from typing import cast
+
+HANDSHAKE_TIMEOUT_S = 15.0
+LISTEN_BACKLOG = 4096
+MAX_RECORD_BYTES = 16 * 2**10  # Of plaintext, so one read always consumes a whole record.
+# A memory BIO never shrinks, so a large write passes through it in parts.
+MAX_WRITE_BYTES = 64 * 2**10
+
+
+class TlsTransport(asyncio.Protocol, asyncio.Transport):
+    """The protocol of a TCP transport, and the transport of `protocol` after the handshake.
+
+    With `handshake`, this end is the client, and that future gets the outcome of the handshake.
+    """
+
+    def __init__(
+        self,
+        protocol: asyncio.Protocol,
+        context: ssl.SSLContext,
+        server_hostname: str | None = None,
+        handshake: asyncio.Future[None] | None = None,
+    ) -> None:
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, handshake is None, server_hostname
+        )
+        super().__init__({"ssl_object": self._tls})
+        self._protocol = protocol
+        self._handshake = handshake
+        self._is_established = False
+        self._error: Exception | None = None
+        self._tcp: asyncio.Transport
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._tcp = cast(asyncio.Transport, transport)
+        error = ConnectionAbortedError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S} s")
+        self._handshake_timer = asyncio.get_running_loop().call_later(
+            HANDSHAKE_TIMEOUT_S, self._abort_with_error, error
+        )
+        self._continue_handshake()
+
+    def data_received(self, data: bytes) -> None:
+        incoming = self._incoming
+        incoming.write(data)
+        if not (self._is_established or self._continue_handshake()):
+            return
+        records, error = [], None
+        try:
+            while incoming.pending:
+                if not (record := self._tls.read(MAX_RECORD_BYTES)):
+                    raise ConnectionResetError("the remote end closed the TLS session")
+                records.append(record)
+        except ssl.SSLWantReadError:
+            pass  # OpenSSL keeps the incomplete record.
+        except OSError as read_error:
+            error = read_error
+        if records:
+            self._protocol.data_received(b"".join(records))
+        if error is not None:
+            self._abort_with_error(error)
+
+    def eof_received(self) -> None:
+        self._tcp.abort()  # The default would first wait for the write buffer to drain.
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._handshake_timer.cancel()
+        error = self._error or exc
+        if self._is_established:
+            self._protocol.connection_lost(error)
+        elif self._handshake is not None and not self._handshake.done():
+            self._handshake.set_exception(error or ConnectionResetError())
+        del self._protocol  # It refers back to this object.
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        """Encrypt and send `data`, or drop it if the connection is closing."""
+        remaining = memoryview(data)
+        try:
+            while remaining and not self._tcp.is_closing():
+                remaining = remaining[self._tls.write(remaining[:MAX_WRITE_BYTES]) :]
+                self._tcp.write(self._outgoing.read())
+        except ssl.SSLError as error:
+            self._abort_with_error(error)
+
+    def get_write_buffer_size(self) -> int:
+        return self._tcp.get_write_buffer_size()
+
+    def pause_reading(self) -> None:
+        self._tcp.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._tcp.resume_reading()
+
+    def is_closing(self) -> bool:
+        return self._tcp.is_closing()
+
+    def abort(self) -> None:
+        self._tcp.abort()
+
+    def _continue_handshake(self) -> bool:
+        """Return whether the handshake is complete, so that the remote certificate is verified."""
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            self._send_pending_records()
+            return False
+        except ssl.SSLError as error:
+            self._abort_with_error(error)
+            return False
+        self._send_pending_records()
+        self._handshake_timer.cancel()
+        self._is_established = True
+        self._protocol.connection_made(self)
+        if self._handshake is not None and not self._handshake.done():
+            self._handshake.set_result(None)
+        return True
+
+    def _send_pending_records(self) -> None:
+        if self._outgoing.pending and not self._tcp.is_closing():
+            self._tcp.write(self._outgoing.read())
+
+    def _abort_with_error(self, error: Exception) -> None:
+        self._error = self._error or error
+        self._send_pending_records()  # The alert tells the remote end the cause.
+        self._tcp.abort()
+
+
+async def create_tls_server(
+    create_protocol: Callable[[], asyncio.Protocol], stream: socket.socket, context: ssl.SSLContext
+) -> asyncio.Server:
+    """Return a server on the bound `stream`. It listens after `start_serving`."""
+    return await asyncio.get_running_loop().create_server(
+        lambda: TlsTransport(create_protocol(), context),
+        sock=stream,
+        backlog=LISTEN_BACKLOG,
+        start_serving=False,
+    )
+
+
+async def start_tls_client(
+    protocol: asyncio.Protocol, stream: socket.socket, context: ssl.SSLContext, hostname: str
+) -> None:
+    """Run the handshake on the connected `stream`, or close it and raise `OSError`."""
+    loop = asyncio.get_running_loop()
+    handshake = loop.create_future()
+    try:
+        transport, _ = await loop.create_connection(
+            lambda: TlsTransport(protocol, context, hostname, handshake), sock=stream
+        )
+        try:
+            await handshake
+        except BaseException:
+            transport.abort()
+            raise
+    finally:
+        handshake.cancel()  # After a cancellation, nobody would retrieve its exception.
