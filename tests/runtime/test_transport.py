@@ -141,6 +141,10 @@ async def dial(address, context, channel):
     return connection
 
 
+def send_to_replica(transport, name, *payloads):
+    transport.send_messages([(name, payload) for payload in payloads], [])
+
+
 async def echo_payload(payload):
     return payload
 
@@ -152,9 +156,8 @@ async def test_replicas_exchange_ordered_frames_of_any_size(deployment):
     await first_listener.expect_events(("site-01-r2", True))
     await second_listener.expect_events(("site-01-r1", True))
     payloads = [bytes([size % 251]) * size for size in (0, 1, 16_381, 3, 5_000_000, *range(2000))]
-    for payload in payloads:
-        first.send_to_replica("site-01-r2", payload)
-    second.send_to_replica("site-01-r1", b"reply")
+    send_to_replica(first, "site-01-r2", *payloads)
+    send_to_replica(second, "site-01-r1", b"reply")
     await second_listener.expect_events(*(("site-01-r1", payload) for payload in payloads))
     await first_listener.expect_events(("site-01-r2", b"reply"))
 
@@ -178,11 +181,11 @@ async def test_closed_connection_is_reported_and_reestablished(deployment, names
     for _ in range(2):
         restarted, restarted_listener = await deployment.start_node(names[1])
         await listener.expect_events((names[1], True))
-        survivor.send_to_replica(names[1], b"after")
+        send_to_replica(survivor, names[1], b"after")
         await restarted_listener.expect_events((names[0], True), (names[0], b"after"))
         restarted.close()
         await listener.expect_events((names[1], False))
-        survivor.send_to_replica(names[1], b"dropped")
+        send_to_replica(survivor, names[1], b"dropped")
 
 
 @run_in_loop
@@ -191,10 +194,8 @@ async def test_send_buffer_and_frame_size_are_bounded(deployment, monkeypatch):
     first, first_listener = await deployment.start_node("site-01-r1")
     _, second_listener = await deployment.start_node("site-01-r2")
     await first_listener.expect_events(("site-01-r2", True))
-    for payload in (bytes(1001), bytes(1000), b"over the buffer bound"):
-        first.send_to_replica("site-01-r2", payload)
-    first.flush()
-    first.send_to_replica("site-01-r2", b"last")
+    send_to_replica(first, "site-01-r2", bytes(1001), bytes(1000), b"over the buffer bound")
+    send_to_replica(first, "site-01-r2", b"last")
     await second_listener.expect_events(
         *(("site-01-r1", value) for value in (True, bytes(1000), b"last"))
     )
@@ -206,7 +207,7 @@ async def test_frame_larger_than_the_send_buffer_is_delivered(deployment):
     _, second_listener = await deployment.start_node("site-01-r2")
     await first_listener.expect_events(("site-01-r2", True))
     payload = bytes(connection_module.MAX_SEND_BUFFER_BYTES + 1)
-    first.send_to_replica("site-01-r2", payload)
+    send_to_replica(first, "site-01-r2", payload)
     await second_listener.expect_events(("site-01-r1", True), ("site-01-r1", payload))
 
 

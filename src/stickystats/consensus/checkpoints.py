@@ -39,6 +39,7 @@ class Checkpoints:
         self._overlay = overlay
         self._database = database
         self.index = machine.applied_index
+        self._measured_index = 0  # the applied index at the last check of the size bound
         self._is_installing = False
         self.install_count = 0
         self._is_job_running = False
@@ -104,6 +105,9 @@ class Checkpoints:
         raft, applied_index = self._raft, self._machine.applied_index
         if applied_index == self.index:
             return False
+        if applied_index == self._measured_index:
+            return raft.now_ms >= self._checkpoint_deadline_ms
+        self._measured_index = applied_index
         if self._checkpoint_deadline_ms == inf:
             # Randomized, since one release reaches every replica of every site at once.
             delay_ms = raft.settings.checkpoint_interval_ms * raft.random.uniform(0.5, 1.5)

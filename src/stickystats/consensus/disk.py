@@ -6,7 +6,9 @@ writes of the witness are fast, and happen on the host's thread.
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, NamedTuple, Protocol
+from typing import Any, Literal, Protocol
+
+import msgspec
 
 from stickystats.consensus.messages import Checkpoint, Row
 
@@ -19,7 +21,7 @@ def get_first_revision(index: int) -> int:
     return index << ORDINAL_BITS
 
 
-class DiskJob(NamedTuple):
+class DiskJob(msgspec.Struct):
     """The host calls `run` on any thread, then `complete(result)` on its own thread.
 
     A replica has at most one job in flight per queue. An exception from `run` is fatal.

@@ -21,7 +21,8 @@ class Follower:
 
     def receive_append(self, message: Append) -> None:
         raft, log = self._raft, self._raft.log
-        self._round_number = max(self._round_number, message.round_number)
+        if message.round_number > self._round_number:
+            self._round_number = message.round_number
         index = message.previous_index
         if not self._has_entry(index, message.previous_term):
             self._reject(message)
@@ -33,9 +34,10 @@ class Follower:
                     continue
                 raft.truncate_log(index - 1)
             log.append(entry)
-        if message.is_log_start or index > self.received_index:
+        if index > self.received_index:
+            self.received_index, self.needs_state_transfer = index, False
+        elif message.is_log_start:
             self.needs_state_transfer = False
-        self.received_index = max(self.received_index, index)
         self.learn_commit(message.commit_index)
 
     def learn_commit(self, leader_commit_index: int) -> None:

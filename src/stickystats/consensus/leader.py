@@ -51,16 +51,13 @@ class Leader:
         self.first_index = raft.log.last_index
         self._round_number = 0
         self._is_round_due = True
-        self._heartbeat_deadline_ms = raft.now_ms
+        self.deadline_ms = self._heartbeat_deadline_ms = raft.now_ms
         self._checked_round_number = 1
         self._quorum_deadline_ms = raft.now_ms + 2 * raft.settings.election_timeout_ms
-        self._reads: dict[str, PendingRead] = {}
+        self.reads: dict[str, PendingRead] = {}
         self.successor: str | None = None
         self._successor_deadline_ms = 0.0
         self._is_successor_notified = False
-
-    def get_deadline_ms(self) -> float:
-        return min(self._heartbeat_deadline_ms, self._fanout.deadline_ms)
 
     def request_round(self) -> None:
         self._is_round_due = True
@@ -68,9 +65,10 @@ class Leader:
     def receive_reply(self, sender: str, reply: Acknowledgement | Rejection) -> None:
         progress = self.get_progress(sender, reply.nonce)
         progress.is_trusted |= reply.is_trusted
-        progress.round_number = max(progress.round_number, reply.round_number)
-        if reply.is_trusted:
-            progress.trusted_round_number = max(progress.trusted_round_number, reply.round_number)
+        if reply.round_number > progress.round_number:
+            progress.round_number = reply.round_number
+        if reply.is_trusted and reply.round_number > progress.trusted_round_number:
+            progress.trusted_round_number = reply.round_number
         if not progress.is_trusted and not progress.is_nonce_proposed:
             progress.is_nonce_proposed = True
             self._raft.log.append(Entry(self._raft.term, Boot(sender, reply.nonce)))
@@ -118,9 +116,17 @@ class Leader:
         """
         return self._raft.durable_index
 
+    def is_waiting_for_followers(self) -> bool:
+        """Return whether the commit index can advance only after an acknowledgement."""
+        commit_index = self._raft.commit_index
+        for progress in self.progress.values():
+            if progress.match_index > commit_index:
+                return False
+        return bool(self.progress)
+
     def advance_commit(self) -> None:
         raft = self._raft
-        if raft.commit_index == raft.log.last_index:
+        if self.is_waiting_for_followers():
             return
         own_index = self.get_own_match_index()
         indexes = [own_index]
@@ -133,18 +139,18 @@ class Leader:
             raft.commit_index = index
 
     def add_read(self, requester: str, request_id: bytes) -> None:
-        read = self._reads.get(requester)
+        read = self.reads.get(requester)
         if read is None or read.request_id != request_id:
-            read = self._reads[requester] = PendingRead(request_id, self._round_number + 1)
+            read = self.reads[requester] = PendingRead(request_id, self._round_number + 1)
             self._is_round_due |= not self._is_round_confirmed(read.round_number, requester)
 
     def take_confirmed_reads(self) -> list[tuple[str, ReadReply]]:
         raft = self._raft
-        if not self._reads or raft.commit_index < self.first_index:
+        if not self.reads or raft.commit_index < self.first_index:
             return []
         replies = [
-            (requester, ReadReply(raft.term, self._reads.pop(requester)[0], raft.commit_index))
-            for requester, read in list(self._reads.items())
+            (requester, ReadReply(raft.term, self.reads.pop(requester)[0], raft.commit_index))
+            for requester, read in list(self.reads.items())
             if self._is_round_confirmed(read.round_number, requester)
         ]
         for requester, _ in replies:
@@ -197,17 +203,25 @@ class Leader:
 
     def send_messages(self) -> None:
         """Entries leave before the leader's own sync, which therefore overlaps the followers'."""
-        raft = self._raft
+        raft, settings = self._raft, self._raft.settings
         if self._is_round_due or raft.now_ms >= self._heartbeat_deadline_ms:
             self._is_round_due = False
             self._round_number += 1
-            self._heartbeat_deadline_ms = raft.now_ms + raft.settings.heartbeat_interval_ms
-        deferred_names = (
-            () if raft.settings.broadcasts_commit else self._fanout.select_deferred_names()
-        )
+            self._heartbeat_deadline_ms = raft.now_ms + settings.heartbeat_interval_ms
+        deferred_names = () if settings.broadcasts_commit else self._fanout.select_deferred_names()
+        self.deadline_ms = min(self._heartbeat_deadline_ms, self._fanout.deadline_ms)
         for name, progress in self.progress.items():
-            if name not in deferred_names or self._is_update_due(progress):
-                self._replicate(name, progress)
+            is_commit_due = (
+                # A follower that serves no client applies entries in batches, off the commit path.
+                progress.sent_round_number < self._round_number
+                or progress.sent_commit_index < progress.awaited_index
+                or (settings.broadcasts_commit and progress.sent_commit_index < raft.commit_index)
+            )
+            if is_commit_due or (
+                progress.sent_index < raft.log.last_index
+                and (name not in deferred_names or self._is_update_due(progress))
+            ):
+                self._replicate(name, progress, is_commit_due)
         if (
             self.successor is not None
             and not self._is_successor_notified
@@ -220,21 +234,12 @@ class Leader:
         """Return whether a follower that a commit does not need gets its entries anyway."""
         log, settings = self._raft.log, self._raft.settings
         return (
-            self._is_commit_due(progress)
-            or self.successor is not None
+            self.successor is not None
             or progress.sent_index < log.base_index
             or log.get_size_bytes(progress.sent_index, log.last_index) >= settings.max_append_bytes
         )
 
-    def _is_commit_due(self, progress: Progress) -> bool:
-        """A follower that serves no client applies entries in batches, off the commit path."""
-        return (
-            progress.sent_round_number < self._round_number
-            or progress.sent_commit_index < progress.awaited_index
-            or self._raft.settings.broadcasts_commit
-        )
-
-    def _replicate(self, name: str, progress: Progress) -> None:
+    def _replicate(self, name: str, progress: Progress, is_commit_due: bool) -> None:
         raft = self._raft
         log, settings = raft.log, raft.settings
         if progress.sent_index < log.base_index:
@@ -246,23 +251,25 @@ class Leader:
             and self._get_in_flight_bytes(progress) < settings.max_in_flight_bytes
         ):
             entries = log.get_entries(progress.sent_index, settings.max_append_bytes)
-            self._send_append(name, progress, entries)
+            self._send_append(name, progress, entries, is_commit_due)
         if progress.sent_round_number < self._round_number or (
-            progress.sent_commit_index < raft.commit_index
+            is_commit_due
+            and progress.sent_commit_index < raft.commit_index
             and not progress.is_probing
-            and self._is_commit_due(progress)
         ):
-            self._send_append(name, progress, [])
+            self._send_append(name, progress, [], is_commit_due)
 
     def _get_in_flight_bytes(self, progress: Progress) -> int:
         # Until the first acknowledgement, the entries of earlier terms are assumed to be there.
         after_index = progress.match_index if progress.nonce else self.first_index - 1
         return self._raft.log.get_size_bytes(after_index, progress.sent_index)
 
-    def _send_append(self, name: str, progress: Progress, entries: list[Entry]) -> None:
+    def _send_append(
+        self, name: str, progress: Progress, entries: list[Entry], is_commit_due: bool
+    ) -> None:
         raft = self._raft
         index = progress.sent_index
-        if self._is_commit_due(progress):
+        if is_commit_due:
             progress.sent_commit_index = raft.commit_index
         message = Append(
             raft.term,

@@ -29,7 +29,9 @@ class Log:
         return self._entries[index - self.base_index - 1]
 
     def get_term(self, index: int) -> int:
-        return self.base_term if index == self.base_index else self.get_entry(index).term
+        offset = index - self.base_index
+        assert offset >= 0
+        return self._entries[offset - 1].term if offset else self.base_term
 
     def contains(self, index: int, term: int) -> bool:
         return self.base_index <= index <= self.last_index and self.get_term(index) == term

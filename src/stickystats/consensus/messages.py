@@ -150,6 +150,6 @@ def encode_message(message: Message) -> bytes:
 
 def decode_message(payload: bytes) -> Message:
     """Raise `UnsupportedFormat` for another version, `msgspec.DecodeError` for malformed bytes."""
-    if payload:
+    if payload and payload[0] != WIRE_VERSION:
         check_format_version("consensus message", payload[0], WIRE_VERSION)
     return _decoder.decode(memoryview(payload)[1:])

@@ -86,15 +86,14 @@ class Raft:
         self._next_append_ms = now_ms
 
     def get_deadline_ms(self) -> float:
-        if not self.leader:
-            return self.election.deadline_ms
-        if self._proposals and self.leader.successor is None:
-            return min(self.leader.get_deadline_ms(), self._next_append_ms)
-        return self.leader.get_deadline_ms()
+        if self._proposals and self.leader and self.leader.successor is None:
+            return min(self.leader.deadline_ms, self._next_append_ms)
+        return (self.leader or self.election).deadline_ms
 
     def tick(self, now_ms: float) -> None:
-        stall_ms = now_ms - max(self.get_deadline_ms(), self.now_ms)
-        self.now_ms = now_ms
+        elapsed_ms, self.now_ms = now_ms - self.now_ms, now_ms
+        overdue_ms = now_ms - (self.leader or self.election).deadline_ms
+        stall_ms = overdue_ms if overdue_ms < elapsed_ms else elapsed_ms
         if stall_ms > self.settings.stall_threshold_ms:
             if self.leader:
                 self.leader.excuse_stall(stall_ms)
@@ -114,37 +113,40 @@ class Raft:
                 self.election.record_leader_loss()
 
     def receive(self, sender: str, message: Message) -> None:
-        if isinstance(message, PreVoteRequest):
-            self.election.receive_pre_vote_request(sender, message)
-            return
-        if message.term > self.term:
+        if message.term > self.term and not isinstance(message, PreVoteRequest):
             self.enter_term(message.term)
-        if isinstance(message, PreVoteReply):
-            self.election.receive_pre_vote_reply(sender, message)
-        elif isinstance(message, Proposal):
-            self._receive_proposal(sender, message)
-        elif message.term == self.term:
-            self._receive_in_term(sender, message)
-        elif isinstance(message, Append):
-            # The term deposes the stale leader; the other fields claim nothing.
-            self.outbox.append((sender, PreVoteReply(self.term, message.term, False, False)))
-
-    def _receive_in_term(self, sender: str, message: Message) -> None:
-        match message:
-            case Append() if not self.leader:
+        is_current = message.term == self.term
+        # In order of frequency.
+        if isinstance(message, Append):
+            if not is_current:
+                # The term deposes the stale leader; the other fields claim nothing.
+                self.outbox.append((sender, PreVoteReply(self.term, message.term, False, False)))
+            elif not self.leader:
                 self.follower = self.follower or Follower(self, sender)
                 self.leader_name = sender
                 self.election.record_leader_contact()
                 self.follower.receive_append(message)
-            case Acknowledgement() | Rejection() if self.leader:
+        elif isinstance(message, (Acknowledgement, Rejection)):
+            if is_current and self.leader:
                 self.leader.receive_reply(sender, message)
-            case ReadRequest() if self.leader:
+        else:
+            self._receive_other_message(sender, message, is_current)
+
+    def _receive_other_message(self, sender: str, message: Message, is_current: bool) -> None:
+        match message:
+            case Proposal():
+                self._receive_proposal(sender, message)
+            case ReadRequest() if is_current and self.leader:
                 self.leader.add_read(sender, message.request_id)
-            case VoteRequest():
+            case PreVoteRequest():
+                self.election.receive_pre_vote_request(sender, message)
+            case PreVoteReply():
+                self.election.receive_pre_vote_reply(sender, message)
+            case VoteRequest() if is_current:
                 self.election.receive_vote_request(sender, message)
-            case VoteGrant():
+            case VoteGrant() if is_current:
                 self.election.receive_vote_grant(sender, message)
-            case TimeoutNow() if self.follower:
+            case TimeoutNow() if is_current and self.follower:
                 self.election.start_campaign()
 
     def enter_term(self, term: int) -> None:
@@ -201,7 +203,8 @@ class Raft:
 
     def send_messages(self) -> None:
         if self.leader:
-            self.leader.expire_successor()
+            if self.leader.successor is not None:
+                self.leader.expire_successor()
             is_due = self.now_ms >= self._next_append_ms or self._proposal_bytes > MAX_HELD_BYTES
             if self._proposals and is_due and self.leader.successor is None:
                 self._next_append_ms = self.now_ms + self.append_interval_ms
@@ -248,10 +251,11 @@ class Raft:
     def take_batch(self) -> Batch | None:
         """Return what must be synced next, unless a batch is in flight."""
         log, durable_batch = self.log, self.durable_batch
-        is_clean = self._written_index == log.last_index and (
-            (durable_batch.term, durable_batch.vote) == (self.term, self.vote)
-        )
-        if self._is_writing or is_clean:
+        if self._is_writing or (
+            self._written_index == log.last_index
+            and durable_batch.term == self.term
+            and durable_batch.vote == self.vote
+        ):
             return None
         after_index = max(self._written_index, log.base_index)
         self._written_index = log.last_index

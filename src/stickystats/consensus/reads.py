@@ -21,10 +21,12 @@ class Reads:
         self._request_count = 0
         self._request_term = 0
         self.deadline_ms = inf
+        self.is_idle = True  # no read of this replica is waiting, requested or confirmed
 
     def add(self, callback: Callback) -> None:
         """Past `max_pending_reads`, the oldest unsent read is dropped and never called back."""
         self._waiting.append(callback)
+        self.is_idle = False
 
     def _get_request_id(self) -> bytes:
         # With the nonce, a delayed reply to an earlier boot cannot confirm a read of this one.
@@ -79,3 +81,5 @@ class Reads:
         while self.is_callback_due(applied_index, applied_term):
             for callback in self._confirmed.popleft()[1]:
                 callback()
+        if not (self._waiting or self._requested or self._confirmed):
+            self.is_idle, self.deadline_ms = True, inf

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
-from typing import Generic, Literal, NamedTuple, TypeVar
+from typing import Generic, Literal, TypeVar
 
 import msgspec
 
@@ -42,7 +42,7 @@ A = TypeVar("A", bound=Application)
 State = Literal["leader", "follower", "recovering"]
 
 
-class Output(NamedTuple):
+class Output(msgspec.Struct):
     replica_messages: list[tuple[str, bytes]]
     peer_messages: list[tuple[Peer, bytes]]
     jobs: list[DiskJob]
@@ -119,15 +119,14 @@ class Replica(Generic[A]):
         return "follower" if self._leadership_term is None else "leader"
 
     def get_deadline_ms(self) -> float:
-        applied_index = self.machine.applied_index
-        can_apply = (
-            applied_index < self.raft.commit_index and not self.checkpoints.is_apply_paused()
-        )
-        if can_apply or self._reads.is_callback_due(applied_index, self.machine.applied_term):
-            return self.raft.now_ms
+        raft, machine, reads = self.raft, self.machine, self._reads
+        if (machine.applied_index < raft.commit_index and self._get_apply_count()) or (
+            not reads.is_idle and reads.is_callback_due(machine.applied_index, machine.applied_term)
+        ):
+            return raft.now_ms
         return min(
-            self.raft.get_deadline_ms(),
-            self._reads.deadline_ms,
+            raft.get_deadline_ms(),
+            reads.deadline_ms,
             self.checkpoints.get_deadline_ms(),
             self.application.get_deadline_ms(),
         )
@@ -155,34 +154,49 @@ class Replica(Generic[A]):
             self.checkpoints.receive(sender, message)
         else:
             self.raft.receive(sender, message)
-            self._report_leadership_loss()
+            if not self.raft.leader and self._leadership_term is not None:
+                self._report_leadership_loss()
 
     def flush(self) -> Output:
-        """Apply what is committed, flush the application, and return the work for the host."""
-        raft = self.raft
+        """Apply what is committed, flush the application, and return the work for the host.
+
+        A replica that has just woken up has cold caches, so each step is skipped unless it is due.
+        """
+        raft, machine, reads = self.raft, self.machine, self._reads
         raft.process_inputs()
-        self._report_leadership_loss()
-        self._apply_entries()
+        if not raft.leader and self._leadership_term is not None:
+            self._report_leadership_loss()
+        if machine.applied_index < raft.commit_index:
+            for _ in range(self._get_apply_count()):
+                machine.apply_entry(raft.log.get_entry(machine.applied_index + 1))
         if not raft.is_trusted:
             self._update_trust()
-        self._report_leadership_gain()
-        self._reads.exchange_messages()
-        self._reads.run_callbacks(self.machine.applied_index, self.machine.applied_term)
+        if raft.leader and self._leadership_term is None:
+            self._report_leadership_gain(raft.leader.first_index)
+        if not reads.is_idle:
+            reads.exchange_messages()
+            reads.run_callbacks(machine.applied_index, machine.applied_term)
         peer_messages = self.application.flush()
-        self._reads.exchange_messages()
+        if not reads.is_idle or (raft.leader and raft.leader.reads):
+            reads.exchange_messages()
         raft.send_messages()
-        jobs = [job for job in (self._take_log_job(), self.checkpoints.take_job()) if job]
-        messages = [(name, encode_message(message)) for name, message in raft.outbox]
+        output = Output([], peer_messages, [])
+        if batch := raft.take_batch():
+            output.jobs.append(self._create_log_job(batch))
+        if job := self.checkpoints.take_job():
+            output.jobs.append(job)
+        for name, message in raft.outbox:
+            output.replica_messages.append((name, encode_message(message)))
         raft.outbox.clear()
-        return Output(messages, peer_messages, jobs)
+        return output
 
-    def _apply_entries(self) -> None:
-        raft, machine = self.raft, self.machine
+    def _get_apply_count(self) -> int:
+        """Return how many committed entries the next flush applies."""
+        raft = self.raft
         if self.checkpoints.is_apply_paused():
-            return
-        limit = min(raft.commit_index, machine.applied_index + raft.settings.max_entries_per_flush)
-        while machine.applied_index < limit:
-            machine.apply_entry(raft.log.get_entry(machine.applied_index + 1))
+            return 0
+        backlog_count = raft.commit_index - self.machine.applied_index
+        return min(backlog_count, raft.settings.max_entries_per_flush)
 
     def has_caught_up(self) -> bool:
         """Return whether the disk holds the log through a committed entry with this boot's nonce.
@@ -204,27 +218,18 @@ class Replica(Generic[A]):
             logger.info("trusted at index %d in term %d", raft.durable_index, raft.term)
 
     def _report_leadership_loss(self) -> None:
-        if self._leadership_term is not None and not self.raft.leader:
-            logger.info("no longer the leader of term %d", self._leadership_term)
-            self._leadership_term = None
-            self.application.set_leadership(False)
+        logger.info("no longer the leader of term %d", self._leadership_term)
+        self._leadership_term = None
+        self.application.set_leadership(False)
 
-    def _report_leadership_gain(self) -> None:
+    def _report_leadership_gain(self, first_index: int) -> None:
         raft = self.raft
-        if (
-            self._leadership_term is None
-            and raft.leader
-            and raft.is_trusted
-            and self.machine.applied_index >= raft.leader.first_index
-        ):
+        if raft.is_trusted and self.machine.applied_index >= first_index:
             logger.info("leader of term %d", raft.term)
             self._leadership_term = raft.term
             self.application.set_leadership(True)
 
-    def _take_log_job(self) -> DiskJob | None:
-        batch = self.raft.take_batch()
-        if batch is None:
-            return None
+    def _create_log_job(self, batch: Batch) -> DiskJob:
         obsolete_numbers = []
         if self._compacted_index < self.checkpoints.index:
             self._compacted_index = self.checkpoints.index
@@ -232,7 +237,7 @@ class Replica(Generic[A]):
         return DiskJob(
             "log",
             partial(self._write_batch, batch, obsolete_numbers),
-            lambda _: self._complete_batch(batch),
+            partial(self._complete_batch, batch),
         )
 
     def _write_batch(self, batch: Batch, obsolete_numbers: list[int]) -> None:
@@ -240,7 +245,7 @@ class Replica(Generic[A]):
         for number in obsolete_numbers:
             self._disk.segments.delete(number)
 
-    def _complete_batch(self, batch: Batch) -> None:
+    def _complete_batch(self, batch: Batch, _: object) -> None:
         self.write_witness(batch, self.raft.is_trusted)
         self.raft.complete_batch(batch)
 

@@ -108,23 +108,25 @@ class Connection(FrameReceiver):
         self.close(self.close_reason)
 
     def send(self, payload: bytes) -> bool:
-        """Queue one frame; return False if it is too large or the send buffer is over its bound.
-
-        Frames queued in one event loop iteration are written together.
-        """
-        if self.is_closed or self._transport is None or len(payload) > self._max_frame_bytes:
-            return False
-        buffered_bytes = self._output_bytes + self._transport.get_write_buffer_size()
-        if buffered_bytes > min(MAX_SEND_BUFFER_BYTES, self._max_frame_bytes):
-            return False
+        """Like `queue_frame`, and frames queued in one loop iteration are written together."""
         if not self._output_chunks:
             self._loop.call_soon(self.flush)
-        self._output_chunks += (FRAME_LENGTH.pack(len(payload)), payload)
-        self._output_bytes += FRAME_LENGTH.size + len(payload)
+        return self.queue_frame(payload)
+
+    def queue_frame(self, payload: bytes) -> bool:
+        """Return False if the frame is too large or the send buffer is over its bound."""
+        size_bytes = len(payload)
+        if self.is_closed or self._transport is None or size_bytes > self._max_frame_bytes:
+            return False
+        buffered_bytes = self._output_bytes + self._transport.get_write_buffer_size()
+        if buffered_bytes > MAX_SEND_BUFFER_BYTES or buffered_bytes > self._max_frame_bytes:
+            return False
+        self._output_chunks += (FRAME_LENGTH.pack(size_bytes), payload)
+        self._output_bytes += FRAME_LENGTH.size + size_bytes
         return True
 
     def flush(self) -> None:
-        if self._output_chunks and self._transport and not self._transport.is_closing():
+        if self._output_chunks and self._transport and not self.is_closed:
             self._transport.write(b"".join(self._output_chunks))
         self._output_chunks.clear()
         self._output_bytes = 0

@@ -1,6 +1,7 @@
 """Runs a `Replica` on the event loop, with a real clock, disk and transport."""
 
 import asyncio
+import contextvars
 import logging
 import os
 import time
@@ -61,6 +62,7 @@ class Host(Generic[A]):
         """
         self._transport = transport
         self._loop = asyncio.get_running_loop()
+        self._context = contextvars.copy_context()  # Otherwise each callback copies one.
         self._resources = ExitStack()
         self._error: Exception | None = None
         self._has_failed = asyncio.Event()
@@ -158,8 +160,8 @@ class Host(Generic[A]):
         self._has_unflushed_input = True
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            self._loop.call_soon(self._call_replica, self._flush)
-            self._call_replica(self._replica.tick, get_monotonic_ms())
+            self._loop.call_soon(self._call_replica, self._flush, context=self._context)
+            self._call_replica(self._replica.tick, time.monotonic() * 1000)
 
     def on_replica_message(self, name: str, payload: bytes) -> None:
         self.deliver_input(self._replica.receive, name, payload)
@@ -201,36 +203,51 @@ class Host(Generic[A]):
         self._loop.call_soon_threadsafe(self.deliver_input, job.complete, result)
 
     def _flush(self) -> None:
+        replica, raft = self._replica, self._replica.raft
+        log_job = self._perform_output()
+        if log_job is not None and not self._is_stopped:
+            end_ms = self._time_sync(log_job)
+            log_job.complete(None)
+            if raft.follower:
+                # The leader is waiting for the acknowledgement, so it leaves before the next poll.
+                replica.tick(end_ms)
+                if log_job := self._perform_output():
+                    self._submit_log_job(log_job)
+            elif not (raft.leader and raft.is_trusted and raft.leader.is_waiting_for_followers()):
+                self._has_unflushed_input = True
+        self._is_flush_scheduled = False
+        self._set_timer(replica.get_deadline_ms())
+
+    def _perform_output(self) -> DiskJob | None:
+        """Flush the replica, and return its log job if that is to run on the loop."""
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.
         self._has_unflushed_input = False
         output = self._replica.flush()
-        self._is_flush_scheduled = False
+        inline_job = None
         for job in output.jobs:
             if job.queue == "database":
                 self._threads[job.queue].submit_job(job)
             elif self._replica.raft.now_ms < self._inline_sync_start_ms:
-                self._threads[job.queue].submit_job(job._replace(run=partial(self._time_sync, job)))
+                self._submit_log_job(job)
             else:
-                # In the next iteration, because uvloop writes to sockets at the end of this one.
-                self._loop.call_soon(self._call_replica, self._sync_inline, job)
-        for name, payload in output.replica_messages:
-            self._transport.send_to_replica(name, payload)
-        for peer, payload in output.peer_messages:
-            self._transport.send_to_peer(peer, payload)
-        self._transport.flush()
-        self._set_timer(self._replica.get_deadline_ms())
+                inline_job = job
+        if output.replica_messages or output.peer_messages:
+            self._transport.send_messages(output.replica_messages, output.peer_messages)
+        return inline_job
 
-    def _time_sync(self, job: DiskJob) -> None:
+    def _submit_log_job(self, job: DiskJob) -> None:
+        run = partial(self._time_sync, job)
+        self._threads[job.queue].submit_job(DiskJob(job.queue, run, job.complete))
+
+    def _time_sync(self, job: DiskJob) -> float:
+        """Run `job`, and return the time at which it ended."""
         start_ms = get_monotonic_ms()
         job.run()
         end_ms = get_monotonic_ms()
         if end_ms - start_ms > MAX_INLINE_SYNC_MS:
             start_ms = end_ms + THREADED_SYNC_DURATION_MS
             self._inline_sync_start_ms = max(self._inline_sync_start_ms, start_ms)
-
-    def _sync_inline(self, job: DiskJob) -> None:
-        self._time_sync(job)
-        self.deliver_input(job.complete, None)
+        return end_ms
 
     def _set_timer(self, deadline_ms: float) -> None:
         """Move an early timer only if it is about to fire: a wake-up costs more than a move."""
@@ -245,7 +262,7 @@ class Host(Generic[A]):
                 self._timer.cancel()
             self._timer_deadline_ms = deadline_ms
             delay_s = (delay_ms + TIMER_RESOLUTION_MS) / 1000
-            self._timer = self._loop.call_later(delay_s, self._fire_timer)
+            self._timer = self._loop.call_later(delay_s, self._fire_timer, context=self._context)
 
     def _fire_timer(self) -> None:
         self._timer = None

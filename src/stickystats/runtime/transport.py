@@ -65,7 +65,6 @@ class Transport:
         self._links: dict[Peer, Connection] = {}
         self._replica_peers = {name: Peer(config.group, name) for name in config.peers}
         self._rpc_connections: set[Connection] = set()
-        self._unflushed: set[Connection] = set()
         self._congested: set[Peer] = set()
         self._group_server: asyncio.Server | None = None
         self._tasks: list[asyncio.Task[None]] = []
@@ -134,25 +133,38 @@ class Transport:
         if self._site_port:
             self._site_port.close()
 
-    def send_to_replica(self, name: str, payload: bytes) -> None:
-        self.send_to_peer(self._replica_peers[name], payload)
-
     def send_to_peer(self, peer: Peer, payload: bytes) -> None:
-        connection = self._links.get(peer)
-        if connection is None:
-            return
-        if connection.send(payload):
-            self._unflushed.add(connection)
+        """Write `payload` in the next loop iteration, together with what else is queued then."""
+        if connection := self._links.get(peer):
+            self._record_send(peer, payload, connection.send(payload))
+
+    def send_messages(
+        self, replica_messages: list[tuple[str, bytes]], peer_messages: list[tuple[Peer, bytes]]
+    ) -> None:
+        """Write the messages now, with one write per connection and this group's first."""
+        connections: dict[Connection, None] = {}
+        for name, payload in replica_messages:
+            self._queue_message(self._replica_peers[name], payload, connections)
+        for peer, payload in peer_messages:
+            self._queue_message(peer, payload, connections)
+        for connection in connections:
+            connection.flush()
+
+    def _queue_message(
+        self, peer: Peer, payload: bytes, connections: dict[Connection, None]
+    ) -> None:
+        if connection := self._links.get(peer):
+            connections[connection] = None
+            if not (is_queued := connection.queue_frame(payload)) or self._congested:
+                self._record_send(peer, payload, is_queued)
+
+    def _record_send(self, peer: Peer, payload: bytes, is_queued: bool) -> None:
+        if is_queued:
             self._congested.discard(peer)
         elif peer not in self._congested:
             self._congested.add(peer)
             extra = {"group": peer.group, "replica": peer.replica, "size_bytes": len(payload)}
             logger.warning("dropping messages over the frame or send buffer limit", extra=extra)
-
-    def flush(self) -> None:
-        """Write queued messages now instead of in the next loop iteration, e.g. before a sync."""
-        while self._unflushed:
-            self._unflushed.pop().flush()
 
     def get_connected_peers(self) -> list[Peer]:
         """Return the connected replicas of other groups."""
@@ -418,7 +430,6 @@ class Transport:
 
         def remove_link() -> None:
             del self._links[peer]
-            self._unflushed.discard(connection)
             self._congested.discard(peer)
             if on_close:
                 on_close()

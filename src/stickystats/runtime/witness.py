@@ -28,8 +28,8 @@ class WitnessFile:
         return data[len(self._identity) :] if data.startswith(self._identity) else None
 
     def write(self, data: bytes) -> None:
-        # Padded, so that one write replaces the whole previous record.
-        record = (self._identity + data).ljust(MAX_WITNESS_BYTES, b"\0")
+        # `data` states its own size, so the tail of a longer previous record is ignored.
+        record = self._identity + data
         written_bytes = os.pwrite(self._descriptor, record, 0)
         if written_bytes != len(record):
             raise OSError(f"wrote {written_bytes} of {len(record)} bytes of the witness")
