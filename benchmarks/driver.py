@@ -1,4 +1,5 @@
-"""Open-loop HTTP load driver. Latency runs from a call's due time to its last response byte.
+"""Open-loop HTTP load driver. Latency runs from a call's due time to its last response byte,
+decompressed.
 
 Calls are sent from worker processes that parse no documents, and every call has an outcome.
 """
@@ -17,6 +18,7 @@ from multiprocessing.synchronize import Barrier
 
 import aiohttp
 import uvloop
+import zstandard
 
 from benchmarks.workers import CONTEXT, create_pool
 
@@ -116,7 +118,11 @@ async def _drive_calls(
         else len(calls)
     )
     async with aiohttp.ClientSession(
-        connector=connector, timeout=aiohttp.ClientTimeout(), read_bufsize=1 << 20
+        connector=connector,
+        timeout=aiohttp.ClientTimeout(),
+        read_bufsize=1 << 20,
+        headers={"Accept-Encoding": "zstd"},  # As the Python client does.
+        auto_decompress=False,
     ) as session:
         await _open_connections(session, options.urls)
         _start_barrier.wait(_START_TIMEOUT_S)
@@ -180,6 +186,8 @@ async def _send_call(
             break
         outcome.detail = body.decode()
         release_id = json.loads(body)["id"]
+    if response.headers.get("Content-Encoding") == "zstd":
+        body = await asyncio.to_thread(zstandard.decompress, body)
     outcome.elapsed_s = time.monotonic() - due_time_s
     if response.status == 200:
         outcome.status, outcome.detail = PUBLISHED, ""

@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
 import pytest
+import zstandard
 
 from stickystats import Cases, Client, Count, Edges, Histogram, Mean, Release
 from stickystats.client import connections, errors
@@ -55,7 +56,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.server.client_ports.add(self.client_address[1])
         response = self.server.responses.pop(0)
         status, fields, headers = response() if callable(response) else response
-        encoded = json.dumps(fields).encode()
+        encoded = fields if isinstance(fields, bytes) else json.dumps(fields).encode()
         self.send_response(status)
         for name, value in {**headers, "Content-Length": len(encoded)}.items():
             self.send_header(name, value)
@@ -307,3 +308,14 @@ def test_client_imports_no_heavy_library():
     program = "import sys; from stickystats import Client; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
     assert not {"numpy", "aiohttp", "cryptography", "rich", "asyncio"} & set(modules)
+
+
+def test_compressed_response_is_decoded_and_a_damaged_one_is_retried(start_server):
+    document = json.dumps(DOCUMENT).encode()
+    frame = zstandard.compress(document)
+    bodies = [frame[:-1], frame + frame, b"not a frame", frame]
+    server = start_server(*((200, body, {"Content-Encoding": "zstd"}) for body in bodies))
+    pool = connections.ConnectionPool([server.url], "token")
+    assert pool.send_request("GET", "/", deadline_s=float("inf")).body == document
+    assert [headers["Accept-Encoding"] for _, headers, _ in server.requests] == ["zstd"] * 4
+    pool.close_connections()

@@ -8,6 +8,7 @@ from contextlib import closing
 from urllib.parse import quote, urlsplit
 
 import pytest
+import zstandard
 
 from stickystats import Client
 from stickystats.client.errors import ConfigurationError
@@ -79,6 +80,27 @@ def test_largest_histogram(network):
     release_id = response.json()["id"]
     bodies = map_concurrently(lambda _: network.get_release(release_id).body, range(20))
     assert set(bodies) == {response.body}
+
+
+@pytest.mark.parametrize(
+    ("accepted", "is_compressed"),
+    [
+        ("zstd", True),
+        ("gzip, br, ZSTD;q=0.5", True),
+        ("gzip, zstd;q=0.0", False),
+        ("gzip, xzstd", False),
+    ],
+)
+def test_large_document_is_compressed_only_if_the_client_accepts_zstd(
+    network, accepted, is_compressed
+):
+    axes = [{"column": "zip3", "edges": list(range(1000))}, {"column": "sex"}]
+    statistics = [{"kind": "histogram", "by": axes, "rho": "1"}]
+    expected = network.request_release(statistics).body
+    response = network.request_release(statistics, headers={"Accept-Encoding": accepted})
+    assert response.headers["Content-Encoding"] == ("zstd" if is_compressed else None)
+    assert (zstandard.decompress(response.body) if is_compressed else response.body) == expected
+    assert network.create_client().release("patients", statistics).document == expected
 
 
 def test_more_large_documents_than_the_transfer_limit_all_arrive(network):

@@ -25,6 +25,7 @@ MAX_RESPONSE_TIMEOUT_S = 60.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 MAX_IDLE_CONNECTIONS = 32
+DECOMPRESSION_CHUNK_BYTES = 4 * 2**20
 RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
 
 
@@ -86,7 +87,7 @@ class _Endpoint:
             if not accept_headers(reply):
                 connection.close()
                 return Response(reply.status, reply.headers, b"")
-            response = Response(reply.status, reply.headers, reply.read())
+            response = Response(reply.status, reply.headers, _read_body(reply))
         except BaseException:
             connection.close()
             self.close_connections()
@@ -197,7 +198,11 @@ class ConnectionPool:
             raise ConfigurationError("token must be a non-empty string of printable ASCII")
         self._endpoints = [_Endpoint(url, ca_file) for url in urls]
         self._preferred_index = random.randrange(len(urls))
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._headers = {
+            "Authorization": f"Bearer {token}",
+            "Content-Type": "application/json",
+            "Accept-Encoding": "zstd",
+        }
 
     def send_request(
         self,
@@ -261,6 +266,23 @@ class ConnectionPool:
     def _get_endpoint_order(self) -> list[_Endpoint]:
         first_index = self._preferred_index
         return self._endpoints[first_index:] + self._endpoints[:first_index]
+
+
+def _read_body(reply: http.client.HTTPResponse) -> bytes:
+    body = reply.read()
+    if reply.headers.get("Content-Encoding") != "zstd":
+        return body
+    import zstandard  # Only large documents are compressed.
+
+    # A proxy may compress other responses, without stating their size in the frame.
+    decompressor = zstandard.ZstdDecompressor().decompressobj(write_size=DECOMPRESSION_CHUNK_BYTES)
+    try:
+        body = decompressor.decompress(body)
+    except zstandard.ZstdError as error:
+        raise http.client.HTTPException(f"the compressed response is damaged: {error}") from None
+    if not decompressor.eof or decompressor.unused_data:
+        raise http.client.HTTPException("the compressed response is not one whole Zstandard frame")
+    return body
 
 
 def _get_retry_after_s(response: Response) -> float:

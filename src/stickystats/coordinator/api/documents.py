@@ -1,6 +1,7 @@
 """Sends saved documents, in bounded memory however many clients read them and however slowly."""
 
 import asyncio
+import re
 from dataclasses import dataclass
 
 import zstandard
@@ -23,6 +24,9 @@ QUEUE_TIMEOUT_S = 5.0
 QUEUE_POLL_INTERVAL_S = 0.05
 
 _HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
+_ZSTD_HEADERS = {**_HEADERS, "Content-Encoding": "zstd"}
+# An element of Accept-Encoding that names zstd, with no weight or a positive one.
+_ZSTD_CODING = re.compile(r"zstd(\s*;\s*q=(1(\.0*)?|0\.0*[1-9]\d*))?", re.IGNORECASE)
 
 
 @dataclass(slots=True)
@@ -36,7 +40,7 @@ class DocumentSender:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)
-        self._transfers: dict[bytes, _Transfer] = {}
+        self._transfers: dict[tuple[bytes, bool], _Transfer] = {}  # By id and `is_compressed`.
 
     def get_cached_response(self, release_id: bytes) -> web.Response | None:
         document = self.cache.get(release_id)
@@ -51,26 +55,29 @@ class DocumentSender:
         if (response := self.get_cached_response(release_id)) is not None:
             return response
         deadline_s = asyncio.get_running_loop().time() + QUEUE_TIMEOUT_S
-        while release_id not in self._transfers:
+        # The stored form is one Zstandard frame, which such a client gets as it is.
+        is_compressed = _accepts_zstd(request)
+        key = (release_id, is_compressed)
+        while key not in self._transfers:
             stored = self._backend.machine.archive.get_document(saved)
             if zstandard.frame_content_size(stored) <= CHUNK_BYTES:
                 document = expand_document(stored)
                 self.cache.put(release_id, document, len(document))
                 return web.Response(body=document, headers=_HEADERS)
             if self._has_capacity(caller):
-                expansion = asyncio.ensure_future(asyncio.to_thread(expand_document, stored))
-                self._transfers[release_id] = _Transfer(expansion, caller)
+                self._transfers[key] = _Transfer(_prepare_body(stored, is_compressed), caller)
             else:
                 del stored
                 await self._wait_for_capacity(caller, deadline_s)
-        transfer = self._transfers[release_id]
+        transfer = self._transfers[key]
         transfer.reader_count += 1
         try:
-            return await _stream_document(request, await asyncio.shield(transfer.document))
+            body = await asyncio.shield(transfer.document)
+            return await _stream_document(request, body, is_compressed)
         finally:
             transfer.reader_count -= 1
             if not transfer.reader_count:
-                del self._transfers[release_id]
+                del self._transfers[key]
 
     def _has_capacity(self, caller: Caller) -> bool:
         own_count = sum(transfer.caller == caller for transfer in self._transfers.values())
@@ -88,8 +95,23 @@ class DocumentSender:
             await asyncio.sleep(QUEUE_POLL_INTERVAL_S)
 
 
-async def _stream_document(request: web.Request, document: bytes) -> web.StreamResponse:
-    response = web.StreamResponse(headers=_HEADERS)
+def _accepts_zstd(request: web.Request) -> bool:
+    codings = request.headers.get("Accept-Encoding", "").split(",")
+    return any(_ZSTD_CODING.fullmatch(coding.strip()) for coding in codings)
+
+
+def _prepare_body(stored: bytes, is_compressed: bool) -> asyncio.Future[bytes]:
+    if not is_compressed:
+        return asyncio.ensure_future(asyncio.to_thread(expand_document, stored))
+    body: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+    body.set_result(stored)
+    return body
+
+
+async def _stream_document(
+    request: web.Request, document: bytes, is_compressed: bool
+) -> web.StreamResponse:
+    response = web.StreamResponse(headers=_ZSTD_HEADERS if is_compressed else _HEADERS)
     response.content_length = len(document)
     await response.prepare(request)
     view = memoryview(b"" if request.method == "HEAD" else document)
