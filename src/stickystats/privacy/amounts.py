@@ -55,6 +55,7 @@ def parse_amount(text: str, max_places: int = AMOUNT_PLACES) -> int:
     return int(amount)
 
 
+@lru_cache(maxsize=256)
 def format_amount(amount: int) -> str:
     """Return the shortest plain decimal for `amount`."""
     whole, fraction = divmod(abs(amount), AMOUNT_SCALE)

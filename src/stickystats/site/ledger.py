@@ -13,8 +13,7 @@ as a yes vote does, until it commits or the coordinator says whether its values 
 Values leave the site only for a committed attempt, so only while their draw is charged.
 """
 
-from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 import msgspec
@@ -56,6 +55,7 @@ class Draw(msgspec.Struct, array_like=True, gc=False):
     values_key: bytes
 
 
+SavedDraws = dict[bytes, Draw | None]  # By the id of each requested draw.
 _decode_draw = msgspec.msgpack.Decoder(Draw).decode
 
 
@@ -64,24 +64,20 @@ class Ledger:
         self._state = state
         self._records = records
         self._audit = audit
-        self._holder_counts = Counter(
-            draw_id
-            for dataset in state.datasets.values()
-            for attempt in dataset.attempts.values()
-            if attempt.state == "prepared"
-            for draw_id in set(attempt.draw_ids)
-        )
+        self._holder_counts: dict[bytes, int] = {}
         for dataset in state.datasets.values():
+            for attempt in dataset.attempts.values():
+                if attempt.state == "prepared":
+                    self._hold_draws(set(attempt.draw_ids))
             for draw_ids in dataset.in_doubt_draws.values():
-                self._holder_counts.update(draw_ids)
+                self._hold_draws(draw_ids)
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
         return None if record is None else _decode_draw(record)
 
-    def has_values(self, draw_id: bytes) -> bool:
-        draw = self.get_draw(draw_id)
-        return draw is not None and bool(draw.values_key)
+    def read_draws(self, entry: PrepareAttempt) -> SavedDraws:
+        return {draw.draw_id: self.get_draw(draw.draw_id) for draw in entry.draws}
 
     def scan_draws(self, start: bytes = b"") -> Iterator[tuple[bytes, Draw]]:
         for key, record in self._records.scan(DRAW_PREFIX, start):
@@ -100,6 +96,8 @@ class Ledger:
         Other sites may have committed that attempt, so a refusal now would leave them charged for
         a release that nobody gets.
         """
+        if not entry.supersedes:
+            return False
         draw_ids = tuple(draw.draw_id for draw in entry.draws)
         return entry.roster_id in dataset.roster_versions and any(
             attempt.state != "aborted" and attempt.draw_ids == draw_ids
@@ -107,7 +105,9 @@ class Ledger:
             if attempt is not None
         )
 
-    def check_request(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
+    def check_request(
+        self, dataset: Dataset, entry: PrepareAttempt, saved: SavedDraws
+    ) -> Refusal | None:
         """Check everything but drift, against the state as it is now."""
         if entry.roster_id not in dataset.roster_versions:
             return UNPINNED_ROSTER_REFUSAL
@@ -115,7 +115,7 @@ class Ledger:
             return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
         added_cost = 0
         for draw_id, cost in {draw.draw_id: draw.cost for draw in entry.draws}.items():
-            draw = self.get_draw(draw_id)
+            draw = saved[draw_id]
             if draw is None or draw.state == "refunded":
                 added_cost += parse_amount(cost)
         day = self._state.get_day()
@@ -128,18 +128,20 @@ class Ledger:
         # what an earlier one has aborted elsewhere.
         if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
             return
-        refusal = self._decide_vote(dataset, entry)
+        saved = self.read_draws(entry)
+        refusal = self._decide_vote(dataset, entry, saved)
         cost = 0
         if refusal is None:
             requested = {draw.draw_id: draw for draw in entry.draws}
-            for index, draw in enumerate(requested.values()):
-                cost += self._reserve(dataset, entry, draw, index)
+            self._hold_draws(requested)
+            for index, (draw_id, draw) in enumerate(requested.items()):
+                cost += self._reserve(dataset, entry, draw, saved[draw_id], index)
         dataset.attempts[entry.attempt] = Attempt(
             "prepared" if refusal is None else "aborted",
             entry.release_id,
             entry.roster_id,
             entry.snapshot,
-            tuple(draw.draw_id for draw in entry.draws),
+            tuple([draw.draw_id for draw in entry.draws]),
             refusal,
             any(map(dataset.is_attempt_charged, entry.supersedes)),
         )
@@ -155,7 +157,7 @@ class Ledger:
                 entry.analyst,
                 entry.purpose,
                 entry.snapshot,
-                tuple(draw.definition for draw in entry.draws),
+                tuple([draw.definition for draw in entry.draws]),
             )
         )
         for number in entry.supersedes:
@@ -205,7 +207,7 @@ class Ledger:
         }
         for draw_id, cost in costs.items():
             self._put_draw(draw_id, self._restore_draw(name, draw_id, snapshot, cost))
-            self._holder_counts[draw_id] += 1
+        self._hold_draws(costs)
         dataset.in_doubt_draws[number] = tuple(costs)
         definitions = tuple(charge.definition for charge in attempt.charges)
         detail = f"{dataset.unit}=0"
@@ -243,12 +245,14 @@ class Ledger:
             AuditEvent("restore_charges", self._state.time_ms, dataset_name, detail, number)
         )
 
-    def _decide_vote(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
+    def _decide_vote(
+        self, dataset: Dataset, entry: PrepareAttempt, saved: SavedDraws
+    ) -> Refusal | None:
         if self.inherits_vote(dataset, entry):
             return None
         if entry.refusal is not None:
             return entry.refusal
-        return DRIFT_REFUSAL if dataset.drifted_hosts else self.check_request(dataset, entry)
+        return DRIFT_REFUSAL if dataset.drifted_hosts else self.check_request(dataset, entry, saved)
 
     def _can_finish(self, attempt: Attempt) -> bool:
         # Commit and abort exclude each other. Otherwise a cheating coordinator could abort for the
@@ -288,10 +292,13 @@ class Ledger:
         dataset.floor = floor
 
     def _reserve(
-        self, dataset: Dataset, entry: PrepareAttempt, requested: RequestedDraw, index: int
+        self,
+        dataset: Dataset,
+        entry: PrepareAttempt,
+        requested: RequestedDraw,
+        draw: Draw | None,
+        index: int,
     ) -> int:
-        self._holder_counts[requested.draw_id] += 1
-        draw = self.get_draw(requested.draw_id)
         if draw is None:
             draw = Draw(entry.dataset, entry.snapshot, requested.cost, "refunded", 0, b"")
         elif draw.state != "refunded" and draw.values_key:
@@ -336,13 +343,17 @@ class Ledger:
         self._put_draw(draw_id, draw)
         return cost
 
+    def _hold_draws(self, draw_ids: Iterable[bytes]) -> None:
+        for draw_id in draw_ids:
+            self._holder_counts[draw_id] = self._holder_counts.get(draw_id, 0) + 1
+
     def _release_draws(self, draw_ids: tuple[bytes, ...]) -> list[tuple[bytes, Draw]]:
         """End an attempt's hold on its draws, and return them."""
         draws = []
         for draw_id in dict.fromkeys(draw_ids):
-            self._holder_counts[draw_id] -= 1
-            if self._holder_counts[draw_id] <= 0:
-                del self._holder_counts[draw_id]
+            holder_count = self._holder_counts.pop(draw_id, 0)
+            if holder_count > 1:
+                self._holder_counts[draw_id] = holder_count - 1
             draw = self.get_draw(draw_id)
             assert draw is not None
             draws.append((draw_id, draw))

@@ -356,13 +356,14 @@ class Participant:
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):
             return self._propose(entry)
         # Checked again when the entry is applied. Here it only saves a scan.
-        refusal = entry.refusal or ledger.check_request(dataset, entry)
+        saved = ledger.read_draws(entry)
+        refusal = entry.refusal or ledger.check_request(dataset, entry, saved)
         if refusal is not None:
             return self._propose(replace(entry, refusal=refusal))
         missing = {
             draw.draw_id: statistic
             for draw, statistic in zip(entry.draws, statistics, strict=True)
-            if not ledger.has_values(draw.draw_id)
+            if (record := saved[draw.draw_id]) is None or not record.values_key
         }
         fingerprint = dataset.snapshots[entry.snapshot].fingerprint
         if missing and not fingerprint:
