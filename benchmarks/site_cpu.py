@@ -49,12 +49,13 @@ from stickystats.store.snapshot import Store
 from stickystats.store.source_files import describe_sources
 
 EVICTION_BYTES = 48 << 20
+BATCH_INTERVAL_MS = 40
 ROW_COUNT = 2000
 WARMUP_RELEASE_COUNT = 100
 RELEASES_PER_CHECKPOINT = 500
 SNAPSHOT = "2026-01"
 COORDINATOR = Peer(messages.COORDINATOR_GROUP, "coordinator-r1")
-LEADER_STAGES = ("prepare", "draw", "vote", "commit", "reply", "checkpoint")
+LEADER_STAGES = ("prepare", "draw", "vote", "waiting", "commit", "reply", "checkpoint")
 
 
 def get_site_keys(name: str) -> SiteKeys:
@@ -149,6 +150,8 @@ class Site:
             await self._is_idle.wait()
         votes = self._collect_replies("vote")
         assert votes == {call.attempt: messages.Vote(call.attempt, None) for call in prepares}
+        with self._measure_stage("waiting"):
+            self.leader.application.flush()
         self._send_calls("commit", [messages.Commit(DATASET, number) for number in votes])
         replies = self._collect_replies("reply")
         assert all(replies[number].sealed for number in votes)
@@ -172,7 +175,9 @@ class Site:
 
     def _send_calls(self, stage: str, calls: list) -> None:
         (encoded,) = messages.encode_call_lists(calls)
-        payload = messages.encode_calls(self._position, encoded, 0)
+        payload = messages.encode_calls(
+            self._position, encoded, BATCH_INTERVAL_MS * (len(calls) > 1)
+        )
         with self._measure_stage(stage):
             self.leader.application.receive(COORDINATOR, payload)
             self.leader.application.flush()

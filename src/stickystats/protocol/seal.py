@@ -12,7 +12,11 @@ reveals nothing. The signature always covers the int64 values, so a truncated on
 """
 
 from collections.abc import Sequence
+from functools import reduce
 from hashlib import blake2s, sha256
+from operator import xor
+from struct import Struct
+from typing import NamedTuple
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -51,6 +55,22 @@ class InvalidReply(ValueError):
         return InvalidReply, (str(self), self.sites)
 
 
+class PreparedSeal(NamedTuple):
+    """All of a reply but its encryption. Every field is secret until the site has committed."""
+
+    outgoing_shares: bytes
+    cipher: AESSIV
+    signature: bytes
+
+    def encrypt_values(self, values: bytes, is_narrow: bool) -> bytes:
+        """Return the reply. `values` are those that were signed."""
+        header = _HEADER
+        if is_narrow:
+            header, values = _NARROW_HEADER, np.frombuffer(values, "<i8").astype("<i4").tobytes()
+        ciphertext = self.cipher.encrypt(self.signature + values, [header])
+        return header + self.outgoing_shares + ciphertext
+
+
 class Sealer:
     """Seals one site's values under one roster. Thread-safe."""
 
@@ -72,6 +92,7 @@ class Sealer:
             for member in roster.members
             if member is not roster.members[self._site_index]
         ]
+        self._split_shares = Struct(f"{SHARE_SIZE_BYTES}s" * 2 * len(self._pair_keys)).unpack
 
     def seal(
         self,
@@ -82,19 +103,20 @@ class Sealer:
         is_narrow: bool = False,
     ) -> bytes:
         """Return the site's reply: deterministic, and of a size that depends on lengths only."""
+        seal = self.prepare_seal(release_id, snapshot, as_of, values)
+        return seal.encrypt_values(values, is_narrow)
+
+    def prepare_seal(
+        self, release_id: bytes, snapshot: str, as_of: str | None, values: bytes
+    ) -> PreparedSeal:
         # The first half of a pair's PRF output goes from the lower roster index to the higher.
         prf_outputs = b"".join([blake2s(release_id, key=key).digest() for key in self._pair_keys])
-        shares = np.frombuffer(prf_outputs, np.uint64).reshape(-1, 2, 2)
-        lower, higher = shares[: self._site_index], shares[self._site_index :]
-        combined_share = np.bitwise_xor.reduce(np.concatenate((lower[:, 0], higher[:, 1])))
+        shares, own = self._split_shares(prf_outputs), 2 * self._site_index
+        combined = reduce(xor, map(int.from_bytes, shares[0:own:2] + shares[own + 1 :: 2]), 0)
+        outgoing_shares = b"".join((*shares[1:own:2], bytes(SHARE_SIZE_BYTES), *shares[own::2]))
+        cipher = _create_cipher(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
-        cipher = _create_cipher(release_id, self._site_name, combined_share.tobytes())
-        header = _HEADER
-        if is_narrow:
-            header, values = _NARROW_HEADER, np.frombuffer(values, "<i8").astype("<i4").tobytes()
-        ciphertext = cipher.encrypt(self._signing_key.sign(message) + values, [header])
-        outgoing_shares = (lower[:, 1].tobytes(), bytes(SHARE_SIZE_BYTES), higher[:, 0].tobytes())
-        return b"".join((header, *outgoing_shares, ciphertext))
+        return PreparedSeal(outgoing_shares, cipher, self._signing_key.sign(message))
 
 
 def get_signed_message(

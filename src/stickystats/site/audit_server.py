@@ -91,5 +91,5 @@ class AuditServer:
             draw_id = get_draw_id(dataset.lineage, request.snapshot, statistic_id)
             draw = ledger.get_draw(draw_id)
             is_released = draw is not None and draw.state == "charged" and draw.values_key
-            values.append(ledger.get_charged_values(draw_id) if is_released else None)
+            values.append(ledger.read_values([draw_id]) if is_released else None)
         return values

@@ -83,12 +83,15 @@ class Ledger:
         for key, record in self._records.scan(DRAW_PREFIX, start):
             yield key[1:], _decode_draw(record)
 
-    def get_charged_values(self, draw_id: bytes) -> bytes:
-        draw = self.get_draw(draw_id)
-        assert draw is not None and draw.state == "charged"
-        values = self._records.get(draw.values_key)
-        assert values is not None
-        return values
+    def read_values(self, draw_ids: Iterable[bytes], requires_charge: bool = True) -> bytes:
+        """Return the draws' values, concatenated. Only charged values may leave the site."""
+        parts = []
+        for draw in map(self.get_draw, draw_ids):
+            assert draw is not None and (draw.state == "charged" or not requires_charge)
+            values = self._records.get(draw.values_key)
+            assert values is not None
+            parts.append(values)
+        return b"".join(parts)
 
     def inherits_vote(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
         """Return whether `entry` supersedes an attempt with a yes vote on the same draws.

@@ -25,6 +25,9 @@ class ReplyOutbox:
         delay_ms = max(self.interval_ms / 2, 0 if is_resend else messages.RECEIPT_DELAY_MS)
         self.deadline_ms = min(self.deadline_ms, now_ms + delay_ms)
 
+    def has_replies(self) -> bool:
+        return bool(self._replies)
+
     def is_due(self, now_ms: float, expects_more: bool) -> bool:
         return now_ms >= self.deadline_ms or (bool(self._replies) and not expects_more)
 

@@ -7,7 +7,6 @@ repeat old answers but never make up new ones.
 
 import math
 from collections.abc import Callable
-from functools import lru_cache
 from random import Random
 
 from msgspec.structs import replace
@@ -17,7 +16,6 @@ from stickystats.protocol import messages
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import Refusal, encode
 from stickystats.protocol.roster import Roster
-from stickystats.protocol.seal import Sealer
 from stickystats.protocol.state_format import encode_state
 from stickystats.site import commands
 from stickystats.site.jobs import DrawJob, DrawResult
@@ -26,7 +24,8 @@ from stickystats.site.outbox import ReplyOutbox
 from stickystats.site.policy import DRIFT_REFUSAL, STORE_LOST_REFUSAL
 from stickystats.site.reporting import Reporter
 from stickystats.site.requests import RequestValidator, get_validator
-from stickystats.site.state import Attempt, Dataset
+from stickystats.site.sealing import ReplySealer
+from stickystats.site.state import Dataset
 
 MAX_CALLS_IN_PROGRESS = 1024
 MAX_BYTES_IN_PROGRESS = 128 * 2**20
@@ -84,7 +83,7 @@ class Participant:
         self._fault_rate = fault_rate
         self._random = random or Random()
         self._validator = RequestValidator(site_name, self._get_roster)
-        self._get_sealer = lru_cache(maxsize=16)(self._create_sealer)
+        self._sealer = ReplySealer(site_name, keys, self._get_roster)
         self._now_ms = 0.0
         self._coordinators: dict[Peer, None] = {}
         self._calls: dict[CallKey, tuple[messages.AnyCall, Peer | None]] = {}
@@ -114,6 +113,11 @@ class Participant:
             call, peer = self._calls.pop(key, (None, None))
             if call is not None and self.machine.is_serving:
                 self._send_answer(peer, call, self._get_answer(call))
+                # Only at low load, where it shortens the commit round: it costs one more flush.
+                if isinstance(call, messages.Prepare) and not self._outbox.interval_ms:
+                    dataset = self.machine.state.datasets[call.dataset]
+                    if attempt := dataset.attempts.get(call.attempt):
+                        self._sealer.scheduled.append((dataset, attempt))
             return
         self.reporter.request_status()
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
@@ -122,6 +126,7 @@ class Participant:
     def set_leadership(self, is_leader: bool) -> None:
         self.reporter = Reporter(self._group.term) if is_leader else None
         self._calls.clear()
+        self._sealer.clear()
         self._proposed_position = None
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
@@ -142,10 +147,14 @@ class Participant:
         self._now_ms = now_ms
 
     def get_deadline_ms(self) -> float:
+        if self._can_prepare_seal():
+            return self._now_ms
         status_ms = math.inf if self.reporter is None else self.reporter.deadline_ms
         return max(self._now_ms, min(status_ms, self._outbox.deadline_ms))
 
     def flush(self) -> list[tuple[Peer, bytes]]:
+        if self._can_prepare_seal():
+            self._sealer.prepare_next_seal(self.machine.ledger)
         output = [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()
         expects_more = bool(self._calls) and self._sealed_bytes <= MAX_HELD_BYTES_PER_FLUSH
@@ -234,6 +243,10 @@ class Participant:
             values = dict(zip(job.draw_ids, result.values, strict=True))
             draws = tuple(replace(draw, values=values.get(draw.draw_id)) for draw in entry.draws)
             self._propose(replace(entry, draws=draws))
+
+    def _can_prepare_seal(self) -> bool:
+        """A seal waits until the flush after its vote, so that it delays no reply."""
+        return bool(self._sealer.scheduled) and not self._outbox.has_replies()
 
     def _check_position(self, position: messages.Position | None) -> bool:
         if position is None or not self.machine.audit.is_missing(position):
@@ -328,7 +341,10 @@ class Participant:
                 return messages.NotPrepared(call.attempt)
             if attempt.state == "prepared":
                 return None
-            return messages.Committed(call.attempt, self._seal(dataset, attempt, call.is_narrow))
+            values = self.machine.ledger.read_values(attempt.draw_ids)
+            self._sealed_bytes += len(values)
+            sealed = self._sealer.seal_reply(dataset, attempt, values, call.is_narrow)
+            return messages.Committed(call.attempt, sealed)
         if attempt is None and is_open:
             return None
         if isinstance(call, messages.Abort):
@@ -373,18 +389,8 @@ class Participant:
         schema = get_validator(dataset, entry.snapshot).schema
         self._start_job(DrawJob(entry, sources, version, fingerprint, *draws, schema))
 
-    def _seal(self, dataset: Dataset, attempt: Attempt, is_narrow: bool) -> bytes:
-        values = b"".join(map(self.machine.ledger.get_charged_values, attempt.draw_ids))
-        self._sealed_bytes += len(values)
-        as_of = dataset.snapshots[attempt.snapshot].as_of
-        sealer = self._get_sealer(attempt.roster_id)
-        return sealer.seal(attempt.release_id, attempt.snapshot, as_of, values, is_narrow)
-
     def _get_roster(self, roster_id: bytes) -> Roster:
         return self.machine.get_roster(roster_id)
-
-    def _create_sealer(self, roster_id: bytes) -> Sealer:
-        return Sealer(self._get_roster(roster_id), self._site_name, self._keys)
 
     def _send_answer(
         self, peer: Peer | None, call: messages.AnyCall, answer: messages.AnyReply | None
