@@ -4,7 +4,10 @@ from collections import Counter
 
 import pytest
 
+from stickystats.consensus.interface import Peer
 from stickystats.coordinator import driver, outbox
+from stickystats.coordinator.links import Link
+from stickystats.coordinator.rounds import Round
 from stickystats.protocol import messages
 from tests.simulation import fixtures
 from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator
@@ -155,3 +158,18 @@ def test_slowest_site_is_called_first():
     network.submit_request()
     network.coordinator.application.tick(network.coordinator.now_ms)
     assert [peer.group for peer, _ in network.coordinator.flush()] == ["site-b", "site-c", "site-a"]
+
+
+def test_only_a_site_that_announced_compression_gets_compressed_calls():
+    links = tuple(Link(name, index) for index, name in enumerate(["old", "new"]))
+    old_status = messages.decode_site_message(messages.encode([2, 1, True, 0, None, {}, 0]))
+    new_status = messages.Status(1, True, 0, None, accepts_compression=True)
+    for link, status in zip(links, (old_status, new_status), strict=True):
+        link.accept_status(Peer(link.name, "r1"), status, 0)
+    call = messages.Prepare("patients", 1, 0, bytes(32), b"n", (bytes(200_000),), "ana", "")
+    calls = outbox.Outbox(lambda link: None)
+    calls.add_round(Round(call, links, is_large=True))
+    payloads = {peer.group: payload for peer, payload in calls.take_batch(0)}
+    assert len(payloads["new"]) < 1000 < 200_000 < len(payloads["old"])
+    for payload in payloads.values():
+        assert messages.decode_coordinator_message(payload).calls == [call]

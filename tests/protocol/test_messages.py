@@ -1,3 +1,7 @@
+import msgspec
+import pytest
+import zstandard
+
 from stickystats.protocol import messages
 
 
@@ -18,3 +22,27 @@ def test_each_batch_holds_a_repeated_network_snapshot_once(monkeypatch):
     assert [call for batch in batches for call in batch.calls] == calls
     assert {batch.batch_interval_ms for batch in batches} == {7}
     assert sum(map(len, payloads)) < 6000
+
+
+def test_compressed_calls_decode_as_the_same_calls():
+    calls = [create_prepare(attempt, b"a" * 5000) for attempt in range(3)]
+    (encoded,) = messages.encode_call_lists(calls)
+    payload = messages.encode_calls(None, messages.compress_calls(encoded), 7)
+    assert messages.decode_coordinator_message(payload) == messages.Calls(None, calls, 7)
+    assert len(payload) < 500
+
+
+@pytest.mark.parametrize(
+    ("frame", "message"),
+    [
+        (b"not a frame", "invalid compressed calls"),
+        (zstandard.compress(b"\x90" * 100)[:-1], "invalid compressed calls"),
+        (zstandard.compress(bytes(messages.MAX_EXPANDED_BYTES + 1)), "state 16777217 bytes"),
+        (zstandard.ZstdCompressor(write_content_size=False).compress(b"\x90"), "state -1 bytes"),
+        (zstandard.compress(b"\x01"), "Expected `array`"),
+    ],
+    ids=["no_frame", "truncated", "too_large", "unknown_size", "no_list"],
+)
+def test_invalid_compressed_calls_are_a_decode_error(frame, message):
+    with pytest.raises(msgspec.DecodeError, match=message):
+        messages.decode_coordinator_message(messages.encode_calls(None, frame, 0))

@@ -80,6 +80,7 @@ def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
 def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch):
     monkeypatch.setattr(outbox, "MAX_UNBATCHED_CALLS_PER_S", 0)
     monkeypatch.setattr(outbox, "CALLS_PER_S_PER_INTERVAL_MS", 3)
+    monkeypatch.setattr(outbox, "MIN_COMPRESSED_BYTES", 0)
     monkeypatch.setattr(driver, "MAX_RESENT_DEFINITION_BYTES", -1)
     monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
     monkeypatch.setattr(weight, "MAX_LIGHT_STATISTICS", 1)

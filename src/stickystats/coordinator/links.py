@@ -50,6 +50,7 @@ class Link:
     term: int = 0
     heard_ms: float = 0.0
     is_serving: bool = False
+    accepts_compression: bool = False  # As `peer` last reported.
     last_attempt: int = 0  # The highest attempt number that the site reports.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
@@ -74,6 +75,7 @@ class Link:
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.heard_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt = status.last_attempt
+        self.accepts_compression = status.accepts_compression
         return True
 
     def get_status_delay_ms(self, now_ms: float) -> int:

@@ -20,6 +20,8 @@ RATE_WINDOW_MS = 250.0
 MAX_UNBATCHED_CALLS_PER_S = 4000
 CALLS_PER_S_PER_INTERVAL_MS = 300
 MAX_BATCH_INTERVAL_MS = 60
+# Of one batch over all sites. Compression is paid once, and saves bytes on every connection.
+MIN_COMPRESSED_BYTES = 256 * 2**10
 
 
 class Outbox:
@@ -123,12 +125,16 @@ class Outbox:
         self, calls: list[messages.AnyCall | messages.Probe], links: Sequence[Link]
     ) -> list[tuple[Peer, bytes]]:
         get_position, interval_ms = self._get_position, self.interval_ms
-        return [
-            (link.peer, messages.encode_calls(get_position(link), encoded_calls, interval_ms))
-            for encoded_calls in messages.encode_call_lists(calls)
-            for link in links
-            if link.peer is not None
-        ]
+        output = []
+        for encoded in messages.encode_call_lists(calls):
+            is_large = len(encoded) * len(links) >= MIN_COMPRESSED_BYTES
+            shortest = messages.compress_calls(encoded) if is_large else encoded
+            for link in links:
+                if link.peer is not None:
+                    body = shortest if link.accepts_compression else encoded
+                    payload = messages.encode_calls(get_position(link), body, interval_ms)
+                    output.append((link.peer, payload))
+        return output
 
     def get_due_ms(self, call_round: Round, link: Link) -> float:
         # A site may hold its reply for half an interval, and a resend waits for the next batch.

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
+import zstandard
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Unit
@@ -17,6 +18,7 @@ from stickystats.protocol.roster import MAX_MEMBERS, Roster
 logger = logging.getLogger(__name__)
 
 MAX_BATCH_BYTES = 4 * 2**20
+MAX_EXPANDED_BYTES = 16 * 2**20  # Of compressed calls: the frame limit of uncompressed ones.
 # A site holds the receipt for a new prepare this long, so that a prompt vote replaces it.
 RECEIPT_DELAY_MS = 10.0
 
@@ -184,6 +186,14 @@ class _EncodedCalls(Message, frozen=True, tag=1):
     batch_interval_ms: int
 
 
+class _CompressedCalls(Message, frozen=True, tag=3):
+    """Decodes as `Calls`. It goes only to a site whose status has `accepts_compression`."""
+
+    position: Position | None
+    calls: bytes  # One Zstandard frame, which states its content size.
+    batch_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)]
+
+
 class Acknowledgement(Message, frozen=True, tag=2):
     """The coordinator leader's answer to a `Status`."""
 
@@ -220,6 +230,7 @@ class Status(Message, frozen=True, tag=2):
     # By dataset. It shows a coordinator that was rolled back that its ledger is behind.
     charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
     last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
+    accepts_compression: bool = False  # Version 0.1.0 does not.
 
 
 Section = Literal["view", "open", "catalogue"]
@@ -271,7 +282,8 @@ CoordinatorMessage = Calls | Acknowledgement | HistoryPage
 SiteMessage = Replies | Status | HistoryQuery
 
 encode = msgspec.msgpack.Encoder().encode
-_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+_decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage | _CompressedCalls).decode
+_decode_calls = msgspec.msgpack.Decoder(list[AnyCall | Probe]).decode
 decode_site_message = msgspec.msgpack.Decoder(SiteMessage).decode
 decode_network_snapshot = msgspec.msgpack.Decoder(NetworkSnapshot).decode
 decode_roster = msgspec.msgpack.Decoder(Roster).decode
@@ -297,8 +309,23 @@ def log_decode_error(sender: str, payload: bytes, error: Exception) -> None:
     logger.warning("dropping an undecodable message", extra=extra)
 
 
+def _expand_calls(message: _CompressedCalls) -> Calls:
+    try:
+        size_bytes = zstandard.frame_content_size(message.calls)
+        if not 0 <= size_bytes <= MAX_EXPANDED_BYTES:
+            raise msgspec.DecodeError(
+                f"compressed calls state {size_bytes} bytes, expected 0 to {MAX_EXPANDED_BYTES}"
+            )
+        encoded = zstandard.decompress(message.calls)
+    except zstandard.ZstdError as error:
+        raise msgspec.DecodeError(f"invalid compressed calls: {error}") from None
+    return Calls(message.position, _decode_calls(encoded), message.batch_interval_ms)
+
+
 def decode_coordinator_message(payload: bytes) -> CoordinatorMessage:
-    message: CoordinatorMessage = _decode_coordinator_message(payload)
+    message: CoordinatorMessage | _CompressedCalls = _decode_coordinator_message(payload)
+    if isinstance(message, _CompressedCalls):
+        message = _expand_calls(message)
     if isinstance(message, Calls):
         previous = b""
         for index, call in enumerate(message.calls):
@@ -325,5 +352,14 @@ def encode_call_lists(calls: list[AnyCall | Probe]) -> list[msgspec.Raw]:
     return [msgspec.Raw(encoded) for encoded in encode_batches(_omit_repeated_snapshots, calls)]
 
 
-def encode_calls(position: Position | None, calls: msgspec.Raw, batch_interval_ms: int) -> bytes:
+def compress_calls(calls: msgspec.Raw) -> bytes:
+    return zstandard.compress(bytes(calls), level=1)
+
+
+def encode_calls(
+    position: Position | None, calls: msgspec.Raw | bytes, batch_interval_ms: int
+) -> bytes:
+    """`calls` is from `encode_call_lists`, or the bytes from `compress_calls`."""
+    if isinstance(calls, bytes):
+        return encode(_CompressedCalls(position, calls, batch_interval_ms))
     return encode(_EncodedCalls(position, calls, batch_interval_ms))

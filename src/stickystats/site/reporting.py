@@ -54,7 +54,13 @@ class Reporter:
             (max(item.attempts, default=item.floor) for item in state.datasets.values()), default=0
         )
         return Status(
-            self._term, machine.is_serving, self._offer_version, event, charged, last_attempt
+            self._term,
+            machine.is_serving,
+            self._offer_version,
+            event,
+            charged,
+            last_attempt,
+            accepts_compression=True,
         )
 
     def receive(
