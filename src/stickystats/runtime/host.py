@@ -24,6 +24,7 @@ from stickystats.runtime.reachability import ReachabilityMonitor
 from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.scrub import Scrubber
+from stickystats.runtime.steal import StealMonitor
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.transport import Transport
 
@@ -98,12 +99,13 @@ class Host(Generic[A]):
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
             self._resources.callback(Scrubber(self._disk.database, self._report_error).close)
-        self._reachability = ReachabilityMonitor(
+        leadership = (
             transport,
             self._replica.raft.peer_names,
             lambda: self.get_state() == "leader",
             partial(self.deliver_input, self._replica.transfer_leadership),
         )
+        self._monitors = (ReachabilityMonitor(*leadership), StealMonitor(*leadership))
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.on_failure = self._stop_with_error
@@ -119,7 +121,8 @@ class Host(Generic[A]):
         try:
             await self._transport.start(self)
             self.wake()
-            self._resources.callback(asyncio.create_task(self._reachability.run()).cancel)
+            for monitor in self._monitors:
+                self._resources.callback(asyncio.create_task(monitor.run()).cancel)
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error

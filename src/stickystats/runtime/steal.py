@@ -1,0 +1,126 @@
+"""Moves leadership away from a virtual machine whose hypervisor withholds its CPU time.
+
+Every release waits for the slowest site, so one such machine delays the whole network. The signal
+is steal time: unlike latency, it does not follow the leader to its next machine. See
+journal/scale.md.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from stickystats.runtime.rpc import RpcError
+from stickystats.runtime.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+METHOD_NAME = "cpu_ticks"
+STATISTICS_PATH = Path("/proc/stat")
+CHECK_INTERVAL_S = 5.0
+CALL_TIMEOUT_S = 1.0
+MIN_STEAL_FRACTION = 0.12
+MIN_STOLEN_TICKS = 25  # Per check. A fraction of fewer ticks is mostly rounding.
+MIN_IMPROVEMENT_FACTOR = 3
+CONFIRMATION_COUNT = 2
+
+
+class CpuTicks(NamedTuple):
+    """A machine's counters, summed over its CPUs, in hundredths of a second."""
+
+    busy: int
+    stolen: int
+
+    def get_steal_fraction(self, earlier: "CpuTicks") -> float:
+        """Return the part of the CPU time requested since `earlier` that was withheld."""
+        stolen = self.stolen - earlier.stolen
+        return stolen / max(stolen + self.busy - earlier.busy, 1)
+
+
+def read_cpu_ticks() -> CpuTicks:
+    """Return zeros where the counters are unavailable, as under systemd's `ProcSubset=pid`."""
+    try:
+        with STATISTICS_PATH.open("rb") as file:
+            user, nice, system, _, _, irq, softirq, steal = map(int, file.readline().split()[1:9])
+    except (OSError, ValueError):
+        return CpuTicks(0, 0)
+    return CpuTicks(user + nice + system + irq + softirq, steal)
+
+
+class StealPolicy:
+    """One leader's decisions. All machines' counters must be read at the same instants."""
+
+    def __init__(self) -> None:
+        self._own_ticks: CpuTicks | None = None
+        self._steal_fraction = 0.0
+        self._peers: dict[str, tuple[CpuTicks, int]] = {}  # With consecutive better intervals.
+
+    def add_own_ticks(self, ticks: CpuTicks) -> bool:
+        """Return whether this machine lost enough time to compare it with the peers."""
+        earlier, self._own_ticks = self._own_ticks or ticks, ticks
+        self._steal_fraction = ticks.get_steal_fraction(earlier)
+        is_significant = ticks.stolen - earlier.stolen >= MIN_STOLEN_TICKS
+        return is_significant and self._steal_fraction >= MIN_STEAL_FRACTION
+
+    def select_successor(self, peer_ticks: dict[str, CpuTicks]) -> str | None:
+        """Call this after every `add_own_ticks`. A peer that is absent starts its count again."""
+        previous, self._peers = self._peers, {}
+        fractions = {}
+        for name, ticks in peer_ticks.items():
+            earlier, count = previous.get(name, (ticks, 0))
+            fraction = ticks.get_steal_fraction(earlier)
+            is_measured = ticks.busy > earlier.busy
+            is_better = is_measured and fraction * MIN_IMPROVEMENT_FACTOR < self._steal_fraction
+            count = count + 1 if is_better else 0
+            self._peers[name] = (ticks, count)
+            if count >= CONFIRMATION_COUNT:
+                fractions[name] = fraction
+        return min(fractions, key=fractions.__getitem__, default=None)
+
+
+class StealMonitor:
+    def __init__(
+        self,
+        transport: Transport,
+        peer_names: Sequence[str],
+        is_leader: Callable[[], bool],
+        transfer_leadership: Callable[[str], None],
+    ) -> None:
+        self._transport = transport
+        self._peer_names = peer_names
+        self._is_leader = is_leader
+        self._transfer_leadership = transfer_leadership
+        transport.register_method(METHOD_NAME, self._report_ticks)
+
+    async def run(self) -> None:
+        policy = StealPolicy()
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if not self._is_leader():
+                policy = StealPolicy()
+                continue
+            is_starved = policy.add_own_ticks(read_cpu_ticks())
+            if successor := policy.select_successor(
+                await self._fetch_ticks() if is_starved else {}
+            ):
+                logger.warning("handing leadership to %s, which has less steal time", successor)
+                self._transfer_leadership(successor)
+                policy = StealPolicy()
+
+    async def _fetch_ticks(self) -> dict[str, CpuTicks]:
+        """Omit a peer with fewer connections, because it would hand leadership back."""
+        peer_ticks = {}
+        for name in self._peer_names:
+            with suppress(RpcError):  # Version 0.1.0 lacks the method.
+                reply = await self._transport.call_replica(name, METHOD_NAME, b"", CALL_TIMEOUT_S)
+                ticks, unreachable = msgspec.msgpack.decode(reply, type=tuple[CpuTicks, set[str]])
+                if unreachable <= self._transport.get_unreachable_names():
+                    peer_ticks[name] = ticks
+        return peer_ticks
+
+    async def _report_ticks(self, _: bytes) -> bytes:
+        return msgspec.msgpack.encode((read_cpu_ticks(), self._transport.get_unreachable_names()))
