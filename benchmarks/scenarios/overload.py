@@ -46,11 +46,16 @@ def run_scenario(session: Session) -> None:
         due_s + outcome.latency_s <= duration_s
         for due_s, outcome in zip(load.due_times_s, load.outcomes, strict=True)
     )
+    outcome_counts = Counter(outcome.status for outcome in load.outcomes)
     report.add_line(
         "overload",
         rate_per_s=rate_per_s,
         goodput_ratio=published_count / duration_s / drain_rate_per_s,
-        **Counter(outcome.status for outcome in load.outcomes),
+        **outcome_counts,
+        **{
+            f"{role}_cpu_ms": 1000 * seconds / max(outcome_counts[PUBLISHED], 1)
+            for role, seconds in load.cpu_seconds.items()
+        },
     )
 
 
