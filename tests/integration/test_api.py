@@ -360,6 +360,11 @@ def test_analyst_at_its_limit_is_rejected_but_still_reads(network):
     token, site_nodes = create_analyst(network), network.get_names(network.sites[0])
     saved = network.request_release([build_count(3, "0.000321")], token=token)
     node = network.get_followers("coordinator")[-1]
+    # Too large for the parsing allowance, and sent through another replica.
+    padded_body = json.dumps(build_body(build_count(5, "0.000321"))).encode().ljust(100_000)
+    leader = network.get_leader("coordinator")
+    padded = network.call_api("POST", "/v1/releases", padded_body, token, node=leader)
+    assert padded.status == 200
 
     def request_count(index):
         statistics = [build_count(index % 100, f"0.0000{index // 100 + 1}")]
@@ -374,6 +379,8 @@ def test_analyst_at_its_limit_is_rejected_but_still_reads(network):
         assert request_count(0).status == 202
         respelled = build_count(3, "0.0003210")
         assert network.request_release([respelled], token=token, node=node).body == saved.body
+        repeat = network.call_api("POST", "/v1/releases", padded_body, token, node=node)
+        assert repeat.body == padded.body
         other = network.request_release([build_count(4, "0.000321")], wait_s=0, node=node)
         assert other.status == 202
     finally:

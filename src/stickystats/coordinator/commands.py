@@ -24,6 +24,7 @@ class Admit(Message, frozen=True, tag=1):
     site_count: int = 0  # For which margins were resolved to costs; 0 fits any roster.
     value_count: int = 0  # Per site, over all definitions. Used for scheduling only.
     token_hash: bytes | None = None  # If set, it must be the analyst's when this is applied.
+    body_tag: int = 0  # See api/body_tags.py. It has no effect on the replicated state.
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):

@@ -77,6 +77,7 @@ class Coordinator:
         self._site_offer_versions: dict[str, int] = {}
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
+        self.on_admission: Callable[[commands.Admit], None] = lambda command: None
         self.driver: Driver | None = None  # Present while this replica leads.
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
@@ -170,6 +171,8 @@ class Coordinator:
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
             self.driver.publisher.on_part_applied(entry)
+        elif isinstance(entry, commands.Submission) and isinstance(entry.command, commands.Admit):
+            self.on_admission(entry.command)
         is_own = isinstance(entry, commands.Submission) and entry.origin == self._origin
         self._notify([entry.sequence] if isinstance(entry, commands.Submission) and is_own else [])
 

@@ -71,8 +71,12 @@ def test_outage_backlog_is_bounded_for_administrators_too():
     assert backlog.submit_requests(["ada"]) == {"admitted": 1}
 
 
-def test_probes_are_bounded_in_bytes():
-    backlog = Backlog(0)
-    assert not backlog.shedder.acquire_probe(overload.PROBE_BURST_BYTES + 1)
-    probe_count = sum(backlog.shedder.acquire_probe(1000) for _ in range(100))
-    assert probe_count == overload.PROBE_BURST_BYTES / 1000
+@pytest.mark.parametrize(
+    ("is_leader", "weight"), [(False, 1), (True, overload.LEADER_PROBE_WEIGHT)]
+)
+def test_probes_are_bounded_in_bytes(is_leader, weight):
+    shedder = Backlog(0).shedder
+    assert not shedder.acquire_probe(overload.PROBE_BURST_BYTES + 1, is_leader)
+    probe_count = sum(shedder.acquire_probe(1000, is_leader) for _ in range(100))
+    cost_bytes = weight * (1000 + overload.PROBE_OVERHEAD_BYTES)
+    assert probe_count == overload.PROBE_BURST_BYTES / cost_bytes

@@ -26,11 +26,13 @@ RUNNING_CAPACITY = 512
 # Below the replicated limit, which rejects in order of arrival and costs a log entry.
 OPEN_CAPACITY = MAX_OPEN_REQUESTS * 3 // 4
 MIN_COUNTED_BACKLOG = RUNNING_CAPACITY // 4
-RECOUNT_INTERVAL_S = 0.02
-# Only its canonical form shows that an uncached body is a repeat. At about 1 µs a byte, bodies
-# that would otherwise be rejected take at most a tenth of the event loop.
-PROBE_BYTES_PER_S = 100_000
-PROBE_BURST_BYTES = 32_000
+RECOUNT_INTERVAL_S = 0.05
+# Only its canonical form shows that a reworded or an old body is a repeat. At about 0.5 µs a byte,
+# overhead included, bodies that would otherwise be rejected take about 3% of the event loop.
+PROBE_BYTES_PER_S = 60_000
+PROBE_BURST_BYTES = 60_000
+PROBE_OVERHEAD_BYTES = 1000
+LEADER_PROBE_WEIGHT = 5  # The leader's event loop can be what limits goodput.
 
 
 def compute_fair_share(counts: Collection[int], capacity: int) -> float:
@@ -88,9 +90,10 @@ class LoadShedder:
         detail += f", and analyst {caller.name!r} has reached its share with {open_count}"
         return Problem("rate_limited", detail)
 
-    def acquire_probe(self, size_bytes: int) -> bool:
+    def acquire_probe(self, size_bytes: int, is_leader: bool) -> bool:
         """Return whether a body may be canonicalized only to see if it is a repeat."""
-        return not self._probes.acquire_tokens("", size_bytes, self._get_time_s())
+        cost_bytes = (size_bytes + PROBE_OVERHEAD_BYTES) * (LEADER_PROBE_WEIGHT if is_leader else 1)
+        return not self._probes.acquire_tokens("", cost_bytes, self._get_time_s())
 
     @contextmanager
     def count_arrival(self, analyst: str) -> Iterator[None]:
@@ -122,5 +125,5 @@ class LoadShedder:
         self._running_share = compute_fair_share(self._running_counts.values(), RUNNING_CAPACITY)
         self._open_share = compute_fair_share(self._open_counts.values(), OPEN_CAPACITY)
         # A recount takes about 0.3 µs a request, so a long backlog is counted less often.
-        interval_s = RECOUNT_INTERVAL_S * max(1, len(requests) / RUNNING_CAPACITY / 2)
+        interval_s = RECOUNT_INTERVAL_S * max(1, len(requests) / RUNNING_CAPACITY / 5)
         self._recount_time_s = self._get_time_s() + interval_s

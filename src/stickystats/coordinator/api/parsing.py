@@ -7,6 +7,7 @@ from hashlib import sha256
 import msgspec
 
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.body_tags import get_body_tag
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.requests import Caller, parse_id
@@ -126,6 +127,7 @@ class BodyParser:
             site_count=site_count,
             value_count=canonical.value_count,
             token_hash=caller.token_hash,
+            body_tag=get_body_tag(body.digest),
         )
         return command, parsed
 

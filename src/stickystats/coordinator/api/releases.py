@@ -6,6 +6,7 @@ from aiohttp import web
 
 from stickystats.coordinator.admission import STALE_SCHEMA
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.body_tags import BodyTags, get_body_tag
 from stickystats.coordinator.api.documents import DocumentSender
 from stickystats.coordinator.api.overload import LoadShedder
 from stickystats.coordinator.api.parsing import Body, BodyParser, ParsedBody
@@ -25,7 +26,6 @@ from stickystats.coordinator.state import Refused, Request
 from stickystats.query.errors import InvalidRequest
 
 MAX_SCHEMA_RETRIES = 3
-LEADER_PROBE_WEIGHT = 5  # The leader's event loop can be what limits goodput.
 PROBE_TIMEOUT_S = 0.025  # Under overload, a body can wait seconds for a worker.
 
 
@@ -48,6 +48,8 @@ class ReleaseHandlers:
         self._parser = parser
         self._documents = documents
         self._shedder = LoadShedder(lambda: backend.machine.state.requests, backend.is_network_up)
+        self._body_tags = tags = BodyTags()
+        backend.host.application.on_admission = lambda command: tags.add_tag(command.body_tag)
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -101,9 +103,13 @@ class ReleaseHandlers:
         Return None if the answer would rest on the local state alone, which may be stale.
         """
         if rejection := self._shedder.find_rejection(caller):
-            if not await self._probe_for_repeat(caller, body, key):
+            is_logged = self._body_tags.contains_tag(get_body_tag(body.digest))
+            if is_logged or await self._probe_for_repeat(caller, body, key):
+                return None
+            try:
                 raise rejection
-            return None
+            finally:
+                del rejection  # Its traceback refers to this frame, which would form a cycle.
         with self._shedder.count_arrival(caller.name):
             try:
                 command, parsed = await self._parser.build_command(caller, body, key)
@@ -115,8 +121,8 @@ class ReleaseHandlers:
 
     async def _probe_for_repeat(self, caller: Caller, body: Body, key: str | None) -> bool:
         """Return whether `body` is found, cheaply and quickly, to need no work from the sites."""
-        weight = 1 if self._backend.host.application.driver is None else LEADER_PROBE_WEIGHT
-        if not self._shedder.acquire_probe(weight * len(body.data)):
+        is_leader = self._backend.host.application.driver is not None
+        if not self._shedder.acquire_probe(len(body.data), is_leader):
             return False
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
