@@ -1,6 +1,6 @@
 """Times document assembly through the coordinator's worker pool, one release at a time.
 
-python -m benchmarks.assembly [--sites 40 200] [--threads 1 4]
+python -m benchmarks.assembly [--sites 40 200] [--threads 1 8]
 """
 
 import argparse
@@ -69,5 +69,5 @@ async def run_benchmark(options: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sites", type=int, nargs="+", default=[40, 200])
-    parser.add_argument("--threads", type=int, nargs="+", default=[1, 4], help="at most")
+    parser.add_argument("--threads", type=int, nargs="+", default=[1, 8], help="at most")
     uvloop.run(run_benchmark(parser.parse_args()))

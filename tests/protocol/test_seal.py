@@ -11,11 +11,11 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import (
     SHARE_SIZE_BYTES,
     InvalidReply,
-    Opener,
     Sealer,
     _create_cipher,
     get_reply_size,
     get_signed_message,
+    open_replies,
 )
 from stickystats.protocol.signatures import SignatureBatch
 
@@ -45,11 +45,6 @@ def seal_replies(roster, release_id=RELEASE_ID):
     return [seal_reply(roster, index, release_id) for index in range(len(roster.members))]
 
 
-def open_replies(roster, release_id, replies):
-    opened = map(Opener(roster, release_id, replies).open_reply, range(len(replies)))
-    return [(signature, values.astype("<i8").tobytes()) for signature, values in opened]
-
-
 def get_share(reply, recipient_index):
     return reply[1 + recipient_index * SHARE_SIZE_BYTES :][:SHARE_SIZE_BYTES]
 
@@ -69,7 +64,8 @@ def test_all_replies_open_to_signed_values(site_count):
     roster = create_roster(site_count)
     replies = seal_replies(roster)
     assert {len(reply) for reply in replies} == {get_reply_size(site_count, 2)}
-    opened = open_replies(roster, RELEASE_ID, replies)
+    signatures, matrix = open_replies(roster, RELEASE_ID, replies, 2)
+    opened = list(zip(signatures, map(bytes, matrix), strict=True))
     assert [values for _, values in opened] == [get_values(index) for index in range(site_count)]
     for member, (signature, values) in zip(roster.members, opened, strict=True):
         message = get_signed_message(RELEASE_ID, member.name, "2027-01", "2026-12-31", values)
@@ -121,7 +117,7 @@ def test_every_modified_byte_is_detected():
         modified = bytearray(replies[1])
         modified[offset] ^= 1
         with pytest.raises(InvalidReply) as error:
-            open_replies(roster, RELEASE_ID, [replies[0], bytes(modified), replies[2]])
+            open_replies(roster, RELEASE_ID, [replies[0], bytes(modified), replies[2]], 2)
         assert "site-01" in error.value.sites
 
 
@@ -130,13 +126,13 @@ def test_missing_reordered_and_foreign_replies_are_refused():
     replies = seal_replies(roster)
     for invalid_replies in (replies[:2], replies[::-1], seal_replies(roster, bytes(32))):
         with pytest.raises(InvalidReply):
-            open_replies(roster, RELEASE_ID, invalid_replies)
+            open_replies(roster, RELEASE_ID, invalid_replies, 2)
 
 
 def test_truncated_reply_names_only_its_site():
     roster = create_roster(3)
     with pytest.raises(InvalidReply) as error:
-        open_replies(roster, RELEASE_ID, [*seal_replies(roster)[:2], b""])
+        open_replies(roster, RELEASE_ID, [*seal_replies(roster)[:2], b""], 2)
     assert pickle.loads(pickle.dumps(error.value)).sites == ["site-02"]
 
 

@@ -5,20 +5,26 @@ Verification checks the signatures, renders the document again and compares the 
 escapes it.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate, pairwise
+from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
-from stickystats.protocol.parallel import map_in_threads, start_task
-from stickystats.protocol.results import IntArray, decode_integers, get_value_limit, render_result
+from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
+from stickystats.protocol.results import (
+    AnyIntArray,
+    IntArray,
+    decode_integers,
+    get_value_limit,
+    render_result,
+)
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.protocol.seal import InvalidReply, Opener, get_signed_message
+from stickystats.protocol.seal import InvalidReply, get_signed_message, open_replies
 from stickystats.protocol.signatures import SignatureBatch
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
@@ -99,10 +105,6 @@ class _Release(NamedTuple):
     release_id: bytes
 
 
-# Returns the signature and the values of the site at a roster index.
-_SiteReader = Callable[[int], tuple[bytes, NDArray[np.integer]]]
-
-
 def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     """Open and verify the replies, and return the document in its stored (compressed) form.
 
@@ -118,9 +120,11 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
             "job's roster, snapshots and definitions"
         )
     statistics = list(map(decode_statistic, job.definitions))
-    read_site = Opener(job.roster, job.release_id, job.replies).open_reply
-    with _render_signed_document(release, statistics, read_site, thread_count) as document:
-        stored = _compress_document(document, thread_count)
+    value_count = sum(statistic.value_count for statistic in statistics)
+    site_thread_count = _get_site_thread_count(value_count, thread_count)
+    opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
+    with _render_signed_document(release, statistics, *opened, thread_count) as fragments:
+        stored = _compress_document(fragments, thread_count)
     return stored
 
 
@@ -138,15 +142,10 @@ def verify_document(document: bytes, roster: Roster) -> None:
         fields = _decode_document(document)
         release = _check_header(fields, roster)
         statistics = list(map(decode_statistic, release.definitions))
-        sites = [
-            (
-                bytes.fromhex(site.signature),
-                _extract_values(site.name, fields.statistics, statistics),
-            )
-            for site in fields.sites
-        ]
-        with _render_signed_document(release, statistics, sites.__getitem__, 1) as expected:
-            pass
+        signatures = [bytes.fromhex(site.signature) for site in fields.sites]
+        rows = [_extract_values(name, fields.statistics, statistics) for name in roster.site_names]
+        with _render_signed_document(release, statistics, signatures, np.stack(rows)) as fragments:
+            expected = b"".join(fragments)
     except InvalidDocument:
         raise
     except (InvalidReply, InvalidRequest) as error:
@@ -169,64 +168,79 @@ def _identify_release(
     return _Release(roster, snapshots, as_of, definitions, roster_id, network_id, release_id)
 
 
+def _get_site_thread_count(value_count: int, thread_count: int) -> int:
+    return min(thread_count, _MAX_SITE_THREAD_COUNT) if value_count >= _MIN_THREADED_VALUES else 1
+
+
 @contextmanager
 def _render_signed_document(
-    release: _Release, statistics: Sequence[Statistic], read_site: _SiteReader, thread_count: int
-) -> Iterator[bytes]:
-    """Yield the JSON while other threads check its signatures. Entry or exit raises InvalidReply.
+    release: _Release,
+    statistics: Sequence[Statistic],
+    signatures: Sequence[bytes],
+    matrix: AnyIntArray,
+    thread_count: int = 1,
+) -> Iterator[list[bytes]]:
+    """Yield the JSON in fragments, while other threads check the signatures of `matrix`'s rows.
 
-    Nothing that is derived from the JSON may be used before the block has exited.
+    Entry or exit raises InvalidReply, so nothing made from the JSON may be used before the exit.
     """
-    roster = release.roster
-    offsets = list(accumulate([statistic.value_count for statistic in statistics], initial=0))
-    is_large = offsets[-1] >= _MIN_THREADED_VALUES and thread_count > 1
-    site_thread_count = min(thread_count, _MAX_SITE_THREAD_COUNT) if is_large else 1
-    site_indexes = range(len(roster.members))
-    signatures, rows = zip(*map_in_threads(read_site, site_indexes, site_thread_count), strict=True)
-    is_invalid = [len(row) != offsets[-1] for row in rows]
-    _reject_sites(roster, is_invalid, f"the number of values is not {offsets[-1]}")
-    matrix = np.concatenate(rows, dtype=_VALUE_TYPE).reshape(len(rows), -1)
-
-    def get_signed_item(index: int) -> tuple[bytes, bytes, bytes]:
-        member, snapshot, as_of = (
-            roster.members[index],
-            release.snapshots[index],
-            release.as_of[index],
-        )
-        values = matrix[index].data
-        message = get_signed_message(release.release_id, member.name, snapshot, as_of, values)
-        return signatures[index], message, member.signing_key
+    site_thread_count = _get_site_thread_count(matrix.shape[1], thread_count)
 
     def start_batch() -> SignatureBatch:
-        items = map_in_threads(get_signed_item, site_indexes, site_thread_count)
-        return SignatureBatch(items, thread_count)
+        groups = map_in_threads(
+            lambda sites: _get_signed_messages(release, matrix, sites),
+            split_sites(*matrix.shape),
+            site_thread_count,
+        )
+        keys = [member.signing_key for member in release.roster.members]
+        items = zip(signatures, chain.from_iterable(groups), keys, strict=True)
+        return SignatureBatch(list(items), thread_count)
 
-    get_batch = start_task(start_batch, is_background=is_large)
-    tables = [matrix[:, start:end].astype(np.int64, copy=False) for start, end in pairwise(offsets)]
-    if any(row.itemsize == _VALUE_TYPE.itemsize for row in rows):
-        _check_magnitudes(roster, statistics, tables, max(-int(matrix.min()), int(matrix.max())))
+    get_batch = start_task(start_batch, is_background=site_thread_count > 1)
+    tables = _split_values(release.roster, statistics, matrix)
     yield _render_document(release, signatures, statistics, tables, thread_count)
-    is_invalid = [not is_valid for is_valid in get_batch().wait_for_results()]
-    _reject_sites(roster, is_invalid, "the signature does not match the snapshot, as_of and values")
+    _reject_sites(
+        release.roster,
+        [not is_valid for is_valid in get_batch().wait_for_results()],
+        "the signature does not match the snapshot, as_of and values",
+    )
 
 
-def _check_magnitudes(
-    roster: Roster, statistics: Sequence[Statistic], tables: Sequence[IntArray], max_magnitude: int
-) -> None:
-    for statistic, table in zip(statistics, tables, strict=True):
+def _get_signed_messages(release: _Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
+    values = matrix[sites].astype(_VALUE_TYPE, copy=False).data.cast("B")
+    row_size_bytes = matrix.shape[1] * _VALUE_TYPE.itemsize
+    rows = [
+        values[start : start + row_size_bytes] for start in range(0, len(values), row_size_bytes)
+    ]
+    names, snapshots, as_of = release.roster.site_names, release.snapshots, release.as_of
+    get_message = partial(get_signed_message, release.release_id)
+    return list(map(get_message, names[sites], snapshots[sites], as_of[sites], rows))
+
+
+def _split_values(
+    roster: Roster, statistics: Sequence[Statistic], matrix: AnyIntArray
+) -> list[AnyIntArray]:
+    """Return one array of shape (sites, value_count) per statistic."""
+    max_magnitude = 2**31 if matrix.itemsize == 4 else max(-int(matrix.min()), int(matrix.max()))
+    tables, start = [], 0
+    for statistic in statistics:
+        table = matrix[:, start : start + statistic.value_count]
         limit = get_value_limit(statistic, len(table))
         if max_magnitude > limit:
             is_invalid = ((table.min(axis=1) < -limit) | (table.max(axis=1) > limit)).tolist()
             _reject_sites(roster, is_invalid, f"a value's magnitude exceeds {limit}")
+        tables.append(table)
+        start += table.shape[1]
+    return tables
 
 
 def _render_document(
     release: _Release,
     signatures: Sequence[bytes],
     statistics: Sequence[Statistic],
-    tables: Sequence[IntArray],
+    tables: Sequence[AnyIntArray],
     thread_count: int,
-) -> bytes:
+) -> list[bytes]:
     site_names = release.roster.site_names
     header = _Header(
         DOCUMENT_FORMAT,
@@ -243,11 +257,13 @@ def _render_document(
             fragments.append(b",")
         fragments += render_result(definition, statistics[index], site_keys, table, thread_count)
     fragments.append(b"]}")
-    return b"".join(fragments)
+    return fragments
 
 
-def _compress_document(document: bytes, thread_count: int) -> bytes:
-    job_count = -(-len(document) // _COMPRESSION_JOB_BYTES)
+def _compress_document(fragments: Sequence[bytes], thread_count: int) -> bytes:
+    """Return one frame that states its size, which is all that version 0.1.0 can read."""
+    size_bytes = sum(map(len, fragments))
+    job_count = -(-size_bytes // _COMPRESSION_JOB_BYTES)
     thread_count = min(thread_count, job_count)
     parameters = zstandard.ZstdCompressionParameters.from_level(
         _COMPRESSION_LEVEL,
@@ -256,7 +272,11 @@ def _compress_document(document: bytes, thread_count: int) -> bytes:
         threads=0 if thread_count == 1 else thread_count,
         job_size=_COMPRESSION_JOB_BYTES,
     )
-    return zstandard.ZstdCompressor(compression_params=parameters).compress(document)
+    compressor = zstandard.ZstdCompressor(compression_params=parameters)
+    if thread_count == 1:
+        return compressor.compress(b"".join(fragments))
+    stream = compressor.compressobj(size_bytes)
+    return b"".join([*map(stream.compress, fragments), stream.flush()])
 
 
 def _reject_sites(roster: Roster, is_invalid: Sequence[bool], reason: str) -> None:

@@ -20,6 +20,7 @@ from stickystats.query.description import get_axis_labels
 from stickystats.query.statistic import Measure, Statistic
 
 IntArray = NDArray[np.int64]
+AnyIntArray = NDArray[np.integer]
 
 # Estimates have this many more decimal places than their column, within 18 digits in all.
 EXTRA_PLACES = 6
@@ -77,7 +78,7 @@ def render_result(
     definition: bytes,
     statistic: Statistic,
     site_keys: tuple[bytes, ...],
-    values: IntArray,
+    values: AnyIntArray,
     thread_count: int = 1,
 ) -> list[bytes]:
     """Return the JSON object in fragments.
@@ -109,12 +110,12 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
     return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
 
 
-def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: IntArray) -> bytes:
-    values = np.ascontiguousarray(values)
+def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: AnyIntArray) -> bytes:
+    table = np.ascontiguousarray(values, np.int64)
     if (measure := statistic.measure) is None:
-        return format_objects(site_keys, (b'"values"', values, b"%", b"\0"))
+        return format_objects(site_keys, (b'"values"', table, b"%", b"\0"))
     width, sum_count = measure.upper - measure.lower, statistic.values_per_cell
-    sums = values.reshape(len(values), -1, sum_count)
+    sums = table.reshape(len(table), -1, sum_count)
     if statistic.kind == "variance":
         number_format = _get_variance_format(measure)
         estimates = number_format.quantize(intervals.get_variance_fractions(sums) * width**2)
@@ -128,14 +129,14 @@ def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: In
     )
 
 
-def _render_pooled(statistic: Statistic, values: IntArray) -> bytes:
+def _render_pooled(statistic: Statistic, values: AnyIntArray) -> bytes:
     site_count, cost = len(values), statistic.cost
     if (measure := statistic.measure) is None:
         margin = intervals.get_count_margin(cost, site_count)
-        table = values.sum(axis=0)[:, np.newaxis] + np.array([0, -margin, margin])
+        table = values.sum(axis=0, dtype=np.int64)[:, np.newaxis] + np.array([0, -margin, margin])
         return format_rows(table, _POOLED_TEMPLATE, bytes(3))
     width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
-    sums = _pool_sums(values).reshape(-1, statistic.values_per_cell)
+    sums = _pool_sums(values.astype(np.int64, copy=False)).reshape(-1, statistic.values_per_cell)
     if statistic.kind == "variance":
         moments = intervals.estimate_moments(sums, cost, width, site_count)
         template = _POOLED_VARIANCE_TEMPLATE

@@ -26,6 +26,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member
+from stickystats.protocol.parallel import map_in_threads
 from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -139,50 +140,70 @@ def get_reply_size(site_count: int, value_count: int) -> int:
     return overhead_bytes + site_count * SHARE_SIZE_BYTES + 8 * value_count
 
 
-class Opener:
-    """Opens one release's replies, given one per member in roster order. Thread-safe."""
+def open_replies(
+    roster: Roster,
+    release_id: bytes,
+    replies: Sequence[Buffer],
+    value_count: int,
+    thread_count: int = 1,
+) -> tuple[list[bytes], NDArray[np.integer]]:
+    """Return the sites' signatures, which the caller verifies, and one row of values per site.
 
-    def __init__(self, roster: Roster, release_id: bytes, replies: Sequence[Buffer]) -> None:
-        site_names = self._site_names = roster.site_names
-        site_count = len(site_names)
-        if len(replies) != site_count:
-            raise InvalidReply(f"got {len(replies)} replies for {site_count} sites", site_names)
-        minimum_size_bytes = get_reply_size(site_count, 0)
-        malformed_sites = [
-            name
-            for name, reply in zip(site_names, replies, strict=True)
-            if len(reply) < minimum_size_bytes
-            or reply[0] not in _VALUE_TYPES
-            or (len(reply) - minimum_size_bytes) % _VALUE_TYPES[reply[0]].itemsize
-        ]
-        if malformed_sites:
-            raise InvalidReply(
-                f"the reply of {', '.join(malformed_sites)} is truncated, or is not in seal format "
-                f"{SEAL_FORMAT} or {NARROW_SEAL_FORMAT}",
-                malformed_sites,
-            )
-        self._release_id, self._replies = release_id, replies
-        offset = self._ciphertext_offset = len(_HEADER) + site_count * SHARE_SIZE_BYTES
-        share_bytes = b"".join([reply[len(_HEADER) : offset] for reply in replies])
-        shares = np.frombuffer(share_bytes, np.uint64).reshape(site_count, -1)
-        self._combined_shares: bytes = np.bitwise_xor.reduce(shares).tobytes()
+    `replies` are in roster order. The values are int32 if every reply is narrow.
+    """
+    site_names = roster.site_names
+    site_count = len(site_names)
+    _check_sizes(site_names, replies, value_count)
+    ciphertext_offset = len(_HEADER) + site_count * SHARE_SIZE_BYTES
+    share_bytes = b"".join([reply[len(_HEADER) : ciphertext_offset] for reply in replies])
+    shares = np.frombuffer(share_bytes, np.uint64).reshape(site_count, -1)
+    combined_shares = np.bitwise_xor.reduce(shares).tobytes()
+    matrix_format = min([reply[0] for reply in replies])
+    matrix = np.empty((site_count, value_count), _VALUE_TYPES[matrix_format])
+    # An assignment to the array would release the GIL, which costs more than the copy.
+    matrix_bytes, row_size_bytes = matrix.data.cast("B"), matrix[0].nbytes
 
-    def open_reply(self, index: int) -> tuple[bytes, NDArray[np.integer]]:
-        """Return a site's signature and values. The caller checks both."""
-        name, reply = self._site_names[index], memoryview(self._replies[index])
-        share = self._combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
-        cipher = _create_cipher(self._release_id, name, share)
+    def open_reply(index: int) -> bytes:
+        name, reply = site_names[index], memoryview(replies[index])
+        share = combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
+        cipher = _create_cipher(release_id, name, share)
         try:
-            plaintext = cipher.decrypt(reply[self._ciphertext_offset :], [reply[: len(_HEADER)]])
+            plaintext = cipher.decrypt(reply[ciphertext_offset:], [reply[: len(_HEADER)]])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
                 f"the reply of {name} does not decrypt: its ciphertext or a share addressed to it "
                 "is invalid",
-                self._site_names,
+                site_names,
             ) from None
-        values = np.frombuffer(plaintext, _VALUE_TYPES[reply[0]], -1, SIGNATURE_SIZE_BYTES)
-        return plaintext[:SIGNATURE_SIZE_BYTES], values
+        values = memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
+        if reply[0] == matrix_format:
+            matrix_bytes[index * row_size_bytes : (index + 1) * row_size_bytes] = values
+        else:
+            matrix[index] = np.frombuffer(values, _VALUE_TYPES[reply[0]])
+        return plaintext[:SIGNATURE_SIZE_BYTES]
+
+    return map_in_threads(open_reply, range(site_count), thread_count), matrix
+
+
+def _check_sizes(site_names: list[str], replies: Sequence[Buffer], value_count: int) -> None:
+    if len(replies) != len(site_names):
+        raise InvalidReply(f"got {len(replies)} replies for {len(site_names)} sites", site_names)
+    sizes_bytes = {
+        seal_format: get_reply_size(len(site_names), 0) + value_count * value_type.itemsize
+        for seal_format, value_type in _VALUE_TYPES.items()
+    }
+    malformed_sites = [
+        name
+        for name, reply in zip(site_names, replies, strict=True)
+        if not reply or len(reply) != sizes_bytes.get(reply[0])
+    ]
+    if malformed_sites:
+        raise InvalidReply(
+            f"{', '.join(malformed_sites)}: the number of values is not {value_count}, or the "
+            f"reply is not in seal format {SEAL_FORMAT} or {NARROW_SEAL_FORMAT}",
+            malformed_sites,
+        )
 
 
 def _derive_pair_key(
