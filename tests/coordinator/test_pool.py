@@ -47,6 +47,18 @@ def test_concurrent_jobs_get_their_own_replies():
     run_with_pool(check_replies)
 
 
+def test_heavy_job_goes_to_the_worker_that_ran_the_largest_job():
+    async def check_workers(pool):
+        while len({reply["pid"] for reply in await asyncio.gather(*map(run_echo, [pool] * 2))}) < 2:
+            pass
+        expected_pid = (await run_echo(pool, 1000))["pid"]
+        for _ in range(20):
+            await asyncio.gather(run_echo(pool), run_echo(pool))  # Reorders the idle workers.
+            assert json.loads(await pool.run_job(b"x", is_heavy=True))["pid"] == expected_pid
+
+    run_with_pool(check_workers)
+
+
 def test_small_jobs_run_while_heavy_jobs_block(tmp_path):
     paths = [tmp_path / "first", tmp_path / "second"]
     for path in paths:

@@ -23,6 +23,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 
 from stickystats.runtime.memory import retain_freed_memory
 
@@ -37,8 +38,11 @@ JOB_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 300.0  # A worker beyond the minimum exits after this long without a job.
 POOL_IDLE_TIMEOUT_S = 20.0  # Every worker exits after this long without a job in the pool.
 RESTART_DELAY_S = 1.0
+# Per worker. On a virtual machine, faulting in a large job's buffers took longer than the job.
+MAX_RETAINED_BYTES = 128 << 20
 _STREAM_BUFFER_BYTES = 4 << 20
 _WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+_get_max_job_bytes = attrgetter("max_job_bytes")
 _LENGTH = struct.Struct("<Q")
 
 
@@ -80,7 +84,7 @@ class WorkerPool:
         self._heavy_jobs: deque[_Job] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         # A stack, so that the busiest workers stay warm and the others reach their idle timeout.
-        self._idle_workers: list[asyncio.Future[_Job]] = []
+        self._idle_workers: dict[_Worker, asyncio.Future[_Job]] = {}
         self._starting_count = 0
         self._ready_count = 0
         self._running_heavy_count = 0
@@ -129,7 +133,10 @@ class WorkerPool:
 
     def _dispatch_jobs(self) -> None:
         while self._idle_workers and (job := self._take_job()) is not None:
-            self._idle_workers.pop().set_result(job)
+            workers = reversed(self._idle_workers)
+            # A worker that has run a large job has the memory for another one mapped.
+            worker = max(workers, key=_get_max_job_bytes) if job.is_heavy else next(workers)
+            self._idle_workers.pop(worker).set_result(job)
         has_backlog = self._small_jobs or self._heavy_jobs
         can_grow = not self._starting_count and self._ready_count < self._max_worker_count
         if has_backlog and can_grow and not self._is_closed:
@@ -147,10 +154,10 @@ class WorkerPool:
             return self._heavy_jobs.popleft()
         return None
 
-    async def _wait_for_job(self) -> _Job | None:
+    async def _wait_for_job(self, worker: "_Worker") -> _Job | None:
         """Return the next job, or `None` if this worker is surplus after the idle timeout."""
         assignment: asyncio.Future[_Job] = asyncio.get_running_loop().create_future()
-        self._idle_workers.append(assignment)
+        self._idle_workers[worker] = assignment
         self._dispatch_jobs()
         deadline_s = time.monotonic() + IDLE_TIMEOUT_S
         while not assignment.done():
@@ -159,7 +166,7 @@ class WorkerPool:
             is_pool_idle = time.monotonic() >= self._last_job_time_s + POOL_IDLE_TIMEOUT_S
             is_pool_idle &= not self.get_job_count()  # A queued heavy job needs two workers.
             if not assignment.done() and (is_surplus or is_pool_idle):
-                self._idle_workers.remove(assignment)
+                del self._idle_workers[worker]
                 return None
         return assignment.result()
 
@@ -176,8 +183,10 @@ class WorkerPool:
                 self._starting_count -= 1
             self._ready_count += 1
             try:
-                while (job := await self._wait_for_job()) and await self._execute_job(worker, job):
-                    pass
+                while job := await self._wait_for_job(worker):
+                    if not await self._execute_job(worker, job):
+                        break
+                    del job  # An idle worker must not keep its last job's buffers alive.
             finally:
                 self._ready_count -= 1
         finally:
@@ -211,6 +220,7 @@ class WorkerPool:
 class _Worker:
     """The parent's end of one worker process."""
 
+    max_job_bytes = 0
     _process: subprocess.Popen[bytes] | None = None
     _writer: asyncio.StreamWriter | None = None
 
@@ -236,7 +246,9 @@ class _Worker:
     async def exchange_frames(self, buffers: Sequence[bytes]) -> bytes:
         if self._writer is None or self._writer.is_closing() or self.has_exited():
             raise EOFError("the worker exited while it was idle")
-        self._writer.writelines([_LENGTH.pack(sum(map(len, buffers))), *buffers])
+        size_bytes = sum(map(len, buffers))
+        self.max_job_bytes = max(self.max_job_bytes, size_bytes)
+        self._writer.writelines([_LENGTH.pack(size_bytes), *buffers])
         return await self._read_frame()
 
     def stop(self) -> None:
@@ -257,7 +269,7 @@ def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
     """The main loop of a worker process. Returns when the parent exits."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
     gc.freeze()
-    retain_freed_memory()
+    retain_freed_memory(MAX_RETAINED_BYTES)
     with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:
         reply = b""  # The first frame tells the parent that the imports have finished.
         try:
@@ -271,5 +283,6 @@ def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
                 if len(payload) < size_bytes:
                     return
                 reply = handle_job(payload)
+                del payload  # So that the next payload can reuse its memory.
         except ConnectionError:
             return

@@ -262,9 +262,9 @@ async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     weight = value_bytes + DEFINITION_BYTE_WEIGHT * sum(map(len, job.definitions))
     is_heavy = weight > HEAVY_ASSEMBLY_BYTES
     # Threads shorten a job at some cost in CPU time, so a busy pool leaves them to heavy jobs.
-    job_count, thread_count = pool.get_job_count(), 1
-    if is_heavy or not job_count:
-        thread_count = max(min(pool.core_count - job_count, MAX_THREAD_COUNT), 1)
+    job_count = pool.get_job_count()
+    max_thread_count = MAX_THREAD_COUNT if is_heavy else MAX_THREAD_COUNT // (2 * job_count or 1)
+    thread_count = max(min(pool.core_count - job_count, max_thread_count), 1)
     header = _Assemble(msgspec.structs.replace(job, replies=[]), reply_sizes, thread_count)
     result = await _run_job(pool, header, is_heavy, *job.replies)
     assert isinstance(result, _Document)

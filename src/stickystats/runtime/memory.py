@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 TRIM_INTERVAL_S = 10.0
-MMAP_THRESHOLD_BYTES = 16 << 20
+MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
 
@@ -33,11 +33,11 @@ async def trim_heap_periodically() -> None:
         await asyncio.to_thread(trim_heap)
 
 
-def retain_freed_memory() -> None:
+def retain_freed_memory(max_retained_bytes: int = TRIM_THRESHOLD_BYTES) -> None:
     """Make glibc reuse freed buffers, instead of unmapping them and faulting them in again."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, max_retained_bytes)
 
 
 @contextmanager
