@@ -3,27 +3,23 @@ from unittest.mock import patch
 import pytest
 
 from stickystats.coordinator import driver
-from stickystats.protocol.document import expand_document, verify_document
-from stickystats.protocol.seal import NARROW_SEAL_FORMAT, SEAL_FORMAT, Sealer
-from tests.simulation import fixtures
+from stickystats.protocol.document import assemble_document, expand_document, verify_document
+from stickystats.protocol.seal import NARROW_SEAL_FORMAT, SEAL_FORMAT
+from tests.simulation import direct, fixtures
 from tests.simulation.direct import ROSTER, HonestCoordinator
-
-FIRST_SITE = ROSTER.site_names[0]
 
 
 @pytest.fixture
 def reply_formats(monkeypatch):
-    """The seal format of each reply of the first site. Every release counts as large."""
-    formats, seal = [], Sealer.seal
+    """The seal format of each reply that is assembled. Every release counts as large."""
+    formats = []
 
-    def record_format(sealer, *arguments):
-        reply = seal(sealer, *arguments)
-        if sealer._site_name == FIRST_SITE:
-            formats.append(reply[0])
-        return reply
+    def record_formats(job):
+        formats.extend(reply[0] for reply in job.replies)
+        return assemble_document(job)
 
     monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
-    monkeypatch.setattr(Sealer, "seal", record_format)
+    monkeypatch.setattr(direct, "assemble_document", record_formats)
     return formats
 
 
