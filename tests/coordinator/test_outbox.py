@@ -132,6 +132,23 @@ def test_calls_and_replies_share_messages_under_load(monkeypatch):
     assert 0 < network.coordinator.append_interval_ms < outbox.MAX_BATCH_INTERVAL_MS
 
 
+@pytest.mark.parametrize(
+    "lost_type", [messages.Prepare, messages.Vote, messages.Commit, messages.Committed]
+)
+def test_call_missing_from_a_batch_of_replies_is_resent_at_once(lost_type, monkeypatch):
+    monkeypatch.setattr(outbox, "MAX_UNBATCHED_CALLS_PER_S", 0)
+    monkeypatch.setattr(outbox, "CALLS_PER_S_PER_INTERVAL_MS", 0.001)
+    durations_ms = []
+    for lost_types in ([], [lost_type]):
+        network = TimedNetwork([1, 1, 1], scan_ms=2)
+        network.lost_types = lost_types
+        for _ in range(3):
+            network.submit_request()
+        durations_ms.append(network.wait_until_published())
+    assert durations_ms[1] <= durations_ms[0] + 2
+    assert network.counts[messages.Prepare] + network.counts[messages.Commit] == 2 * 3 * 3 + 1
+
+
 def test_prompt_vote_replaces_its_receipt():
     network = TimedNetwork([1, 1, 1], scan_ms=4)
     for _ in range(4):
@@ -169,7 +186,7 @@ def test_only_a_site_that_announced_compression_gets_compressed_calls():
     call = messages.Prepare("patients", 1, 0, bytes(32), b"n", (bytes(200_000),), "ana", "")
     calls = outbox.Outbox(lambda link: None)
     calls.add_round(Round(call, links, is_large=True))
-    payloads = {peer.group: payload for peer, payload in calls.take_batch(0)}
+    payloads = {peer.group: payload for peer, payload in calls.take_messages(0)}
     assert len(payloads["new"]) < 1000 < 200_000 < len(payloads["old"])
     for payload in payloads.values():
         assert messages.decode_coordinator_message(payload).calls == [call]

@@ -24,7 +24,7 @@ from stickystats.coordinator.links import MAX_RESEND_TIMEOUT_MS, Link
 from stickystats.coordinator.machine import CoordinatorMachine
 from stickystats.coordinator.outbox import Outbox
 from stickystats.coordinator.publisher import Publisher
-from stickystats.coordinator.rounds import STRAGGLER_DELAY_MS, Round
+from stickystats.coordinator.rounds import Round
 from stickystats.coordinator.scheduler import Scheduler
 from stickystats.coordinator.state import Request
 from stickystats.protocol import messages
@@ -129,7 +129,7 @@ class Driver:
         scheduler = self._schedulers[request.dataset]
         scheduler.remove(request)
         if (attempt := self._active.pop(request.attempt, None)) is not None:
-            attempt.round.unanswered.clear()
+            attempt.round.close()
         self._may_start |= scheduler.has_queued()
 
     def get_unanswered_sites(self, request: Request) -> list[str] | None:
@@ -161,18 +161,18 @@ class Driver:
 
     def get_deadline_ms(self) -> float:
         outbox = self.outbox
-        deadline_ms = outbox.next_batch_ms if self._may_start else outbox.get_deadline_ms()
+        deadline_ms = outbox.get_deadline_ms()
+        if self._may_start:
+            deadline_ms = min(deadline_ms, outbox.next_batch_ms)
         return max(deadline_ms, self.now_ms)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
-        if self.now_ms < self.outbox.next_batch_ms:
-            return []
-        if self._may_start:
+        if self._may_start and self.now_ms >= self.outbox.next_batch_ms:
             self._may_start = False
             for dataset, scheduler in self._schedulers.items():
                 self._start_queued(dataset, scheduler)
-        return self.outbox.take_batch(self.now_ms)
+        return self.outbox.take_messages(self.now_ms)
 
     def on_link_up(self, link: Link) -> None:
         """The site has a new leader or is back: whatever was sent to it may be lost."""
@@ -183,24 +183,26 @@ class Driver:
                 self.outbox.add_resend(attempt.round, link)
 
     def receive(self, link: Link, replies: list[messages.AnyReply]) -> None:
+        batches: dict[int, list[Round]] = {}  # By identity.
         for reply in replies:
             attempt = self._active.get(reply.attempt)
             if attempt is None or link not in attempt.round.unanswered:
                 continue
-            call_round, unanswered = attempt.round, attempt.round.unanswered
-            if type(reply) is messages.InProgress:
-                self._record_receipt(call_round, link)
-            elif not self._record_answer(attempt, link, reply):
+            call_round = attempt.round
+            is_receipt = type(reply) is messages.InProgress
+            if not is_receipt and not self._record_answer(attempt, link, reply):
                 self._handle_non_answer(attempt, link, reply)
-            else:
-                if call_round.is_timed:
-                    call_round.record_response(link, self.now_ms)
-                del unanswered[link]
-                call_round.receipts_ms.pop(link, None)
-                if unanswered:
-                    self._check_stragglers(call_round)
-                else:
-                    self._finish_round(attempt)
+                continue
+            if call_round.is_first_call_pending(link):
+                batches[id(call_round.batch)] = call_round.batch
+            call_round.record_response(link, self.now_ms, is_receipt)
+            if not call_round.unanswered:
+                call_round.close()
+                self._finish_round(attempt)
+            elif call_round.has_only_stragglers():
+                self.outbox.start_short_timeouts(call_round, self.now_ms)
+        for batch in batches.values():
+            self.outbox.resend_skipped(batch, link)
 
     def finish_assembly(self, number: int, document: bytes) -> None:
         attempt = self._active.get(number)
@@ -349,19 +351,6 @@ class Driver:
             return False
         return True
 
-    def _record_receipt(self, call_round: Round, link: Link) -> None:
-        if call_round.sent_ms <= self.now_ms:
-            call_round.record_receipt(link, self.now_ms)
-            self._check_stragglers(call_round)
-
-    def _check_stragglers(self, call_round: Round) -> None:
-        """After a response, start the short timeouts if only a few sites have yet to respond."""
-        unanswered_count, straggler_count = len(call_round.unanswered), call_round.straggler_count
-        silent_count = unanswered_count - len(call_round.receipts_ms)
-        if unanswered_count <= straggler_count or 0 < silent_count <= straggler_count:
-            call_round.response_ms = self.now_ms
-            self.outbox.set_timer(call_round, self.now_ms + STRAGGLER_DELAY_MS)
-
     def _handle_non_answer(self, attempt: Attempt, link: Link, reply: messages.AnyReply) -> None:
         call_round = attempt.round
         if isinstance(reply, messages.NotInProgress):
@@ -371,7 +360,7 @@ class Driver:
             if call_round.get_resend_count(link) < MAX_IMMEDIATE_RESENDS:
                 self.outbox.add_resend(call_round, link)
         elif isinstance(reply, messages.NotPrepared) and attempt.phase == "committing":
-            call_round.unanswered.clear()
+            call_round.close()
             self._start_prepare(attempt)
 
     def _get_new_positions(self, attempt: Attempt) -> dict[str, Position]:

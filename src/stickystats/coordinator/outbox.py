@@ -2,7 +2,8 @@
 
 At a low rate every call leaves at once. Under load, all calls leave together once per interval,
 and sites batch their replies too, so that both sides pay for a message, a wake-up and a sync
-per interval instead of per call. See journal/coordinator-throughput.md.
+per interval instead of per call. A resend never waits for a batch, because its whole round waits
+for it. See journal/coordinator-throughput.md.
 """
 
 import heapq
@@ -12,7 +13,7 @@ from collections.abc import Callable, Sequence
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.links import Link
-from stickystats.coordinator.rounds import Round
+from stickystats.coordinator.rounds import STRAGGLER_DELAY_MS, Round
 from stickystats.protocol import messages
 
 # The rate is of calls to single sites, 2 per site and release, averaged over this time constant.
@@ -29,6 +30,7 @@ class Outbox:
         self._get_position = get_position
         self._rounds: list[Round] = []
         self._resends: dict[Link, dict[Round, bool]] = {}  # With whether to send a probe.
+        self._urgent_links: set[Link] = set()  # Their resends follow a failure, not a timeout.
         self._timers: list[tuple[float, int, Round]] = []
         self._timer_numbers = itertools.count()
         self._calls_per_s = 0.0
@@ -41,7 +43,22 @@ class Outbox:
         self._rounds.append(call_round)
 
     def add_resend(self, call_round: Round, link: Link, is_probe: bool = False) -> None:
+        """Repeat a call that is known to have failed, and ask for its reply without a delay."""
         self._resends.setdefault(link, {})[call_round] = is_probe
+        self._urgent_links.add(link)
+
+    def resend_skipped(self, batch: Sequence[Round], link: Link) -> None:
+        """Repeat the calls of `batch` that are missing from the site's first response to it.
+
+        A site responds to the calls of one type in one message, if it got them in one.
+        """
+        for call_round in batch:
+            if link in call_round.unanswered and call_round.is_first_call_pending(link):
+                self.add_resend(call_round, link, call_round.is_large)
+
+    def start_short_timeouts(self, call_round: Round, now_ms: float) -> None:
+        call_round.response_ms = now_ms
+        self.set_timer(call_round, now_ms + STRAGGLER_DELAY_MS)
 
     def set_timer(self, call_round: Round, deadline_ms: float) -> None:
         if deadline_ms < call_round.deadline_ms:
@@ -49,21 +66,30 @@ class Outbox:
             heapq.heappush(self._timers, (deadline_ms, next(self._timer_numbers), call_round))
 
     def get_deadline_ms(self) -> float:
-        if self._rounds or self._resends:
-            return self.next_batch_ms
+        if self._resends:
+            return -math.inf
         timers = self._timers
         while timers and not timers[0][2].unanswered:
             heapq.heappop(timers)
-        return max(timers[0][0], self.next_batch_ms) if timers else math.inf
+        timer_ms = timers[0][0] if timers else math.inf
+        return min(timer_ms, self.next_batch_ms) if self._rounds else timer_ms
 
-    def take_batch(self, now_ms: float) -> list[tuple[Peer, bytes]]:
-        """Return the messages to send. Call it no earlier than `next_batch_ms`."""
+    def take_messages(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         while self._timers and self._timers[0][0] <= now_ms:
             deadline_ms, _, call_round = heapq.heappop(self._timers)
             if call_round.deadline_ms == deadline_ms:
                 self._queue_overdue(call_round, now_ms)
-        if not self._rounds and not self._resends:
-            return []
+        output: list[tuple[Peer, bytes]] = []
+        if self._resends:
+            resends, self._resends = self._resends, {}
+            for link, link_resends in resends.items():
+                output += self._send_resends(link, link_resends, now_ms)
+            self._urgent_links.clear()
+        if self._rounds and now_ms >= self.next_batch_ms:
+            output += self._send_batch(now_ms)
+        return output
+
+    def _send_batch(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         rounds = [call_round for call_round in self._rounds if call_round.unanswered]
         self._rounds = []
         self._update_interval(sum(len(call_round.links) for call_round in rounds), now_ms)
@@ -75,9 +101,6 @@ class Outbox:
             by_roster.setdefault(id(call_round.links), []).append(call_round)
         for group in by_roster.values():
             output += self._send_rounds(group, now_ms)
-        resends, self._resends = self._resends, {}
-        for link, link_resends in resends.items():
-            output += self._send_resends(link, link_resends, now_ms)
         return output
 
     def _update_interval(self, call_count: int, now_ms: float) -> None:
@@ -93,6 +116,7 @@ class Outbox:
     def _send_rounds(self, rounds: list[Round], now_ms: float) -> list[tuple[Peer, bytes]]:
         links = rounds[0].links
         timeouts_ms: dict[type, float] = {}
+        batches: dict[type, list[Round]] = {}
         timed_types: set[type] = set()
         for call_round in rounds:
             call_type = type(call_round.call)
@@ -101,12 +125,15 @@ class Outbox:
             if not call_round.is_large and call_type not in timed_types:
                 timed_types.add(call_type)
                 call_round.is_timed = True
+            call_round.batch = batches.setdefault(call_type, [])
+            call_round.batch.append(call_round)
             call_round.sent_ms = now_ms
             self.set_timer(call_round, now_ms + timeouts_ms[call_type])
         # A socket write takes about 60 µs, so the slowest site gets its call first.
         get_estimate = rounds[0].get_estimate
         ordered_links = sorted(links, key=lambda link: -get_estimate(link).mean_ms)
-        return self._address_calls([call_round.call for call_round in rounds], ordered_links)
+        calls = [call_round.call for call_round in rounds]
+        return self._address_calls(calls, ordered_links, self.interval_ms)
 
     def _send_resends(
         self, link: Link, resends: dict[Round, bool], now_ms: float
@@ -119,14 +146,18 @@ class Outbox:
                 call_round.record_resend(link, now_ms, is_probe)
                 self.set_timer(call_round, self.get_due_ms(call_round, link))
         self.resend_count += len(calls)
-        return self._address_calls(calls, (link,)) if calls else []
+        interval_ms = 0 if link in self._urgent_links else self.interval_ms
+        return self._address_calls(calls, (link,), interval_ms) if calls else []
 
     def _address_calls(
-        self, calls: list[messages.AnyCall | messages.Probe], links: Sequence[Link]
+        self,
+        calls: Sequence[messages.AnyCall | messages.Probe],
+        links: Sequence[Link],
+        interval_ms: int,
     ) -> list[tuple[Peer, bytes]]:
-        get_position, interval_ms = self._get_position, self.interval_ms
+        get_position = self._get_position
         output = []
-        for encoded in messages.encode_call_lists(calls):
+        for encoded in messages.encode_call_lists(list(calls)):
             is_large = len(encoded) * len(links) >= MIN_COMPRESSED_BYTES
             shortest = messages.compress_calls(encoded) if is_large else encoded
             for link in links:
@@ -137,7 +168,7 @@ class Outbox:
         return output
 
     def get_due_ms(self, call_round: Round, link: Link) -> float:
-        # A site may hold its reply for half an interval, and a resend waits for the next batch.
+        # A site may hold its reply for half an interval.
         return call_round.get_due_ms(link, 0.75 * self.interval_ms)
 
     def _queue_overdue(self, call_round: Round, now_ms: float) -> None:

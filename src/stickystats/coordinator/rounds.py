@@ -35,6 +35,7 @@ class Round:
         self.unanswered = dict.fromkeys(links)
         self.straggler_count = MIN_STRAGGLER_COUNT + len(links) // SITES_PER_STRAGGLER
         self.sent_ms = math.inf  # Set when its batch leaves.
+        self.batch: list[Round] = []  # The rounds of this call type that left with it.
         self.deadline_ms = math.inf
         self.is_timed = False  # One small call of each type in a batch is.
         self.response_ms = math.inf  # Of the latest response that left only stragglers.
@@ -45,26 +46,39 @@ class Round:
     def get_estimate(self, link: Link) -> RoundTripEstimate:
         return link.prepare_estimate if self._is_prepare else link.commit_estimate
 
+    def is_first_call_pending(self, link: Link) -> bool:
+        return link not in self.receipts_ms and link not in self.resends
+
     def get_timeout_ms(self, link: Link) -> float:
         """Return the time within which `link` responds, unless a message was lost."""
         return self.get_estimate(link).timeout_ms + self._is_prepare * messages.RECEIPT_DELAY_MS
 
-    def record_response(self, link: Link, now_ms: float) -> None:
-        """Time the site's first response, which is a receipt or the answer."""
-        elapsed_ms = now_ms - self.sent_ms
-        if link in self.receipts_ms:
-            return
-        estimate = self.get_estimate(link)
-        if link in self.resends:
-            # It may answer either call, so it may only raise the estimate by a step.
-            elapsed_ms = min(elapsed_ms, 2 * estimate.timeout_ms)
-        estimate.add_sample(elapsed_ms)
+    def record_response(self, link: Link, now_ms: float, is_receipt: bool) -> None:
+        """Record a receipt or the answer from a site that is unanswered."""
+        if self.is_timed and link not in self.receipts_ms:
+            estimate, elapsed_ms = self.get_estimate(link), now_ms - self.sent_ms
+            if link in self.resends:
+                # It may answer either call, so it may only raise the estimate by a step.
+                elapsed_ms = min(elapsed_ms, 2 * estimate.timeout_ms)
+            estimate.add_sample(elapsed_ms)
+        if not is_receipt:
+            del self.unanswered[link]
+            self.receipts_ms.pop(link, None)
+        elif self.sent_ms <= now_ms:
+            self.receipts_ms[link] = now_ms
+            self.resends.pop(link, None)
 
-    def record_receipt(self, link: Link, now_ms: float) -> None:
-        if self.is_timed:
-            self.record_response(link, now_ms)
-        self.receipts_ms[link] = now_ms
-        self.resends.pop(link, None)
+    def has_only_stragglers(self) -> bool:
+        """Return whether only a few sites have yet to answer, or have yet to respond at all."""
+        unanswered_count = len(self.unanswered)
+        return self.sent_ms < math.inf and (
+            unanswered_count <= self.straggler_count
+            or 0 < unanswered_count - len(self.receipts_ms) <= self.straggler_count
+        )
+
+    def close(self) -> None:
+        self.unanswered.clear()
+        self.batch = []  # It refers back to this round.
 
     def record_resend(self, link: Link, now_ms: float, is_probe: bool) -> None:
         self.resends[link] = Resend(now_ms, self.get_resend_count(link) + 1, is_probe)
