@@ -7,7 +7,7 @@ escapes it.
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -28,7 +28,7 @@ from stickystats.protocol.seal import InvalidReply, get_signed_message, open_rep
 from stickystats.protocol.signatures import SignatureBatch
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
-from stickystats.query.statistic import Statistic, decode_statistic
+from stickystats.query.statistic import Statistic, decode_statistic, decode_without_filter
 
 DOCUMENT_FORMAT = 1
 # Noisy digits have few useful matches: a small hash table halves the time for 3% more bytes.
@@ -119,7 +119,8 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
             f"release_id {job.release_id.hex()} or network_snapshot_id does not follow from the "
             "job's roster, snapshots and definitions"
         )
-    statistics = list(map(decode_statistic, job.definitions))
+    # Every site has validated the definitions, and the document only copies their filters.
+    statistics = list(map(decode_without_filter, job.definitions))
     value_count = sum(statistic.value_count for statistic in statistics)
     site_thread_count = _get_site_thread_count(value_count, thread_count)
     opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
@@ -156,14 +157,19 @@ def verify_document(document: bytes, roster: Roster) -> None:
         raise InvalidDocument(_describe_difference(document, expected))
 
 
+@lru_cache(maxsize=8)
+def _identify_network(roster: Roster, snapshots: tuple[str, ...]) -> tuple[bytes, bytes]:
+    roster_id = get_roster_id(roster)
+    return roster_id, get_network_snapshot_id(roster_id, roster.lineage, snapshots)
+
+
 def _identify_release(
     roster: Roster,
     snapshots: Sequence[str],
     as_of: Sequence[str | None],
     definitions: Sequence[bytes],
 ) -> _Release:
-    roster_id = get_roster_id(roster)
-    network_id = get_network_snapshot_id(roster_id, roster.lineage, snapshots)
+    roster_id, network_id = _identify_network(roster, tuple(snapshots))
     release_id = get_release_id(network_id, list(map(get_statistic_id, definitions)))
     return _Release(roster, snapshots, as_of, definitions, roster_id, network_id, release_id)
 

@@ -10,7 +10,7 @@ from stickystats.protocol.roster import PUBLIC_KEY_SIZE_BYTES
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES
 
 MESSAGE_SIZE_BYTES = 32
-MIN_SIGNATURES_PER_THREAD = 6  # Starting a thread takes about as long as one check.
+MIN_SIGNATURES_PER_THREAD = 5  # Starting a thread takes about as long as one check.
 
 _OPEN_ADDRESS = int(ffi.cast("uintptr_t", ffi.addressof(lib, "crypto_sign_open")))
 _SIZES_BYTES = (SIGNATURE_SIZE_BYTES, MESSAGE_SIZE_BYTES, PUBLIC_KEY_SIZE_BYTES)

@@ -267,6 +267,13 @@ def decode_statistic(definition: bytes) -> Statistic:
     return statistic
 
 
+def decode_without_filter(definition: bytes) -> Statistic:
+    """Decode a definition that is known to be valid, with TRUE in place of its `where`."""
+    fields = _DECODER.decode(definition)
+    fields.where = _NO_WHERE
+    return _build_statistic(fields)
+
+
 # The statistics of a release mostly share one filter.
 @lru_cache(maxsize=1)
 def _decode_where(encoded: bytes) -> tuple[Predicate, int]:
