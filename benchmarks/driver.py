@@ -12,8 +12,10 @@ import math
 import resource
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.synchronize import Barrier
 
 import aiohttp
@@ -29,6 +31,7 @@ _WAIT_S = 30
 _WARM_CONNECTION_COUNT = 8
 _RECONNECT_DELAY_S = 0.05
 _START_TIMEOUT_S = 120
+_MAX_CLIENT_THREADS = 512
 
 # An action that the parent process runs at an offset in seconds from the start of the load.
 Event = tuple[float, Callable[[], object]]
@@ -59,6 +62,11 @@ class Outcome:
     def latency_s(self) -> float:
         return self.elapsed_s if self.status == PUBLISHED else math.inf
 
+    def record_document(self, document: bytes, keeps_document: bool) -> None:
+        self.status, self.detail = PUBLISHED, ""
+        self.digest = hashlib.sha256(document).digest()
+        self.document = document if keeps_document else b""
+
 
 @dataclass(frozen=True)
 class DriverOptions:
@@ -68,6 +76,7 @@ class DriverOptions:
     worker_count: int = 1
     max_in_flight: int | None = None  # None is open-loop.
     keep_documents: bool = True
+    uses_client: bool = False  # POST with a new `stickystats.Client` each time, on a thread.
 
 
 def run_calls(
@@ -125,6 +134,9 @@ async def _drive_calls(
         auto_decompress=False,
     ) as session:
         await _open_connections(session, options.urls)
+        send_call = (
+            _start_client(options) if options.uses_client else partial(_send_call, session, options)
+        )
         _start_barrier.wait(_START_TIMEOUT_S)
         start_time_s = time.monotonic()
         try:
@@ -134,9 +146,7 @@ async def _drive_calls(
                     while (delay_s := due_time_s - time.monotonic()) > 0:
                         await asyncio.sleep(delay_s)
                     await in_flight.acquire()
-                    task = tasks.create_task(
-                        _send_call(session, options, call, outcome, due_time_s)
-                    )
+                    task = tasks.create_task(send_call(call, outcome, due_time_s))
                     task.add_done_callback(lambda _: in_flight.release())
         except TimeoutError:
             pass  # The outcomes of the cancelled calls remain UNFINISHED.
@@ -190,10 +200,34 @@ async def _send_call(
         body = await asyncio.to_thread(zstandard.decompress, body)
     outcome.elapsed_s = time.monotonic() - due_time_s
     if response.status == 200:
-        outcome.status, outcome.detail = PUBLISHED, ""
-        outcome.digest = hashlib.sha256(body).digest()
-        outcome.document = body if options.keep_documents else b""
+        outcome.record_document(body, options.keep_documents)
     else:
         is_problem = response.content_type == "application/problem+json"
         outcome.status = json.loads(body)["code"] if is_problem else f"http_{response.status}"
         outcome.detail = body[:500].decode(errors="replace")
+
+
+def _start_client(options: DriverOptions) -> Callable[..., Coroutine[None, None, None]]:
+    """Return a replacement for `_send_call`. A new client starts at a random coordinator."""
+    from stickystats.client.client import Client
+    from stickystats.client.errors import ClientError
+
+    threads = ThreadPoolExecutor(_MAX_CLIENT_THREADS)
+
+    def request_release(call: Call) -> bytes:
+        settings = {"timeout_s": options.timeout_s, "on_progress": None}
+        with Client(options.urls, call.token, options.ca_file, **settings) as client:
+            return client.release(**json.loads(call.body)).document
+
+    async def send_call(call: Call, outcome: Outcome, due_time_s: float) -> None:
+        outcome.send_lag_s = time.monotonic() - due_time_s
+        try:
+            document = await asyncio.wrap_future(threads.submit(request_release, call))
+        except ClientError as error:
+            outcome.elapsed_s = time.monotonic() - due_time_s
+            outcome.status, outcome.detail = getattr(error, "code", UNFINISHED), repr(error)
+        else:
+            outcome.elapsed_s = time.monotonic() - due_time_s
+            outcome.record_document(document, options.keep_documents)
+
+    return send_call

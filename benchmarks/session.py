@@ -17,7 +17,9 @@ from benchmarks.workers import CORE_COUNT
 # After these errors a request has certainly cost nothing, which the ledger check verifies.
 _FINAL_ERRORS = {"rate_limited", "budget_exceeded", "quota_exceeded", "data_drift", "site_policy"}
 _SETTLE_TIMEOUT_S = 600
+_MAX_WORKER_COUNT = 8
 _REQUESTS_PER_S_PER_WORKER = 600
+_DOCUMENTS_PER_S_PER_WORKER = 100  # A kept document costs new memory, and 1 in 100 is megabytes.
 
 
 @dataclass(frozen=True)
@@ -89,11 +91,16 @@ class Session:
         return sample_arrival_times(self.traffic.random, rate_per_s, count)
 
     def run_poisson_load(
-        self, name: str, rate_per_s: float, duration_s: float, events: Sequence[Event] = ()
+        self,
+        name: str,
+        rate_per_s: float,
+        duration_s: float,
+        events: Sequence[Event] = (),
+        **driver_options: Any,
     ) -> Load:
         requests = self.generate_requests(round(rate_per_s * duration_s))
         due_times_s = self.sample_arrival_times(rate_per_s, len(requests))
-        return self.run_load(name, requests, due_times_s, events)
+        return self.run_load(name, requests, due_times_s, events, **driver_options)
 
     def run_load(
         self,
@@ -101,12 +108,12 @@ class Session:
         requests: Sequence[Request],
         due_times_s: Sequence[float],
         events: Sequence[Event] = (),
-        max_in_flight: int | None = None,
+        **driver_options: Any,
     ) -> Load:
         """Time first-time `requests`, and record their documents for the checks."""
         self.state.used_cohorts = list(self.traffic.used_cohorts)
         self.state.save(self.options.directory)
-        load = self.time_requests(name, requests, due_times_s, events, max_in_flight=max_in_flight)
+        load = self.time_requests(name, requests, due_times_s, events, **driver_options)
         calls = self._create_calls(requests, due_times_s)
         outcomes = list(load.outcomes)
         # An untimed retry completes a request that may have been admitted. Thus every charge has
@@ -141,12 +148,14 @@ class Session:
         """Time `requests`. The caller is responsible for checking their outcomes."""
         log(f"{name}: {len(requests)} requests over {due_times_s[-1]:.0f} s")
         rate_per_s = len(requests) / max(due_times_s[-1], 5)
-        worker_count = 2 + int(rate_per_s / _REQUESTS_PER_S_PER_WORKER)
+        keeps_documents = driver_options.get("keep_documents", True)
+        worker_rate = _DOCUMENTS_PER_S_PER_WORKER if keeps_documents else _REQUESTS_PER_S_PER_WORKER
+        worker_count = 2 + int(rate_per_s / worker_rate)
         options = DriverOptions(
             self.urls,
             self.deployment.ca_file,
             self.options.timeout_seconds,
-            min(worker_count, max(CORE_COUNT // 4, 1)),
+            min(worker_count, max(min(CORE_COUNT // 2, _MAX_WORKER_COUNT), 1)),
             **driver_options,
         )
         initial_cpu_seconds = read_cpu_seconds(self._nodes)
@@ -164,6 +173,7 @@ class Session:
             self.urls,
             self.deployment.ca_file,
             _SETTLE_TIMEOUT_S,
+            worker_count=1 + min(len(calls) // 1000, CORE_COUNT // 2),
             max_in_flight=32,
             keep_documents=keep_documents,
         )
