@@ -10,7 +10,7 @@ from pathlib import Path
 
 from benchmarks.deployment import Deployment
 from benchmarks.report import log
-from benchmarks.sources import Source, select_sample_sources, select_smallest_sources
+from benchmarks.sources import Source, select_sample_sources
 from benchmarks.workers import create_pool
 from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes
 
@@ -88,7 +88,7 @@ def publish_sites(deployment: Deployment, options: Namespace, state: State) -> N
     """Generate and publish the sites that `state` lacks, with --publish-jobs at a time."""
     names = {source: name for name, source in get_site_sources(deployment, options.rows).items()}
     sources = list(names)
-    kept_sources = {*select_smallest_sources(sources), *select_sample_sources(sources)}
+    kept_sources = select_sample_sources(sources)
     with create_pool(options.publish_jobs) as pool:
         futures = {
             pool.submit(

@@ -1,6 +1,6 @@
 """A site in a native DuckDB table with its codes in sorted side tables.
 
-It is the baseline's storage, and the faster of the two evaluators that check answers.
+It is the baseline's storage.
 """
 
 import json
@@ -93,8 +93,8 @@ class NativeSite(Oracle):
 
 @cache
 def open_site(path: Path) -> Oracle:
-    """Return this process's evaluator for a DuckDB or Parquet file."""
-    return NativeSite(path) if path.suffix == ".duckdb" else Oracle(SCHEMA_TEXT, path)
+    """Return this process's evaluator for a Parquet file."""
+    return Oracle(SCHEMA_TEXT, path)
 
 
 def evaluate_release(site: Oracle, request: Json) -> list[np.ndarray]:

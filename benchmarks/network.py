@@ -77,7 +77,9 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add("--analysts", type=int, default=300, help="number of analysts")
     add("--warmup-requests", type=int, default=10, help="untimed requests before the first phase")
     add("--timeout-seconds", type=float, default=120, help="wait after a phase's last arrival")
-    add("--sample-releases", type=int, default=12, help="releases to check on more sites")
+    add("--check-sites", type=int, help="sites to check per release (default: what takes 200 s)")
+    add("--export-values", type=Path, help="write the values to this new directory, unchecked")
+    add("--sample-releases", type=int, default=12, help="releases to check with DuckDB as well")
     add("--sample-all-sites", action="store_true", help="regenerate deleted sources for the sample")
     add("--workers", type=int, default=CORE_COUNT, help="processes for the checks")
     add("--json", type=Path, help="write the report and every request's outcome to this file")
@@ -86,6 +88,8 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if options.keep_running and not options.directory:
         parser.error("--keep-running requires --directory")
+    if options.export_values and options.export_values.exists():
+        parser.error(f"--export-values {options.export_values} already exists")
     return options
 
 

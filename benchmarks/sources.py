@@ -50,11 +50,6 @@ def select_average_source(sources: list[Source]) -> Source:
     return min(sources, key=lambda source: abs(source.row_count - mean_row_count))
 
 
-def select_smallest_sources(sources: list[Source]) -> list[Source]:
-    """Return the sources over which the check of every release rotates."""
-    return sorted(sources)[:3]
-
-
 def select_sample_sources(sources: list[Source]) -> list[Source]:
     """Return the sources on which the sample is checked by default."""
     if sum(source.row_count for source in sources) <= SMALL_NETWORK_ROW_COUNT:

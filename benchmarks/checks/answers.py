@@ -1,32 +1,29 @@
-"""Checks every document's structure, its values against DuckDB, and its bytes on a second read."""
+"""Checks every document's structure, its sites' values, and its bytes on a second read."""
 
 import hashlib
-import math
 import random
 import shutil
+import tempfile
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from benchmarks import sources as selection
 from benchmarks.checks.documents import check_structure
+from benchmarks.checks.values import ValueCheck, check_values, write_values
 from benchmarks.driver import Call
-from benchmarks.native_site import COLUMNS, ensure_database, evaluate_release, open_site
+from benchmarks.native_site import evaluate_release, open_site
 from benchmarks.report import log
 from benchmarks.session import Release, Session
-from benchmarks.sources import Source
+from benchmarks.sources import Source, select_sample_sources
 from benchmarks.workers import create_pool
-from tests.support import oracle
 
-# A cap per statistic keeps large histograms from dominating the estimate of the noise variance.
-_MAX_NOISE_SAMPLE_COUNT = 100
-# Upper bound on the variance of noise**2 / variance, for the mechanisms and scales in use.
-_SQUARED_NOISE_VARIANCE = 6
-_NOISE_TOLERANCE_SIGMAS = 7
+# Rows times releases that one worker checks by default. It takes about 1 ns for each.
+_ROWS_PER_WORKER = 200 * 10**9
+_RELEASE_OVERHEAD_ROWS = 300_000
 
 
 @dataclass
@@ -36,14 +33,7 @@ class DocumentFacts:
     release_id: str
     sources: dict[str, Source]
     costs: dict[bytes, Decimal]  # In rho, by the digest of the statistic's definition.
-
-
-@dataclass
-class ValueCheck:
-    failure: str = ""
-    value_count: int = 0
-    # Noise in units of its expected standard deviation, by mechanism and kind.
-    standardized_noise: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    values: np.ndarray  # One row per site, with the values of all statistics.
 
 
 def inspect_release(release: Release, site_names: list[str]) -> DocumentFacts | str:
@@ -51,7 +41,7 @@ def inspect_release(release: Release, site_names: list[str]) -> DocumentFacts | 
     request = msgspec.json.decode(release.request.body)
     try:
         document = msgspec.json.decode(release.document)
-        check_structure(request, document, site_names)
+        values = check_structure(request, document, site_names)
     except (AssertionError, LookupError, TypeError, ValueError) as error:
         return f"{error!r} for request {release.request.body[:300]!r}"
     costs = {}
@@ -60,26 +50,18 @@ def inspect_release(release: Release, site_names: list[str]) -> DocumentFacts | 
         epsilon = statistic.get("epsilon")
         costs[digest] = Decimal(epsilon) ** 2 / 2 if epsilon else Decimal(statistic["rho"])
     sources = {site["name"]: Source.parse_snapshot(site["snapshot"]) for site in document["sites"]}
-    return DocumentFacts(document["id"], sources, costs)
+    if np.abs(values).max() < 2**31:
+        values = values.astype(np.int32)
+    return DocumentFacts(document["id"], sources, costs, values)
 
 
-def check_release_values(release: Release, site_name: str, path: Path) -> ValueCheck:
-    request = msgspec.json.decode(release.request.body)
-    document = msgspec.json.decode(release.document)
-    check = ValueCheck()
-    true_values = evaluate_release(open_site(path), request)
-    for index, statistic in enumerate(request["statistics"]):
-        values = oracle.get_site_values(document["statistics"][index], site_name)
-        label = f"release {document['id']}, statistic {index} at {site_name}"
-        try:
-            noise = oracle.check_values(COLUMNS, statistic, values, true_values[index], label)
-        except AssertionError as error:
-            return ValueCheck(f"{error}; statistic {str(statistic)[:300]}")
-        check.value_count += noise.size
-        mechanism = "laplace" if "epsilon" in statistic else "gaussian"
-        group = f"{mechanism}_{'sum' if 'column' in statistic else 'count'}"
-        sigma = math.sqrt(oracle.get_noise_variance(COLUMNS, statistic))
-        check.standardized_noise[group] += (noise.flat[:_MAX_NOISE_SAMPLE_COUNT] / sigma).tolist()
+def check_with_duckdb(body: bytes, values: np.ndarray, path: Path, label: str) -> ValueCheck:
+    request, check = msgspec.json.decode(body), ValueCheck()
+    true_values = np.concatenate(evaluate_release(open_site(path), request), axis=None)
+    try:
+        check.add_release(request, values, true_values)
+    except AssertionError as error:
+        check.failures.append(f"{label}, by DuckDB, {error}; request {body[:300]!r}")
     return check
 
 
@@ -96,7 +78,7 @@ def check_answers(session: Session) -> list[DocumentFacts]:
     session.report.add_line("check.structure", releases=len(releases), sites_each=len(site_names))
     if valid:
         _check_rereads(session, valid)
-        _check_noise_scale(session, _check_every_release(session, valid))
+        _check_every_release(session, valid)
         _check_sample(session, valid)
     return [facts for _, facts in valid]
 
@@ -113,26 +95,34 @@ def _check_rereads(session: Session, valid: list[tuple[Release, DocumentFacts]])
     session.report.add_line("check.same_bytes", releases=len(calls))
 
 
-def _check_every_release(
-    session: Session, valid: list[tuple[Release, DocumentFacts]]
-) -> list[ValueCheck]:
-    tasks = []
-    for index, (release, facts) in enumerate(valid):
-        smallest = selection.select_smallest_sources(list(facts.sources.values()))
-        tasks += _create_tasks(release, facts, [smallest[index % len(smallest)]])
-    sources = list({source for _, _, source in tasks})
-    directory = session.options.directory / "sources"
-    thread_count = max(session.options.workers // len(sources), 1)
-    with create_pool(min(len(sources), session.options.workers)) as pool:
-        futures = [
-            pool.submit(ensure_database, entry, directory, thread_count) for entry in sources
-        ]
-        paths = {source: future.result() for source, future in zip(sources, futures, strict=True)}
-    return _run_value_checks(session, "check.oracle_every_release", tasks, paths)
+def _check_every_release(session: Session, valid: list[tuple[Release, DocumentFacts]]) -> None:
+    """Check each release at every site, or at --check-sites of them, in rotation."""
+    options, sources = session.options, valid[0][1].sources.values()
+    mean_row_count = _RELEASE_OVERHEAD_ROWS + np.mean([source.row_count for source in sources])
+    affordable_count = int(_ROWS_PER_WORKER * options.workers / mean_row_count / len(valid))
+    site_count = options.check_sites or (
+        len(sources) if options.export_values else affordable_count
+    )
+    site_count = min(max(site_count, 1), len(sources))
+    values: dict[tuple[str, Source], dict[int, np.ndarray]] = defaultdict(dict)
+    for index, (_, facts) in enumerate(valid):
+        keys = list(facts.sources.items())
+        for number in range(index * site_count, (index + 1) * site_count):
+            values[keys[number % len(keys)]][index] = facts.values[number % len(keys)]
+    requests = [(facts.release_id, release.request.body) for release, facts in valid]
+    if options.export_values:
+        options.export_values.mkdir()
+        write_values(options.export_values, requests, values)
+        session.report.add_line("exported_values", releases=len(valid), sites_each=site_count)
+        return
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        write_values(Path(directory), requests, values)
+        session.failures += check_values(Path(directory), options.workers, session.report)
+    session.report.lines["check.values"]["sites_each"] = site_count
 
 
 def _check_sample(session: Session, valid: list[tuple[Release, DocumentFacts]]) -> None:
-    """Check one release of each shape, then random ones, on more sites, directly from Parquet."""
+    """Check one release of each shape, then random ones, with DuckDB on the source Parquet."""
     options = session.options
     shuffled = random.Random(options.seed).sample(valid, len(valid))
     last_indexes = {release.request.shape: index for index, (release, _) in enumerate(shuffled)}
@@ -141,11 +131,15 @@ def _check_sample(session: Session, valid: list[tuple[Release, DocumentFacts]]) 
     for release, facts in (shuffled[index] for index in indexes[: options.sample_releases]):
         sources = list(facts.sources.values())
         if not options.sample_all_sites:
-            sources = selection.select_sample_sources(sources)
-        tasks += _create_tasks(release, facts, sources)
+            sources = select_sample_sources(sources)
+        tasks += [
+            (release.request.body, values, source, f"release {facts.release_id} at {name}")
+            for (name, source), values in zip(facts.sources.items(), facts.values, strict=True)
+            if source in sources
+        ]
     kept_directory = options.directory / "sources"
     temporary_directory = options.directory / "regenerated"
-    sources = sorted({source for _, _, source in tasks}, reverse=True)
+    sources = sorted({source for _, _, source, _ in tasks}, reverse=True)
     directories = [
         kept_directory if source.get_path(kept_directory).exists() else temporary_directory
         for source in sources
@@ -155,50 +149,18 @@ def _check_sample(session: Session, valid: list[tuple[Release, DocumentFacts]]) 
             paths = dict(
                 zip(sources, pool.map(Source.ensure_file, sources, directories), strict=True)
             )
-        _run_value_checks(session, "check.oracle_sample", tasks, paths)
+            futures = [
+                pool.submit(check_with_duckdb, body, values, paths[source], label)
+                for body, values, source, label in tasks
+            ]
+            checks = [future.result() for future in futures]
     finally:
         shutil.rmtree(temporary_directory, ignore_errors=True)
-
-
-def _create_tasks(
-    release: Release, facts: DocumentFacts, sources: list[Source]
-) -> list[tuple[Release, str, Source]]:
-    return [(release, name, source) for name, source in facts.sources.items() if source in sources]
-
-
-def _run_value_checks(
-    session: Session, name: str, tasks: list[tuple[Release, str, Source]], paths: dict[Source, Path]
-) -> list[ValueCheck]:
-    with create_pool(session.options.workers) as pool:
-        futures = [
-            pool.submit(check_release_values, release, site_name, paths[source])
-            for release, site_name, source in tasks
-        ]
-        checks = [future.result() for future in futures]
-    session.failures += [check.failure for check in checks if check.failure]
+    session.failures += [failure for check in checks for failure in check.failures]
     session.report.add_line(
-        name,
-        releases=len({release.digest for release, _, _ in tasks}),
-        distinct_sites=len({site_name for _, site_name, _ in tasks}),
+        "check.duckdb_sample",
+        releases=len({body for body, *_ in tasks}),
+        distinct_sites=len(sources),
         release_site_pairs=len(tasks),
         values=sum(check.value_count for check in checks),
     )
-    return checks
-
-
-def _check_noise_scale(session: Session, checks: list[ValueCheck]) -> None:
-    """Compare the observed noise variance with the expected one, which detects missing noise."""
-    noise_by_group = defaultdict(list)
-    for check in checks:
-        for group, noise in check.standardized_noise.items():
-            noise_by_group[group] += noise
-    ratios = {}
-    for group, noise in sorted(noise_by_group.items()):
-        ratio = ratios[group] = float(np.mean(np.square(noise)))
-        tolerance = _NOISE_TOLERANCE_SIGMAS * math.sqrt(_SQUARED_NOISE_VARIANCE / len(noise))
-        if abs(ratio - 1) > tolerance:
-            session.failures.append(
-                f"{group} noise has {ratio:.3f} times the expected variance in {len(noise)} values"
-            )
-    sample_count = sum(map(len, noise_by_group.values()))
-    session.report.add_line("check.noise_variance_ratio", values=sample_count, **ratios)

@@ -13,8 +13,11 @@ from tests.support.oracle import Json
 _MARGIN_SIGMA_RANGE = (1.8, 2.3)
 
 
-def check_structure(request: Json, document: Json, site_names: list[str]) -> None:
-    """Check shapes, value ranges, pooled estimates and interval widths, at every site."""
+def check_structure(request: Json, document: Json, site_names: list[str]) -> np.ndarray:
+    """Check shapes, value ranges, pooled estimates and interval widths, at every site.
+
+    Return one row per site, with its values for all statistics.
+    """
     assert document["dataset"] == request["dataset"], f"dataset is {document['dataset']!r}"
     names = [site["name"] for site in document["sites"]]
     assert names == site_names, f"expected sites {site_names}, got {names}"
@@ -22,6 +25,7 @@ def check_structure(request: Json, document: Json, site_names: list[str]) -> Non
     expected_count, count = len(request["statistics"]), len(document["statistics"])
     assert count == expected_count, f"expected {expected_count} statistics, got {count}"
     row_counts = [Source.parse_snapshot(site["snapshot"]).row_count for site in document["sites"]]
+    site_values = []
     for statistic, result in zip(request["statistics"], document["statistics"], strict=True):
         _check_axes(statistic, result)
         assert list(result["sites"]) == names, f"a statistic has sites {list(result['sites'])}"
@@ -32,6 +36,8 @@ def check_structure(request: Json, document: Json, site_names: list[str]) -> Non
             _check_pooled_means(statistic, result["pooled"], values.sum(axis=0))
         else:
             _check_pooled_counts(statistic, result["pooled"], values[:, :, 0])
+        site_values.append(values.reshape(len(names), -1))
+    return np.concatenate(site_values, axis=1)
 
 
 def _check_axes(statistic: Json, result: Json) -> None:

@@ -11,8 +11,11 @@ def add_arguments(parser: ArgumentParser) -> None:
 
 
 def run_scenario(session: Session) -> None:
-    for rate_per_s in session.options.steady_rates:
+    rates_per_s = session.options.steady_rates
+    for index, rate_per_s in enumerate(rates_per_s):
         name = f"steady.{rate_per_s:g}"
+        if rates_per_s.count(rate_per_s) > 1:
+            name += f".run{rates_per_s[: index + 1].count(rate_per_s)}"
         initial_metrics = session.deployment.read_coordinator_metrics()
         load = session.run_poisson_load(name, rate_per_s, session.options.steady_seconds)
         session.report_shapes(name, load)

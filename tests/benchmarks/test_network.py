@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks.checks.answers import check_answers, inspect_release
 from benchmarks.checks.ledgers import check_ledgers, wait_for_settled_budgets
+from benchmarks.checks.values import check_values
 from benchmarks.network import main, open_session, parse_options, run_phases
 
 SITE_NAMES = ["site-01", "site-02"]
@@ -51,9 +52,27 @@ def test_every_release_is_timed_and_checked(session):
     get_field = session.report.get_field
     assert get_field("peak", "requests") == get_field("baseline", "requests") == 30
     assert get_field("peak", "errors") == get_field("repeats", "errors") == 0
-    for name in ("check.structure", "check.same_bytes", "check.oracle_every_release"):
+    for name in ("check.structure", "check.same_bytes", "check.values"):
         assert get_field(name, "releases") == 30 + session.options.warmup_requests
+    assert get_field("check.values", "release_site_pairs") == 2 * len(session.releases)
     assert get_field("check.ledgers", "site_ledgers") == 2
+
+
+def test_fewer_sites_per_release_rotate_over_all_sites(session, monkeypatch):
+    monkeypatch.setattr(session.options, "check_sites", 1)
+    check_answers(session)
+    line = session.report.lines["check.values"]
+    assert (line["distinct_sites"], line["release_site_pairs"]) == (2, len(session.releases))
+
+
+def test_exported_values_are_checked_by_site(session, monkeypatch, tmp_path):
+    monkeypatch.setattr(session.options, "export_values", tmp_path / "values")
+    session.releases.append(alter_count(session, 120, 240))
+    check_answers(session)
+    next((tmp_path / "values").glob("*.values")).unlink()
+    (failure,) = check_values(tmp_path / "values", 2, session.report)
+    assert "differ from true values" in failure
+    assert session.report.get_field("check.values", "distinct_sites") == 1
 
 
 def test_a_wrong_pooled_count_is_detected(session):
@@ -64,7 +83,8 @@ def test_a_wrong_pooled_count_is_detected(session):
 def test_a_wrong_site_value_and_changed_bytes_are_detected(session):
     session.releases[:] = [replace(alter_count(session, 120, 240), digest=b"other")]
     check_answers(session)
-    assert any("differ from true values" in failure for failure in session.failures)
+    wrong_values = [text for text in session.failures if "differ from true values" in text]
+    assert sorted("by DuckDB" in text for text in wrong_values) == [False, False, True, True]
     assert any("read back differently" in failure for failure in session.failures)
 
 
@@ -86,3 +106,11 @@ def test_a_running_network_is_checked_from_its_client_config(session, tmp_path, 
     result = json.loads(json_path.read_text())
     assert len(result["loads"]["peak"]) == 10
     assert result["report"]["check.ledgers"]["site_ledgers"] == 0
+
+
+def test_the_python_client_gets_documents_that_pass_the_checks(session):
+    session.releases.clear()
+    load = session.run_poisson_load("client", 20, 0.5, uses_client=True)
+    assert [outcome.status for outcome in load.outcomes] == ["published"] * 10
+    check_answers(session)
+    assert session.failures == []

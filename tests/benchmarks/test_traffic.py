@@ -4,7 +4,13 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from benchmarks.native_site import SCHEMA_TEXT, ensure_database, evaluate_release, open_site
+from benchmarks.native_site import (
+    SCHEMA_TEXT,
+    NativeSite,
+    ensure_database,
+    evaluate_release,
+    open_site,
+)
 from benchmarks.sources import Source
 from benchmarks.traffic import SHAPE_PERCENTAGES, Traffic
 from stickystats.query.request import canonicalize_request, decode_request
@@ -49,7 +55,7 @@ def test_no_canonical_statistic_repeats_at_any_cost_even_across_runs():
 
 def test_the_baseline_computes_the_same_values_as_the_oracle(tmp_path):
     source = Source(row_count=5000, site_index=0, seed=0)
-    native_site = open_site(ensure_database(source, tmp_path, thread_count=1))
+    native_site = NativeSite(ensure_database(source, tmp_path, thread_count=1))
     oracle = open_site(source.get_path(tmp_path))
     for request in Traffic(seed=1, analyst_count=1).generate_requests(100):
         body = json.loads(request.body)

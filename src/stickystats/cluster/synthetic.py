@@ -5,7 +5,9 @@ its own case mix. Age, smoking, body mass and a latent morbidity factor determin
 conditions, which determine the measurements, the common diagnoses and their medications.
 """
 
+from collections.abc import Iterator
 from datetime import date
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -49,10 +51,18 @@ def get_site_sizes(site_count: int, minimum: int, maximum: int, seed: int) -> li
     return [int(size) for size in np.random.default_rng(seed).permutation(sizes)]
 
 
+def generate_batches(site_index: int, row_count: int, seed: int) -> Iterator[Any]:
+    """Yield the rows of `write_site` as record batches; one is empty if `row_count` is 0."""
+    generator = _SiteGenerator(site_index, seed)
+    for start in range(0, max(row_count, 1), _BATCH_ROW_COUNT):
+        yield generator.generate_batch(start, min(_BATCH_ROW_COUNT, row_count - start))
+
+
 def write_site(path: Path, site_index: int, row_count: int, seed: int) -> None:
     """Write `row_count` patients as Parquet, on one thread. Equal arguments give equal rows."""
-    generator = _SiteGenerator(site_index, seed)
-    schema = generator.generate_batch(0, 0).schema
+    batches = generate_batches(site_index, row_count, seed)
+    first_batch = next(batches)
+    schema = first_batch.schema
     with pq.ParquetWriter(
         path,
         schema,
@@ -70,9 +80,8 @@ def write_site(path: Path, site_index: int, row_count: int, seed: int) -> None:
         # Without the Arrow schema, readers get plain strings instead of dictionary arrays.
         store_schema=False,
     ) as writer:
-        for start in range(0, row_count, _BATCH_ROW_COUNT):
-            batch_row_count = min(_BATCH_ROW_COUNT, row_count - start)
-            writer.write_batch(generator.generate_batch(start, batch_row_count))
+        for batch in filter(len, chain([first_batch], batches)):
+            writer.write_batch(batch)
 
 
 def _build_quantile_table(weights: Array, bit_count: int = 16) -> NDArray[np.uint16]:
