@@ -35,6 +35,8 @@ from stickystats.runtime.memory import pause_garbage_collection
 WORKER_MODULE = "stickystats.coordinator.worker"
 # A body up to this size is canonicalized on the event loop; see journal/http-api.md.
 MAX_INLINE_BODY_BYTES = 1024
+# In a body of a few statistics, a repeated `where` does not count, because it is parsed once.
+MAX_INLINE_REPEATS = 7
 MAX_INLINE_STEPS = 2000
 HEAVY_BODY_BYTES = 16 << 10
 # A larger body can take seconds, for which it must not compete with the event loop for the GIL.
@@ -199,9 +201,15 @@ async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool, *attachments: by
 
 def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
     """Return None if `body` is too costly for the event loop. Raises `InvalidRequest`."""
+    if len(body) > MAX_INLINE_BODY_BYTES * (1 + MAX_INLINE_REPEATS):
+        return None
+    statistics = decode_request(body).statistics
+    where = statistics[0].get("where")
+    repeat_count = [fields.get("where") for fields in statistics[1:]].count(where)
+    repeated_bytes = len(where) * min(repeat_count, MAX_INLINE_REPEATS) if type(where) is str else 0
     # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
-    if len(body) > MAX_INLINE_BODY_BYTES or any(
-        fields.get("margin") is not None for fields in decode_request(body).statistics
+    if len(body) - repeated_bytes > MAX_INLINE_BODY_BYTES or any(
+        fields.get("margin") is not None for fields in statistics
     ):
         return None
     try:

@@ -56,3 +56,19 @@ def test_small_body_with_much_work_is_not_canonicalized_on_the_event_loop():
     for depth in range(20):
         where = f"(({where} OR age={depth}) AND zip3<>{depth})"
     assert canonicalize_where(where) is None
+
+
+@pytest.mark.parametrize(
+    ("statistic_count", "is_repeated", "is_inline"),
+    [(5, True, True), (5, False, False), (20, True, False)],
+)
+def test_repeated_condition_counts_once_towards_the_inline_limit(
+    statistic_count, is_repeated, is_inline
+):
+    statistics = [
+        {"kind": "count", "where": f"age > {0 if is_repeated else index}".ljust(300), "rho": "1"}
+        for index in range(statistic_count)
+    ]
+    body = json.dumps({"dataset": "patients", "statistics": statistics}).encode()
+    result = canonicalize_inline(body, encode_schema(load_schema(SCHEMA_PATH)), Pooling("rho", 1))
+    assert (result is not None) == is_inline
