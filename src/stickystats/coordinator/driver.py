@@ -39,7 +39,7 @@ MAX_IMMEDIATE_RESENDS = 8
 # Per request and term. A cheating site can claim that every attempt number is closed.
 MAX_READMISSIONS = 4
 # Past these, a timeout sends a probe: a spurious resend would repeat a large call or reply.
-MAX_RESENT_DEFINITION_BYTES = 4096
+MAX_RESENT_DEFINITION_BYTES = 32 * 2**10
 MAX_RESENT_VALUES = 1024
 # If sites refuse for several causes, the answer carries the first of these codes.
 SITE_REFUSAL_CODES = ("data_drift", "snapshot_retired", "budget_exceeded", "site_policy")
