@@ -131,6 +131,32 @@ def test_idle_pool_ends_every_worker_and_starts_them_again(monkeypatch):
     run_with_pool(check_exit, handle_job)
 
 
+def test_cancelled_job_frees_its_worker(tmp_path):
+    os.mkfifo(path := tmp_path / "fifo")
+
+    async def check_pool(pool):
+        job = asyncio.create_task(pool.run_job(f"read {path}".encode(), is_heavy=True))
+        with await asyncio.to_thread(path.open, "wb"):
+            job.cancel()
+        assert json.loads(await pool.run_job(b"xy", is_heavy=True))["size_bytes"] == 2
+        assert pool.get_job_count() == 0
+
+    run_with_pool(check_pool)
+
+
+def test_worker_that_fails_to_start_is_logged_and_replaced(monkeypatch, caplog):
+    async def check_restart(pool):
+        with monkeypatch.context() as patch:
+            patch.setattr(pool, "_module_name", "tests.support.missing_module")
+            reply = asyncio.create_task(run_echo(pool))
+            while "failed to start" not in caplog.text:
+                await asyncio.sleep(0)
+        assert (await reply)["size_bytes"] == 4
+
+    monkeypatch.setattr(pool_module, "RESTART_DELAY_S", 0)
+    run_with_pool(check_restart)
+
+
 def test_workers_do_not_inherit_sockets():
     async def check_socket_closes(pool):
         local, remote = socket.socketpair()

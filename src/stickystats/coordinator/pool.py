@@ -16,7 +16,6 @@ import math
 import os
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import time
@@ -24,7 +23,9 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
+from typing import cast
 
+from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
 from stickystats.runtime.memory import retain_freed_memory
 
 logger = logging.getLogger(__name__)
@@ -43,7 +44,7 @@ MAX_RETAINED_BYTES = 128 << 20
 _STREAM_BUFFER_BYTES = 4 << 20
 _WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
 _get_max_job_bytes = attrgetter("max_job_bytes")
-_LENGTH = struct.Struct("<Q")
+_MAX_FRAME_BYTES = 2**32 - 1
 
 
 class WorkerError(Exception):
@@ -84,7 +85,7 @@ class WorkerPool:
         self._heavy_jobs: deque[_Job] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         # A stack, so that the busiest workers stay warm and the others reach their idle timeout.
-        self._idle_workers: dict[_Worker, asyncio.Future[_Job]] = {}
+        self._idle_workers: list[_Worker] = []
         self._starting_count = 0
         self._ready_count = 0
         self._running_heavy_count = 0
@@ -132,11 +133,16 @@ class WorkerPool:
         task.add_done_callback(self._tasks.discard)
 
     def _dispatch_jobs(self) -> None:
+        """Send jobs at once. A task per worker would cost each job five loop iterations."""
         while self._idle_workers and (job := self._take_job()) is not None:
+            if job.result.done():
+                continue
             workers = reversed(self._idle_workers)
             # A worker that has run a large job has the memory for another one mapped.
             worker = max(workers, key=_get_max_job_bytes) if job.is_heavy else next(workers)
-            self._idle_workers.pop(worker).set_result(job)
+            self._idle_workers.remove(worker)
+            self._running_heavy_count += job.is_heavy
+            worker.send_job(job)
         has_backlog = self._small_jobs or self._heavy_jobs
         can_grow = not self._starting_count and self._ready_count < self._max_worker_count
         if has_backlog and can_grow and not self._is_closed:
@@ -145,124 +151,140 @@ class WorkerPool:
     def _take_job(self) -> _Job | None:
         # Heavy jobs go first, or a steady flow of small ones would starve them.
         if self._heavy_jobs and self._running_heavy_count < self._ready_count // 2:
-            self._running_heavy_count += 1
             return self._heavy_jobs.popleft()
         if self._small_jobs:
             return self._small_jobs.popleft()
         if self._heavy_jobs and self._running_heavy_count < self._ready_count - 1:
-            self._running_heavy_count += 1
             return self._heavy_jobs.popleft()
         return None
 
-    async def _wait_for_job(self, worker: "_Worker") -> _Job | None:
-        """Return the next job, or `None` if this worker is surplus after the idle timeout."""
-        assignment: asyncio.Future[_Job] = asyncio.get_running_loop().create_future()
-        self._idle_workers[worker] = assignment
-        self._dispatch_jobs()
-        deadline_s = time.monotonic() + IDLE_TIMEOUT_S
-        while not assignment.done():
-            await asyncio.wait([assignment], timeout=POOL_IDLE_TIMEOUT_S / 4)
-            is_surplus = time.monotonic() >= deadline_s and self._ready_count > MIN_WORKER_COUNT
-            is_pool_idle = time.monotonic() >= self._last_job_time_s + POOL_IDLE_TIMEOUT_S
-            is_pool_idle &= not self.get_job_count()  # A queued heavy job needs two workers.
-            if not assignment.done() and (is_surplus or is_pool_idle):
-                del self._idle_workers[worker]
-                return None
-        return assignment.result()
-
     async def _run_worker(self) -> None:
-        worker = _Worker()
+        worker = _Worker(self._receive_frame, self._remove_worker)
         try:
             try:
                 await worker.start(self._module_name)
-            except (OSError, EOFError) as error:
-                logger.error("a worker process failed to start: %r", error)
+            except OSError as error:
+                worker.close(repr(error))
+            while not worker.closure.done():
+                await asyncio.wait([worker.closure], timeout=POOL_IDLE_TIMEOUT_S / 4)
+                if worker in self._idle_workers and self._is_surplus(worker):
+                    worker.close("")
+            if not worker.is_ready:
+                logger.error("a worker process failed to start: %s", worker.closure.result())
                 await asyncio.sleep(RESTART_DELAY_S)
-                return
-            finally:
-                self._starting_count -= 1
+        finally:
+            worker.close("")
+            self._starting_count -= not worker.is_ready
+            self._dispatch_jobs()
+
+    def _is_surplus(self, worker: "_Worker") -> bool:
+        now_s = time.monotonic()
+        if now_s >= worker.idle_since_s + IDLE_TIMEOUT_S and self._ready_count > MIN_WORKER_COUNT:
+            return True
+        # A queued heavy job needs two workers.
+        return now_s >= self._last_job_time_s + POOL_IDLE_TIMEOUT_S and not self.get_job_count()
+
+    def _receive_frame(self, worker: "_Worker", frame: bytes) -> None:
+        if not worker.is_ready:
+            worker.is_ready = True
+            self._starting_count -= 1
             self._ready_count += 1
-            try:
-                while job := await self._wait_for_job(worker):
-                    if not await self._execute_job(worker, job):
-                        break
-                    del job  # An idle worker must not keep its last job's buffers alive.
-            finally:
-                self._ready_count -= 1
-        finally:
-            worker.stop()
-            if not self._is_closed:
-                self._dispatch_jobs()
+        elif (job := self._detach_job(worker)) and not job.result.done():
+            job.result.set_result(frame)
+        worker.idle_since_s = time.monotonic()
+        self._idle_workers.append(worker)
+        self._dispatch_jobs()
 
-    async def _execute_job(self, worker: "_Worker", job: _Job) -> bool:
-        """Return whether the worker survived."""
-        try:
-            if job.result.done():
-                return True
-            if not worker.has_exited():
-                job.attempt_count += 1
-            reply = await worker.exchange_frames(job.buffers)
-        except (OSError, EOFError) as error:
-            logger.warning("a worker process died or timed out: %r", error)
-            if job.attempt_count < MAX_JOB_ATTEMPTS:
-                (self._heavy_jobs if job.is_heavy else self._small_jobs).appendleft(job)
-            elif not job.result.done():
-                detail = f"{job.attempt_count} workers died or took over {JOB_TIMEOUT_S:g} s"
-                job.result.set_exception(WorkerError(f"{detail} on a job"))
-            return False
-        finally:
-            self._running_heavy_count -= job.is_heavy
-        if not job.result.done():
-            job.result.set_result(reply)
-        return True
+    def _remove_worker(self, worker: "_Worker", reason: str) -> None:
+        self._ready_count -= worker.is_ready
+        if worker in self._idle_workers:
+            self._idle_workers.remove(worker)
+        if (job := self._detach_job(worker)) is None or job.result.done():
+            return
+        if self._is_closed:
+            job.result.cancel()
+            return
+        logger.warning("a worker process died or timed out: %s", reason)
+        if job.attempt_count < MAX_JOB_ATTEMPTS:
+            (self._heavy_jobs if job.is_heavy else self._small_jobs).appendleft(job)
+        else:
+            detail = f"{job.attempt_count} workers died or took over {JOB_TIMEOUT_S:g} s"
+            job.result.set_exception(WorkerError(f"{detail} on a job"))
+
+    def _detach_job(self, worker: "_Worker") -> _Job | None:
+        job, worker.job = worker.job, None
+        self._running_heavy_count -= job is not None and job.is_heavy
+        return job
 
 
-class _Worker:
-    """The parent's end of one worker process."""
+class _Worker(FrameReceiver):
+    """The parent's end of one worker process. Its first frame says that it is ready."""
 
-    max_job_bytes = 0
-    _process: subprocess.Popen[bytes] | None = None
-    _writer: asyncio.StreamWriter | None = None
+    def __init__(
+        self,
+        on_frame: Callable[["_Worker", bytes], None],
+        on_close: Callable[["_Worker", str], None],
+    ) -> None:
+        super().__init__(self._receive_frame, _MAX_FRAME_BYTES)
+        self._loop = asyncio.get_running_loop()
+        self.closure: asyncio.Future[str] = self._loop.create_future()  # Its result is the reason.
+        self.is_ready = False
+        self.job: _Job | None = None
+        self.idle_since_s = math.inf
+        self.max_job_bytes = 0
+        self._on_frame, self._on_close = on_frame, on_close
+        self._process: subprocess.Popen[bytes] | None = None
+        self._transport: asyncio.Transport | None = None
+        self._timer = self._start_timer()
 
     async def start(self, module_name: str) -> None:
         parent_socket, child_socket = socket.socketpair()
         for stream in (parent_socket, child_socket):
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _STREAM_BUFFER_BYTES)
         with child_socket:
-            self._reader, self._writer = await asyncio.open_unix_connection(
-                sock=parent_socket, limit=_STREAM_BUFFER_BYTES
-            )
+            await self._loop.create_unix_connection(lambda: self, sock=parent_socket)
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", module_name],
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 env={**os.environ, **_WORKER_ENVIRONMENT},
             )
-        await self._read_frame()
 
-    def has_exited(self) -> bool:
-        return self._reader.at_eof()
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
 
-    async def exchange_frames(self, buffers: Sequence[bytes]) -> bytes:
-        if self._writer is None or self._writer.is_closing() or self.has_exited():
-            raise EOFError("the worker exited while it was idle")
-        size_bytes = sum(map(len, buffers))
-        self.max_job_bytes = max(self.max_job_bytes, size_bytes)
-        self._writer.writelines([_LENGTH.pack(size_bytes), *buffers])
-        return await self._read_frame()
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(repr(exc) if exc else "the process exited")
 
-    def stop(self) -> None:
-        if self._writer is not None:
-            self._writer.transport.abort()
+    def send_job(self, job: _Job) -> None:
+        assert self._transport is not None
+        size_bytes = sum(map(len, job.buffers))
+        job.attempt_count += 1
+        self.job, self.max_job_bytes = job, max(self.max_job_bytes, size_bytes)
+        self._timer = self._start_timer()
+        if not self._transport.is_closing():  # Otherwise `connection_lost` follows.
+            self._transport.writelines([FRAME_LENGTH.pack(size_bytes), *job.buffers])
+
+    def close(self, reason: str) -> None:
+        """Kill the process. Idempotent."""
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._timer.cancel()
+        if self._transport is not None:
+            self._transport.abort()
         if self._process is not None:
             self._process.kill()
             self._process.wait()
+        self.closure.set_result(reason)
+        self._on_close(self, reason)
 
-    async def _read_frame(self) -> bytes:
-        """Raises `EOFError`, or `OSError`, which includes `TimeoutError`."""
-        async with asyncio.timeout(JOB_TIMEOUT_S):
-            (size_bytes,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
-            return await self._reader.readexactly(size_bytes)
+    def _start_timer(self) -> asyncio.TimerHandle:
+        return self._loop.call_later(JOB_TIMEOUT_S, self.close, "no reply within JOB_TIMEOUT_S")
+
+    def _receive_frame(self, frame: bytes) -> None:
+        self._timer.cancel()
+        self._on_frame(self, frame)
 
 
 def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
@@ -274,11 +296,11 @@ def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
         reply = b""  # The first frame tells the parent that the imports have finished.
         try:
             while True:
-                connection.sendall(_LENGTH.pack(len(reply)) + reply)
-                header = file.read(_LENGTH.size)
-                if len(header) < _LENGTH.size:
+                connection.sendall(FRAME_LENGTH.pack(len(reply)) + reply)
+                header = file.read(FRAME_LENGTH.size)
+                if len(header) < FRAME_LENGTH.size:
                     return
-                (size_bytes,) = _LENGTH.unpack(header)
+                (size_bytes,) = FRAME_LENGTH.unpack(header)
                 payload = file.read(size_bytes)
                 if len(payload) < size_bytes:
                     return

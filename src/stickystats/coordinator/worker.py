@@ -6,6 +6,7 @@ from functools import lru_cache
 from itertools import accumulate, pairwise
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.coordinator.archive import CatalogueEntry
 from stickystats.coordinator.pool import WorkerError, WorkerPool, serve_jobs
@@ -18,7 +19,9 @@ from stickystats.coordinator.summaries import (
 )
 from stickystats.privacy.amounts import format_cost
 from stickystats.protocol.document import AssemblyJob, assemble_document
+from stickystats.protocol.messages import decode_roster, encode
 from stickystats.protocol.parallel import MAX_THREAD_COUNT
+from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import InvalidReply, get_reply_size
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.identity import get_statistic_id
@@ -101,7 +104,8 @@ class _Summaries(msgspec.Struct, tag=True):
 
 
 class _Assemble(msgspec.Struct, tag=True):
-    job: AssemblyJob  # Without its replies, which are the attachments.
+    roster: bytes  # Encoded separately, so that both processes cache it.
+    job: AssemblyJob  # Without its roster, and without its replies, which are the attachments.
     reply_sizes: list[int]
     thread_count: int
 
@@ -124,6 +128,9 @@ _Job = _Canonicalize | _Assemble | _Forecast | _Summarize | _Index | _Search
 _Result = CanonicalRequest | _Document | _Forecasts | _Summaries | _Matches | _Failure
 _decode_job = msgspec.msgpack.Decoder(_Job).decode
 _decode_result = msgspec.msgpack.Decoder(_Result).decode
+_NO_ROSTER = Roster("", b"", 0, ())
+_encode_roster = lru_cache(maxsize=8)(encode)
+_decode_roster = lru_cache(maxsize=8)(decode_roster)
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
 
 
@@ -155,7 +162,8 @@ def _forecast_request(request: CanonicalRequest, site_count: int) -> list[Foreca
 def _assemble_job(job: _Assemble, attachments: memoryview) -> bytes:
     offsets = accumulate(job.reply_sizes, initial=0)
     replies = [attachments[start:end] for start, end in pairwise(offsets)]
-    return assemble_document(msgspec.structs.replace(job.job, replies=replies), job.thread_count)
+    complete_job = replace(job.job, roster=_decode_roster(job.roster), replies=replies)
+    return assemble_document(complete_job, job.thread_count)
 
 
 def _handle_job(payload: bytes) -> bytes:
@@ -273,7 +281,12 @@ async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     job_count = pool.get_job_count()
     max_thread_count = MAX_THREAD_COUNT if is_heavy else MAX_THREAD_COUNT // (2 * job_count or 1)
     thread_count = max(min(pool.core_count - job_count, max_thread_count), 1)
-    header = _Assemble(msgspec.structs.replace(job, replies=[]), reply_sizes, thread_count)
+    header = _Assemble(
+        _encode_roster(job.roster),
+        replace(job, roster=_NO_ROSTER, replies=[]),
+        reply_sizes,
+        thread_count,
+    )
     result = await _run_job(pool, header, is_heavy, *job.replies)
     assert isinstance(result, _Document)
     return result.stored
