@@ -34,10 +34,12 @@ A = TypeVar("A", bound=Application)
 
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
-# A site replica syncs its log on the loop, which saves two thread switches per batch. After a sync
-# that took longer than this, it uses the log thread, so that a slow disk delays no heartbeat.
+# A replica syncs its log on the loop, which saves two thread switches per batch. After a sync that
+# took longer than this, it uses the log thread, so that a slow disk delays no heartbeat.
 MAX_INLINE_SYNC_MS = 50
 THREADED_SYNC_DURATION_MS = 5000
+# A coordinator's loop also serves clients, so it blocks on syncs for at most this share of its time.
+COORDINATOR_SYNC_SHARE = 0.2
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
 
@@ -72,8 +74,8 @@ class Host(Generic[A]):
         self._has_unflushed_input = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_ms = inf
-        # A coordinator's loop also serves clients, so it never blocks.
-        self._inline_sync_start_ms = 0 if config.role == "site" else inf
+        self._is_coordinator = config.role == "coordinator"
+        self._inline_sync_start_ms = 0.0
         try:
             self._disk = open_disk(config, self._resources, self._report_error)
             self._replica = Replica(
@@ -82,7 +84,7 @@ class Host(Generic[A]):
                 self._disk,
                 create_application,
                 # Only a coordinator's followers answer clients from their own applied state.
-                settings=settings or Settings(broadcasts_commit=config.role == "coordinator"),
+                settings=settings or Settings(broadcasts_commit=self._is_coordinator),
                 random=Random(os.urandom(32)),
                 now_ms=get_monotonic_ms(),
                 overrides_quorum=overrides_quorum,
@@ -226,11 +228,13 @@ class Host(Generic[A]):
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.
         self._has_unflushed_input = False
         output = self._replica.flush()
-        inline_job = None
+        raft, inline_job = self._replica.raft, None
         for job in output.jobs:
             if job.queue == "database":
                 self._threads[job.queue].submit_job(job)
-            elif self._replica.raft.now_ms < self._inline_sync_start_ms:
+            elif raft.now_ms < self._inline_sync_start_ms or (self._is_coordinator and raft.leader):
+                # Both followers of a coordinator get every entry, so they commit it without the
+                # leader's sync.
                 self._submit_log_job(job)
             else:
                 inline_job = job
@@ -248,8 +252,12 @@ class Host(Generic[A]):
         job.run()
         end_ms = get_monotonic_ms()
         if end_ms - start_ms > MAX_INLINE_SYNC_MS:
-            start_ms = end_ms + THREADED_SYNC_DURATION_MS
-            self._inline_sync_start_ms = max(self._inline_sync_start_ms, start_ms)
+            next_start_ms = end_ms + THREADED_SYNC_DURATION_MS
+        elif self._is_coordinator:
+            next_start_ms = start_ms + (end_ms - start_ms) / COORDINATOR_SYNC_SHARE
+        else:
+            return end_ms
+        self._inline_sync_start_ms = max(self._inline_sync_start_ms, next_start_ms)
         return end_ms
 
     def _set_timer(self, deadline_ms: float) -> None:
