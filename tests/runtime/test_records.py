@@ -8,6 +8,7 @@ import zstandard
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.runtime import pending_keys
 from stickystats.runtime.records import RecordDatabase
 
 
@@ -36,6 +37,89 @@ def database(tmp_path):
         yield database
 
 
+@pytest.fixture(params=[0, pending_keys.MAX_KEY_COUNT], ids=["indexed", "pending"])
+def key_locations(request, monkeypatch):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", request.param)
+
+
+def execute_statement(directory, statement):
+    with closing(sqlite3.connect(directory / "records.sqlite")) as connection, connection:
+        return connection.execute(statement).fetchall()
+
+
+@pytest.mark.parametrize(
+    "limit", [("MAX_KEY_COUNT", 40), ("MAX_BUCKET_KEY_COUNT", 5), ("MAX_BATCH_COUNT", 4)], ids=str
+)
+def test_keys_stay_readable_while_each_limit_indexes_them(database, tmp_path, monkeypatch, limit):
+    monkeypatch.setattr(pending_keys, *limit)
+    random, expected = Random(0), {}
+    for index in range(1, 40):
+        records = {
+            bytes(random.choices(b"\0ab\xff", k=random.randrange(6))): b"%d" % index
+            for _ in range(random.randrange(30))
+        }
+        write_records(database, index, records)
+        expected |= records
+        if index % 3 == 0:
+            database.close()
+            database.open()
+        assert list(database.scan(b"", b"")) == sorted(expected.items())
+        assert {key: database.get(key) for key in expected} == expected
+        assert {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]} == expected
+        [(batch_count,)] = execute_statement(tmp_path / "data", "SELECT count(*) FROM key_batches")
+        assert batch_count <= pending_keys.MAX_BATCH_COUNT
+    assert len(expected) / 2 < len(execute_statement(tmp_path / "data", "SELECT * FROM keys"))
+    database.install_checkpoint(create_checkpoint(40))
+    assert len(database.read_chunk(0, 1 << 30)[0]) == len(expected)
+
+
+@pytest.mark.parametrize("batch_number", [1, 2, 3])
+def test_missing_batch_of_pending_keys_is_damage(database, tmp_path, batch_number):
+    for number, key in enumerate([b"first", b"second", b"third"], start=1):
+        write_records(database, number, {key: b""})
+    database.close()
+    execute_statement(tmp_path / "data", f"DELETE FROM key_batches WHERE id = {batch_number}")
+    with pytest.raises(DamagedState, match="pending keys are missing"):
+        database.open()
+
+
+def test_missing_row_of_a_pending_key_is_damage(database, tmp_path):
+    write_records(database, 1, {b"key": b"value"})
+    execute_statement(tmp_path / "data", "DELETE FROM contents")
+    with pytest.raises(DamagedState, match="is missing"):
+        database.get(b"key")
+
+
+@pytest.mark.parametrize("max_key_count", [0, 10], ids=["indexed", "pending"])
+def test_key_overwritten_during_a_scan_is_not_damage(database, monkeypatch, max_key_count):
+    write_records(database, 1, {b"key": b"old"})
+    list_keys = pending_keys.PendingKeys.list_keys
+
+    def list_keys_before_a_checkpoint(*arguments):
+        monkeypatch.setattr(pending_keys.PendingKeys, "list_keys", list_keys)
+        monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", max_key_count)
+        write_records(database, 2, {b"key": b"new"})
+        return list_keys(*arguments)
+
+    monkeypatch.setattr(pending_keys.PendingKeys, "list_keys", list_keys_before_a_checkpoint)
+    assert list(database.scan(b"", b"")) == [(b"key", b"new")]
+
+
+def test_version_2_is_upgraded(database, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+        write_records(database, 1, {b"kept": b"1", b"changed": b"1"})
+    database.close()
+    execute_statement(tmp_path / "data", "DROP TABLE key_batches")
+    execute_statement(tmp_path / "data", "PRAGMA user_version = 2")
+    assert database.open() == create_checkpoint(1)
+    write_records(database, 2, {b"changed": b"2"})
+    database.close()
+    assert database.open() == create_checkpoint(2)
+    assert dict(database.scan(b"", b"")) == {b"kept": b"1", b"changed": b"2"}
+
+
+@pytest.mark.usefixtures("key_locations")
 def test_reads_match_a_dictionary_after_reopening(database):
     random, expected = Random(0), {}
     for index in range(1, 6):
@@ -59,6 +143,7 @@ def test_reads_match_a_dictionary_after_reopening(database):
     assert len(rows) == len(expected)
 
 
+@pytest.mark.usefixtures("key_locations")
 def test_transfer_follows_overwrites_and_is_invisible_until_installed(database, tmp_path):
     with create_database(tmp_path / "follower") as follower:
         follower.open()
@@ -89,6 +174,7 @@ def test_checkpoint_discards_staged_rows(database):
     assert dict(database.scan(b"", b"")) == {b"key": b"value"}
 
 
+@pytest.mark.usefixtures("key_locations")
 def test_corruption_is_never_served_as_a_value_or_as_absence(tmp_path):
     random = Random(0)
     records = {random.randbytes(33): random.randbytes(20) for _ in range(250)}
@@ -153,18 +239,18 @@ def test_large_values_are_stored_compressed(database, tmp_path):
 
 def test_newer_format_is_refused(tmp_path):
     with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 3"):
+        connection.execute("PRAGMA user_version = 4")
+    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 4"):
         database.open()
 
 
 def test_newer_format_is_unmodified_despite_a_damage_marker(tmp_path):
     path = tmp_path / "records.sqlite"
     with closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 3")
+        connection.execute("PRAGMA user_version = 4")
     content = path.read_bytes()
     with create_database(tmp_path) as database:
         database.mark_damaged()
-        with pytest.raises(UnsupportedFormat, match="version 3"):
+        with pytest.raises(UnsupportedFormat, match="version 4"):
             database.open()
     assert path.read_bytes() == content

@@ -38,7 +38,7 @@ HANDOVER_POLL_S = 0.005
 # took longer than this, it uses the log thread, so that a slow disk delays no heartbeat.
 MAX_INLINE_SYNC_MS = 50
 THREADED_SYNC_DURATION_MS = 5000
-# A coordinator's loop also serves clients, so it blocks on syncs for at most this share of its time.
+# A coordinator's loop also serves clients, so syncs block it for at most this share of the time.
 COORDINATOR_SYNC_SHARE = 0.2
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early

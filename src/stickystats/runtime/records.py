@@ -2,11 +2,12 @@
 
 `contents` is ordered by revision, so values are appended and a state transfer is a range scan.
 `keys` is a narrow index into it. Rows of `contents` past the checkpoint's index are staged: no key
-refers to them yet.
+refers to them yet. Recent keys are not in `keys` but in `pending_keys`, which takes precedence.
 
 A checksum catches a changed row, but not a vanished one: a corrupt page header or key hides rows
 without any error, and a draw that seems absent is charged again. So the keys and the revisions are
-each stored in two B-trees, and every read compares them.
+each stored in two B-trees, and every read compares them. Pending keys are verified as a whole at
+boot, and then read from memory.
 """
 
 import sqlite3
@@ -14,9 +15,9 @@ import threading
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn, TypeVar
 
 import msgspec
 import zstandard
@@ -24,11 +25,21 @@ import zstandard
 from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.runtime import record_sql
 from stickystats.runtime.log import set_aside_file
+from stickystats.runtime.pending_keys import (
+    PREFIX_BYTES,
+    KeyBatch,
+    PendingKeys,
+    Update,
+    restore_pending_keys,
+)
 from stickystats.store.manifest import sync_path
 
+T = TypeVar("T")
+
 DATABASE_NAME = "records.sqlite"
-DATABASE_VERSION = 2
+DATABASE_VERSION = 3  # Version 2 has no pending keys, and is upgraded when it is opened.
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
 ROWS_PER_STATEMENT = 128
 SCAN_PAGE_ROWS = 64
@@ -38,36 +49,6 @@ ROW_OVERHEAD_BYTES = 64
 MIN_COMPRESSED_BYTES = 512
 _COMPRESSED_FLAG = 1 << 32  # In the column `checksum`.
 
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE contents (revision INTEGER PRIMARY KEY, key BLOB, checksum INTEGER, value BLOB);
-CREATE INDEX revisions_copy ON contents (revision);
-CREATE TABLE keys (key BLOB PRIMARY KEY, revision INTEGER) WITHOUT ROWID;
-CREATE TABLE keys_copy (key BLOB PRIMARY KEY) WITHOUT ROWID;
-CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, checksum INTEGER, body BLOB);
-PRAGMA user_version = {DATABASE_VERSION};
-COMMIT;
-"""
-# One statement is one snapshot, so a concurrent checkpoint cannot make the two copies differ.
-_SELECT_RANGE = """
-SELECT * FROM (
-    SELECT keys.key, keys.revision, checksum, value FROM keys LEFT JOIN contents USING (revision)
-    WHERE keys.key >= ?1 AND keys.key < ?2 ORDER BY keys.key LIMIT ?3)
-UNION ALL
-SELECT * FROM (
-    SELECT key, NULL, NULL, NULL FROM keys_copy WHERE key >= ?1 AND key < ?2 ORDER BY key LIMIT ?3)
-"""
-_PUBLISH_STAGED_ROWS = (
-    """DELETE FROM contents WHERE revision IN (
-        SELECT keys.revision FROM contents AS staged CROSS JOIN keys USING (key)
-        WHERE staged.revision >= ?)""",
-    """INSERT OR REPLACE INTO keys SELECT key, revision FROM contents
-        WHERE revision >= ? ORDER BY key, revision""",
-    "INSERT OR IGNORE INTO keys_copy SELECT key FROM contents WHERE revision >= ? ORDER BY key",
-)
-# A transfer stages a key twice if the leader overwrites it in the meantime.
-_DELETE_SUPERSEDED_ROWS = """DELETE FROM contents WHERE revision >= ?
-    AND revision != (SELECT revision FROM keys WHERE keys.key = contents.key)"""
 # A corrupt cell can change its type.
 _DATABASE_ERRORS = (sqlite3.Error, TypeError, AttributeError, UnicodeDecodeError)
 _CORRUPTION_CODES = {
@@ -116,6 +97,9 @@ class RecordDatabase:
         self._on_damage = on_damage
         self._connections: list[sqlite3.Connection] = []
         self._checkpoint: Checkpoint | None = None
+        self._pending = PendingKeys({}, {}, [])
+        self._pinned_pending: PendingKeys | None = None
+        self._commit_lock = threading.Lock()  # Held while `_pending` may lag the database.
         self._is_open = False
 
     def _connect(self, cached_statements: int = 16) -> sqlite3.Connection:
@@ -142,21 +126,55 @@ class RecordDatabase:
             writer.execute("PRAGMA journal_mode = WAL")
             writer.execute("PRAGMA synchronous = FULL")
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
-            if version == 0:
-                writer.executescript(_SCHEMA)
+            writer.execute("PRAGMA temp_store = MEMORY")
+            writer.execute("CREATE TEMP TABLE new_keys (key BLOB, revision INTEGER)")
+            self._pending, self._pinned_pending = PendingKeys({}, {}, []), None
+            if version < DATABASE_VERSION:
+                self._upgrade_schema(version)
             # Syncs a transaction that a killed process left in the page cache.
             writer.execute("PRAGMA wal_checkpoint(FULL)")
             self._reader = self._connect()
-            self._checkpoint = None
-            for checksum, body in writer.execute("SELECT checksum, body FROM checkpoint"):
-                if zlib.crc32(body) != checksum:
-                    self._raise_damage("the checkpoint fails its checksum")
-                self._checkpoint = msgspec.msgpack.decode(body, type=Checkpoint)
-            if self._checkpoint is None and writer.execute("SELECT 1 FROM keys LIMIT 1").fetchall():
-                self._raise_damage("the checkpoint is missing")
+            self._checkpoint = self._read_checkpoint()
+            batches = self._read_values(writer, "key_batches", KeyBatch)
+            pending = restore_pending_keys(batches, self._get_checkpoint_index())
+            self._pending = pending or self._raise_damage("pending keys are missing")
         sync_path(self._path.parent)
         self._is_open = True
         return self._checkpoint
+
+    def _upgrade_schema(self, version: int) -> None:
+        with self._writer as writer:
+            writer.execute("BEGIN IMMEDIATE")
+            for statement in (
+                *(() if version else record_sql.VERSION_2_SCHEMA),
+                record_sql.CREATE_BATCHES,
+            ):
+                writer.execute(statement)
+            self._checkpoint = self._read_checkpoint()
+            self._store_pending_keys(self._pending.add_rows(self._get_checkpoint_index(), []))
+            writer.execute(f"PRAGMA user_version = {DATABASE_VERSION}")
+
+    def _read_checkpoint(self) -> Checkpoint | None:
+        checkpoints = list(self._read_values(self._writer, "checkpoint", Checkpoint))
+        if not checkpoints and self._writer.execute("SELECT 1 FROM keys LIMIT 1").fetchall():
+            self._raise_damage("the checkpoint is missing")
+        return checkpoints[0] if checkpoints else None
+
+    def _read_values(
+        self, reader: sqlite3.Connection, table: str, value_type: type[T]
+    ) -> Iterator[T]:
+        for checksum, body in reader.execute(
+            f"SELECT checksum, body FROM {table} ORDER BY id DESC"
+        ):
+            if zlib.crc32(body) != checksum:
+                self._raise_damage(f"a row of {table} fails its checksum")
+            yield msgspec.msgpack.decode(body, type=value_type)
+
+    def _write_value(self, table: str, row_id: int, value: Checkpoint | KeyBatch) -> None:
+        body = msgspec.msgpack.encode(value)
+        self._writer.execute(
+            f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", (row_id, zlib.crc32(body), body)
+        )
 
     def close(self) -> None:
         self._is_open = False
@@ -201,9 +219,55 @@ class RecordDatabase:
         self, reader: sqlite3.Connection, first_key: bytes, end_key: bytes, row_count: int
     ) -> list[tuple[bytes, bytes]]:
         """Return at most `row_count` verified records with `first_key` <= key < `end_key`."""
+        # Pending keys are read first: a concurrent checkpoint only moves them into the B-trees.
+        revisions = dict(self._get_pending(reader).list_keys(first_key, end_key, row_count))
+        records = dict(self._read_indexed_range(reader, first_key, end_key, row_count))
+        keys = sorted(records.keys() | revisions.keys())[:row_count]
+        for key in revisions.keys() & keys:
+            records[key] = self._read_pending(reader, key, revisions[key])
+        return [(key, records[key]) for key in keys]
+
+    def _get_pending(self, reader: sqlite3.Connection) -> PendingKeys:
+        return (reader is self._reader and self._pinned_pending) or self._pending
+
+    def _read_pending(self, reader: sqlite3.Connection, key: bytes, revision: int) -> bytes:
+        if (value := self._read_revision(reader, key, revision)) is not None:
+            return value
+        with self._commit_lock:  # A concurrent checkpoint may have overwritten the key.
+            bucket = self._get_pending(reader).buckets.get(key[:PREFIX_BYTES], {})
+            if key in bucket:
+                value = self._read_revision(reader, key, bucket[key])
+            else:
+                value = self._read_indexed(reader, key)
+        if value is None:
+            self._raise_damage(f"the record of revision {revision} is missing")
+        return value
+
+    def _read_revision(self, reader: sqlite3.Connection, key: bytes, revision: int) -> bytes | None:
+        with self._detect_damage():
+            statement = "SELECT checksum, value FROM contents WHERE revision = ?"
+            rows = reader.execute(statement, (revision,)).fetchall()
+            return self._decode_value(revision, key, *rows[0]) if rows else None
+
+    def _read_indexed(self, reader: sqlite3.Connection, key: bytes) -> bytes | None:
+        try:
+            if not (rows := reader.execute(record_sql.SELECT_KEY, (key,)).fetchall()):
+                return None
+            if [row[0] is None for row in rows] != [False, True]:
+                self._raise_damage("the two key indexes differ")
+            revision, checksum, value = rows[0]
+            return self._decode_value(revision, key, checksum, value)
+        except _DATABASE_ERRORS as error:
+            self._translate_error(error)
+
+    def _read_indexed_range(
+        self, reader: sqlite3.Connection, first_key: bytes, end_key: bytes, row_count: int
+    ) -> list[tuple[bytes, bytes]]:
         records, copied_keys = [], []
         try:
-            rows = reader.execute(_SELECT_RANGE, (first_key, end_key, row_count)).fetchall()
+            rows = reader.execute(
+                record_sql.SELECT_RANGE, (first_key, end_key, row_count)
+            ).fetchall()
             for key, revision, checksum, value in rows:
                 if revision is None:
                     copied_keys.append(key)
@@ -224,8 +288,10 @@ class RecordDatabase:
         return _decompressors.decompress(stored) if is_compressed else stored
 
     def get(self, key: bytes) -> bytes | None:
-        records = self._read_range(self._reader, key, key + b"\0", 1)
-        return records[0][1] if records else None
+        bucket = (self._pinned_pending or self._pending).buckets.get(key[:PREFIX_BYTES])
+        if bucket and key in bucket:
+            return self._read_pending(self._reader, key, bucket[key])
+        return self._read_indexed(self._reader, key)
 
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
         return self._scan_records(self._reader, prefix, start)
@@ -235,7 +301,8 @@ class RecordDatabase:
         with self._detect_damage(), closing(sqlite3.connect(self._path)) as reader:
             reader.execute("PRAGMA cell_size_check = ON")
             reader.execute("PRAGMA cache_size = 64")
-            for _ in self._scan_records(reader, b"", b""):
+            batches = self._read_values(reader, "key_batches", KeyBatch)
+            for _ in chain(batches, self._scan_records(reader, b"", b"")):
                 yield
 
     def _scan_records(
@@ -256,6 +323,7 @@ class RecordDatabase:
         with self._detect_damage():
             self._reader.execute("BEGIN" if is_pinned else "COMMIT")
             self._reader.execute("SELECT id FROM checkpoint").fetchall()
+        self._pinned_pending = self._pending if is_pinned else None
 
     @contextmanager
     def _write_transaction(self) -> Iterator[None]:
@@ -263,45 +331,62 @@ class RecordDatabase:
             self._writer.execute("BEGIN IMMEDIATE")
             yield
 
+    def _get_checkpoint_index(self) -> int:
+        return self._checkpoint.index if self._checkpoint else 0
+
     def _get_first_staged_revision(self) -> int:
         return get_first_revision(self._checkpoint.index + 1 if self._checkpoint else 0)
+
+    def _insert_rows(self, table: str, rows: Iterator[tuple[Any, ...]]) -> None:
+        # Encoding one statement's rows at a time keeps this thread from holding the GIL for long.
+        while batch := list(islice(rows, ROWS_PER_STATEMENT)):
+            row_parameters = f"({','.join('?' * len(batch[0]))})"
+            self._writer.execute(
+                f"INSERT INTO {table} VALUES {','.join([row_parameters] * len(batch))}",
+                list(chain.from_iterable(batch)),
+            )
 
     def _replace_staged_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
         compressor = zstandard.ZstdCompressor(level=1)
-        # Encoding one statement's rows at a time keeps this thread from holding the GIL for long.
-        for start in range(0, len(rows), ROWS_PER_STATEMENT):
-            batch = [
-                _encode_row(row, compressor) for row in rows[start : start + ROWS_PER_STATEMENT]
-            ]
-            self._writer.execute(
-                "INSERT INTO contents VALUES " + ",".join(["(?,?,?,?)"] * len(batch)),
-                list(chain.from_iterable(batch)),
-            )
+        self._insert_rows("contents", (_encode_row(row, compressor) for row in rows))
 
-    def _publish_staged_rows(self, checkpoint: Checkpoint) -> None:
-        for statement in _PUBLISH_STAGED_ROWS:
-            self._writer.execute(statement, (self._get_first_staged_revision(),))
-        body = msgspec.msgpack.encode(checkpoint)
-        self._writer.execute(
-            "INSERT OR REPLACE INTO checkpoint VALUES (0, ?, ?)", (zlib.crc32(body), body)
-        )
+    def _store_pending_keys(self, update: Update) -> None:
+        writer = self._writer
+        if update.superseded_revisions:
+            revisions = ",".join(map(str, update.superseded_revisions))
+            writer.execute(f"DELETE FROM contents WHERE revision IN ({revisions})")
+        if update.keys_to_index:
+            self._insert_rows("new_keys", iter(update.keys_to_index))
+            for statement in record_sql.INDEX_NEW_KEYS:
+                writer.execute(statement)
+        writer.execute("DELETE FROM key_batches WHERE id < ?", update.pending.batch_numbers[:1])
+        self._write_value("key_batches", update.batch.number, update.batch)
+
+    def _commit_checkpoint(self, checkpoint: Checkpoint, pending: PendingKeys) -> None:
+        self._write_value("checkpoint", 0, checkpoint)
+        with self._commit_lock:
+            self._writer.commit()
+            self._checkpoint, self._pending = checkpoint, pending
 
     def write_checkpoint(self, checkpoint: Checkpoint, rows: Sequence[Row]) -> None:
+        update = self._pending.add_rows(checkpoint.index, rows)
         with self._write_transaction():
             self._replace_staged_rows(self._get_first_staged_revision(), rows)
-            self._publish_staged_rows(checkpoint)
-        self._checkpoint = checkpoint
+            self._store_pending_keys(update)
+            self._commit_checkpoint(checkpoint, update.pending)
 
     def stage_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         with self._write_transaction():
             self._replace_staged_rows(first_revision, rows)
 
     def install_checkpoint(self, checkpoint: Checkpoint) -> None:
+        update = self._pending.add_rows(checkpoint.index, [], indexes_all=True)
         with self._write_transaction():
-            self._publish_staged_rows(checkpoint)
-            self._writer.execute(_DELETE_SUPERSEDED_ROWS, (self._get_first_staged_revision(),))
-        self._checkpoint = checkpoint
+            self._store_pending_keys(update)
+            for statement in (*record_sql.PUBLISH_STAGED_ROWS, record_sql.DELETE_SUPERSEDED_ROWS):
+                self._writer.execute(statement, (self._get_first_staged_revision(),))
+            self._commit_checkpoint(checkpoint, update.pending)
 
     def read_chunk(
         self, first_revision: int, max_bytes: int

@@ -1,0 +1,124 @@
+"""The keys whose rows are stored, but that the B-trees of `records` do not index yet.
+
+A random key dirties a whole page of each B-tree, so indexing every key with its checkpoint would
+write 16 KB a key. Keys therefore wait in memory, in buckets by prefix, and a bucket is indexed when
+it is among the fullest, so that its keys share pages. Each checkpoint stores its additions as one
+`KeyBatch`, from which a boot rebuilds the buckets. See journal/history.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+from stickystats.consensus.messages import Compact, Row
+
+PREFIX_BYTES = 2  # The record type, and one byte of what follows it.
+MAX_KEY_COUNT = 50_000  # About 8 MB.
+# Ascending keys fill one bucket and share pages anyway, so they do not wait for `MAX_KEY_COUNT`.
+MAX_BUCKET_KEY_COUNT = 512
+MAX_BATCH_COUNT = 64
+
+Buckets = dict[bytes, dict[bytes, int]]  # prefix -> key -> revision
+
+
+class KeyBatch(Compact):
+    """What one checkpoint added. The fields after `additions` describe all that is then pending."""
+
+    number: int
+    checkpoint_index: int
+    additions: Buckets
+    start_numbers: dict[bytes, int]  # By prefix. Its keys in earlier batches have been indexed.
+    revision_checksum: int
+
+
+class Update(NamedTuple):
+    """What one checkpoint's transaction does, and the pending keys after it."""
+
+    pending: "PendingKeys"
+    batch: KeyBatch
+    keys_to_index: list[tuple[bytes, int]]  # With revisions, in key order.
+    superseded_revisions: list[int]
+
+
+def _compute_revision_checksum(buckets: Buckets) -> int:
+    return sum(sum(bucket.values()) for bucket in buckets.values()) % 2**63
+
+
+class PendingKeys(NamedTuple):
+    """Never modified, so any thread can read it while a checkpoint creates its successor."""
+
+    buckets: Buckets
+    start_numbers: dict[bytes, int]
+    batch_numbers: list[int]  # Of the stored batches, ascending.
+
+    def list_keys(self, first_key: bytes, end_key: bytes, count: int) -> list[tuple[bytes, int]]:
+        """Return the first `count` keys with `first_key` <= key < `end_key`, with revisions."""
+        first_prefix = first_key[:PREFIX_BYTES]
+        items: list[tuple[bytes, int]] = []
+        for prefix in sorted(prefix for prefix in self.buckets if first_prefix <= prefix < end_key):
+            bucket = self.buckets[prefix]
+            items += sorted(item for item in bucket.items() if first_key <= item[0] < end_key)
+            if len(items) >= count:
+                break
+        return items[:count]
+
+    def add_rows(
+        self, checkpoint_index: int, rows: Sequence[Row], indexes_all: bool = False
+    ) -> Update:
+        """Plan a checkpoint, whose `rows` have distinct keys."""
+        number = self.batch_numbers[-1] + 1 if self.batch_numbers else 0
+        additions: Buckets = defaultdict(dict)
+        for row in rows:
+            additions[row.key[:PREFIX_BYTES]][row.key] = row.revision
+        buckets = dict(self.buckets)
+        superseded_revisions = []
+        for prefix, added in additions.items():
+            previous = buckets.get(prefix, {})
+            superseded_revisions += [previous[key] for key in added.keys() & previous.keys()]
+            buckets[prefix] = previous | added
+        keys_to_index = []
+        for prefix in sorted(buckets if indexes_all else self._select_due_prefixes(buckets)):
+            keys_to_index += sorted(buckets.pop(prefix).items())
+            additions.pop(prefix, None)
+        start_numbers = {prefix: self.start_numbers.get(prefix, number) for prefix in buckets}
+        first_number = min(start_numbers.values(), default=number)
+        batch_numbers = [item for item in self.batch_numbers if item >= first_number]
+        checksum = _compute_revision_checksum(buckets)
+        return Update(
+            PendingKeys(buckets, start_numbers, [*batch_numbers, number]),
+            KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum),
+            keys_to_index,
+            superseded_revisions,
+        )
+
+    def _select_due_prefixes(self, buckets: Buckets) -> set[bytes]:
+        prefixes = set()
+        if len(self.batch_numbers) >= MAX_BATCH_COUNT:
+            starts = self.start_numbers
+            prefixes = {prefix for prefix in starts if starts[prefix] == self.batch_numbers[0]}
+        sizes = [(len(buckets[prefix]), prefix) for prefix in buckets.keys() - prefixes]
+        key_count = sum(size for size, _ in sizes)
+        for size, prefix in sorted(sizes, reverse=True):
+            if key_count <= MAX_KEY_COUNT and size <= MAX_BUCKET_KEY_COUNT:
+                break
+            prefixes.add(prefix)
+            key_count -= size
+        return prefixes
+
+
+def restore_pending_keys(batches: Iterator[KeyBatch], checkpoint_index: int) -> PendingKeys | None:
+    """Return `None` unless `batches`, newest first, are all that this checkpoint left."""
+    newest = next(batches, None)
+    if newest is None or newest.checkpoint_index != checkpoint_index:
+        return None
+    start_numbers, batch_numbers = newest.start_numbers, []
+    buckets: Buckets = {prefix: {} for prefix in start_numbers}
+    for batch in chain([newest], batches):
+        batch_numbers.append(batch.number)
+        for prefix, added in batch.additions.items():
+            if prefix in buckets and batch.number >= start_numbers[prefix]:
+                buckets[prefix] = added | buckets[prefix]
+    if _compute_revision_checksum(buckets) != newest.revision_checksum:
+        return None
+    return PendingKeys(buckets, start_numbers, batch_numbers[::-1])
