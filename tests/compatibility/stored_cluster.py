@@ -59,7 +59,8 @@ def request_document(network, statistics, **options):
 def start_stored_cluster(archive_path, directory):
     """Yield the archive's running network, on free ports, and its expected answers."""
     with tarfile.open(archive_path) as archive:
-        archive.extractall(directory, filter="tar")
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # Python 3.11.4 and later.
+        archive.extractall(directory)
     texts = {path: path.read_text() for path in directory.rglob("*.toml")}
     addresses = sorted(set(ADDRESS_PATTERN.findall("".join(texts.values()))))
     ports = dict(zip(addresses, allocate_ports(len(addresses)), strict=True))
