@@ -1,285 +1,179 @@
-/* Summing a block's selected rows into cells. Each block takes the cheaper of two methods:
- * splitting the bitmap into one bitmap per cell and counting bits, or decoding the rows.
- * Sums are unsigned and may wrap on the way; every final value fits an int64. */
+/* Summing a block's selected rows into cells, by the method with the lowest estimated cost. Costs
+ * are in CPU instructions. */
 
-#define TALLY_COPIES 4
-#define TALLY_VALUES 2048
+/* Of counting the bits of one line's intersection with a plane. */
+#define LINE_COUNT_COST (VECTOR_BYTES == 64 ? 6 : VECTOR_BYTES == 32 ? 20 : 50)
 
-typedef struct {
-    const Block *block;
-    const Aggregation *aggregation;
-    size_t run_count;
-} Reduction;
-
-INLINE uint64_t *get_cell_values(const Aggregation *aggregation, size_t cell) {
-    return aggregation->output + MIN(cell, aggregation->cell_count) * aggregation->values_per_cell;
-}
-
-/* Adds `count` rows whose measure has the stored `value`. */
-INLINE void add_measure(const Aggregation *aggregation, size_t cell, uint64_t value,
-                        uint64_t count) {
-    uint64_t *output = get_cell_values(aggregation, cell);
-    int64_t offset = (int64_t)(value - aggregation->lower);
-    uint64_t a = MIN((uint64_t)MAX(offset, 0), aggregation->width), b = aggregation->width - a;
-    count *= value != aggregation->null_value;
-    if (aggregation->values_per_cell == 2) {
-        output[0] += a * count;
-        output[1] += b * count;
-    } else {
-        output[0] += 2 * a * b * count;
-        output[1] += a * a * count;
-        output[2] += b * b * count;
-    }
-}
-
-/* Returns the sum of the stored values of the rows of `mask` in [start, stop). */
-INLINE uint64_t sum_lines(const Block *block, const Axis *axis, size_t plane_count,
-                          const uint64_t *mask, size_t start, size_t stop) {
-    Vector total = {0};
-    for (size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS; word * 64 < stop;
-         word += VECTOR_WORDS) {
-        Vector rows = VECTOR_AT(mask + word), sum = {0};
-        if (word * 64 < start) rows &= ~get_rows_below(word, start);
-        if ((word + VECTOR_WORDS) * 64 > stop) rows &= get_rows_below(word, stop);
-        if (!has_any_bit(rows)) continue;
-        const uint64_t *bits = get_planes(block, axis, word / LINE_WORDS) + word % LINE_WORDS;
-#pragma GCC unroll 16
-        for (size_t plane = 0; plane < plane_count; plane++)
-            sum += count_lane_bits(rows & VECTOR_AT(bits + plane * LINE_WORDS)) << plane;
-        total += sum;
-    }
-    return sum_lanes(total);
-}
-
-static uint64_t sum_planes(const Block *block, const Axis *axis, const uint64_t *mask, size_t start,
-                           size_t stop) {
-    SPECIALIZE_PLANES(axis->plane_count, return sum_lines(block, axis, planes, mask, start, stop));
-}
-
-/* Adds rows that share their cell on every plane axis, and their side of the measure's clamp. */
-static void reduce_runs(const Reduction *reduction, const uint64_t *mask, size_t cell,
-                        uint32_t clamp_side) {
-    const Aggregation *aggregation = reduction->aggregation;
-    const Run *runs = reduction->block->program->runs;
-    for (size_t index = 0; index < reduction->run_count; index++) {
-        Run run = runs[index];
-        size_t start = index ? runs[index - 1].stop : 0;
-        if (run.cell >= NO_CELL) continue;
-        uint64_t count = count_rows(mask, start, run.stop);
-        uint64_t *output = get_cell_values(aggregation, cell + run.cell);
-        if (aggregation->measure_source == MEASURE_NONE) {
-            output[0] += count;
-        } else if (aggregation->measure_source == MEASURE_SEGMENTS) {
-            add_measure(aggregation, cell + run.cell, run.value, count);
-        } else if (count) {
-            uint64_t sum = clamp_side == CLAMP_ABOVE ? aggregation->width * count : 0;
-            if (clamp_side == CLAMP_INSIDE)
-                sum = sum_planes(reduction->block, &aggregation->measure, mask, start, run.stop) -
-                      aggregation->lower * count;
-            output[0] += sum;
-            output[1] += aggregation->width * count - sum;
-        }
-    }
-}
-
-/* Counts on the last axis of a block with one run, without writing a bitmap per interval. */
-static void count_intervals(const Reduction *reduction, const Axis *axis, const uint64_t *mask,
-                            size_t cell, uint64_t *scratch) {
-    compare_planes(reduction->block, axis, mask, scratch, COMPARE_COUNT);
-    uint64_t above_count = 0;
-    for (size_t interval = axis->interval_count; interval--;) {
-        uint64_t count = sum_lanes(VECTOR_AT(scratch + interval * VECTOR_WORDS));
-        *get_cell_values(reduction->aggregation, cell + axis->cells[interval]) +=
-            count - above_count;
-        above_count = count;
-    }
-}
-
-static void split_axes(const Reduction *reduction, size_t axis_index, const uint64_t *mask,
-                       size_t cell, uint32_t clamp_side, uint64_t *scratch) {
-    if (axis_index >= MIN(reduction->aggregation->axis_count, MAX_AXES)) {
-        reduce_runs(reduction, mask, cell, clamp_side);
-        return;
-    }
-    const Axis *axis = &reduction->aggregation->axes[axis_index];
-    if (axis_index + 1 == reduction->aggregation->axis_count && reduction->run_count == 1 &&
-        reduction->aggregation->measure_source == MEASURE_NONE) {
-        count_intervals(reduction, axis, mask, cell + reduction->block->program->runs->cell,
-                        scratch);
-        return;
-    }
-    compare_planes(reduction->block, axis, mask, scratch, COMPARE_SPLIT);
-    for (size_t interval = 0; interval < axis->interval_count; interval++)
-        if (axis->cells[interval] != NO_CELL)
-            split_axes(reduction, axis_index + 1, scratch + interval * BLOCK_WORDS,
-                       cell + axis->cells[interval], clamp_side,
-                       scratch + axis->interval_count * BLOCK_WORDS);
-}
-
-static void aggregate_bitmaps(const Reduction *reduction, const uint64_t *mask, size_t cell) {
-    uint64_t *scratch = reduction->block->program->scratch;
-    if (reduction->aggregation->measure_source != MEASURE_PLANES) {
-        split_axes(reduction, 0, mask, cell, CLAMP_INSIDE, scratch);
-        return;
-    }
-    const Axis *measure = &reduction->aggregation->measure;
-    compare_planes(reduction->block, measure, mask, scratch, COMPARE_SPLIT);
-    for (size_t interval = 0; interval < measure->interval_count; interval++)
-        if (measure->cells[interval] != NO_CELL)
-            split_axes(reduction, 0, scratch + interval * BLOCK_WORDS, cell,
-                       measure->cells[interval], scratch + measure->interval_count * BLOCK_WORDS);
-}
-
-/* Counts rows of one run when a single axis with a table is decoded. */
-static void count_table_rows(const Aggregation *aggregation, const Values *values, size_t start,
-                             size_t stop, size_t cell) {
-    if (cell >= aggregation->cell_count) return;
-    const uint8_t *low = values->bytes[0], *high = values->bytes[1];
-    const uint32_t *table = aggregation->axes[0].table;
-    uint64_t *counts = aggregation->output + cell;
-    uint32_t limit = (uint32_t)(aggregation->cell_count - cell);
-    if (aggregation->axes[0].plane_count <= 8) {
-#pragma GCC unroll 4
-        for (size_t row = start; row < stop; row++) counts[MIN(table[low[row]], limit)]++;
-    } else {
-#pragma GCC unroll 4
-        for (size_t row = start; row < stop; row++)
-            counts[MIN(table[low[row] | high[row] << 8], limit)]++;
-    }
-}
-
-/* Row counts by stored value, for a run that is long enough to pay for adding them to the cells.
- * Consecutive rows use different copies, so that equal values do not wait for each other. */
-typedef struct {
-    uint16_t counts[TALLY_COPIES][TALLY_VALUES + 24]; /* Padded against 4 KiB aliasing. */
-} Tally;
-
-static void tally_values(Tally *restrict tally, const Values *values, size_t plane_count,
-                         size_t start, size_t stop) {
-    uint16_t wide[CHUNK_ROWS];
-    size_t count = stop - start, row = 0;
-    const uint8_t *low = values->bytes[0] + start, *high = values->bytes[1] + start;
-    for (size_t index = 0; index < count; index++)
-        wide[index] = (uint16_t)(plane_count > 8 ? low[index] | high[index] << 8 : low[index]);
-#pragma GCC unroll 2
-    for (; row + TALLY_COPIES <= count; row += TALLY_COPIES) {
-        uint64_t group;
-        memcpy(&group, wide + row, sizeof group);
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++)
-            tally->counts[copy][(uint16_t)(group >> 16 * copy)]++;
-    }
-    for (; row < count; row++) tally->counts[0][wide[row]]++;
-}
-
-static void flush_tally(const Aggregation *aggregation, const Tally *tally, size_t cell) {
-    const Axis *axis = aggregation->axes;
-    for (size_t value = 0; value < (size_t)1 << axis->plane_count; value++) {
-        uint64_t count = 0;
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++) count += tally->counts[copy][value];
-        if (count)
-            aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
-    }
-}
-
-static void aggregate_rows(const Reduction *reduction, const uint64_t *mask, const LineList *list,
-                           size_t first_cell) {
+static uint64_t estimate_compaction(const Reduction *reduction, const Bitmap *mask) {
     const Block *block = reduction->block;
-    const Aggregation copy = *reduction->aggregation, *aggregation = &copy; /* Cannot alias sums. */
-    MeasureSource source = aggregation->measure_source;
-    bool is_fused =
-        source == MEASURE_NONE && aggregation->axis_count == 1 && aggregation->axes[0].table;
-    Values values;
-    uint32_t cells[CHUNK_ROWS];
-    uint64_t measures[CHUNK_ROWS];
-    Tally tally;
-    size_t plane_count = aggregation->axes[0].plane_count, value_count = (size_t)1 << plane_count;
-    bool is_tallied = false;
-    const Run *run = NULL;
-    size_t run_row_count = 0; /* Selected, and not yet added. */
-    for (size_t first = 0; first < list->count; first += CHUNK_LINES) {
-        size_t count = 0;
-        if (!is_fused) memset(cells, 0, sizeof cells);
-        for (size_t index = 0; index < aggregation->axis_count; index++) {
-            count = decode_chunk(block, &aggregation->axes[index], mask, list, first, &values);
-            if (!is_fused) add_cells(&aggregation->axes[index], &values, count, cells);
-        }
-        if (source == MEASURE_PLANES) {
-            count = decode_chunk(block, &aggregation->measure, mask, list, first, &values);
-            widen_values(&values, aggregation->measure.plane_count, count, measures);
-        }
-        for (size_t start = 0, stop; start < count; start = stop) {
-            while (run_row_count == 0) {
-                size_t run_start = run ? run->stop : 0;
-                run = run ? run + 1 : block->program->runs;
-                run_row_count = count_rows(mask, run_start, run->stop);
-                is_tallied = is_fused && value_count <= TALLY_VALUES && run->cell < NO_CELL &&
-                             run_row_count >= 6 * value_count;
-                for (size_t copy = 0; is_tallied && copy < TALLY_COPIES; copy++)
-                    memset(tally.counts[copy], 0, value_count * sizeof **tally.counts);
-            }
-            stop = MIN(start + run_row_count, count);
-            run_row_count -= stop - start;
-            size_t cell = first_cell + run->cell;
-            if (is_tallied) {
-                tally_values(&tally, &values, plane_count, start, stop);
-                if (run_row_count == 0) flush_tally(aggregation, &tally, cell);
-            } else if (is_fused) {
-                count_table_rows(aggregation, &values, start, stop, cell);
-            } else if (source == MEASURE_NONE) {
-                for (size_t row = start; row < stop; row++)
-                    aggregation->output[MIN(cell + cells[row], aggregation->cell_count)]++;
-            } else {
-                for (size_t row = start; row < stop; row++)
-                    add_measure(aggregation, cell + cells[row],
-                                source == MEASURE_PLANES ? measures[row] : run->value, 1);
-            }
-        }
+    uint64_t row_count = mask->row_count, word_count = mask->line_count * LINE_WORDS, cost = 0;
+    if (row_count == block->row_count) return 0;
+    if (block->words_version != mask->version) cost = 3 * word_count;
+    word_count = MIN(word_count, 5 * word_count * row_count / (4 * (word_count + row_count)));
+    uint64_t plane_cost = 4 * word_count + row_count / 16, pass_cost = 14 * word_count + row_count;
+    if (!block->program->has_fast_pext) {
+        uint64_t range_count = row_count - row_count * row_count / (mask->line_count * LINE_ROWS);
+        plane_cost += 3 * range_count;
+        pass_cost += 40 * word_count + 10 * range_count;
     }
+    for (size_t column = 0; column < count_columns(reduction); column++) {
+        const Axis *axis = reduction->axes[column];
+        if (!is_compacted(axis, mask))
+            cost += (pass_cost + axis->plane_count * plane_cost) / axis->column->aggregation_count;
+    }
+    return cost;
 }
 
-/* Compares estimates of the two methods in cycles. */
-static bool is_splitting_cheaper(const Reduction *reduction, size_t line_count, size_t row_count) {
-    const Aggregation *aggregation = reduction->aggregation;
-    size_t bitmap_count = 1, split_cycles = 0, decode_cycles = 0, row_cycles = 0;
-    size_t vectors_per_line = LINE_BYTES / VECTOR_BYTES;
-    if (aggregation->measure_source == MEASURE_PLANES) {
-        bitmap_count = aggregation->measure.interval_count;
-        split_cycles = line_count * aggregation->measure.plane_count * bitmap_count;
-        decode_cycles = line_count * aggregation->measure.plane_count * 6;
-        row_cycles += 5;
+static uint64_t estimate_bit_counting(const Reduction *reduction, uint64_t line_count) {
+    uint64_t comparison_cost = 0, term_count = 1;
+    for (size_t column = 0; column < count_columns(reduction); column++) {
+        const Axis *axis = reduction->axes[column];
+        if (!is_compared(axis)) return UINT64_MAX / 2;
+        comparison_cost += (axis->interval_count - 1) * (axis->plane_count + 2) * (LINE_VECTORS + 1);
+        uint64_t plane_count = 0;
+        if (column == reduction->axis_count) plane_count = reduction->aggregation->inside_plane_count;
+        if (reduction->aggregation->values_per_cell == 3) plane_count += plane_count * plane_count / 2;
+        term_count *= axis->interval_count + plane_count;
     }
-    for (size_t index = 0; index < aggregation->axis_count; index++) {
-        const Axis *axis = &aggregation->axes[index];
-        bitmap_count *= axis->interval_count;
-        split_cycles += bitmap_count * line_count * (axis->plane_count / 2 + 2);
-        decode_cycles += line_count * (axis->plane_count * 6 + 16);
-        row_cycles += !axis->table ? 5 : aggregation->axis_count == 1 ? 1 : 2;
+    uint64_t range_count = line_count / CHUNK_LINES + reduction->run_count;
+    return comparison_cost * (line_count + GROUP_LINES / 2) +
+           (term_count + 3) *
+               (LINE_COUNT_COST * (line_count + reduction->run_count - 1) + 30 * range_count);
+}
+
+static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t row_count) {
+    uint64_t row_cost = reduction->aggregation->measure_source == MEASURE_NONE ? 8 : 30;
+    uint64_t line_cost = 0;
+    for (size_t column = 0; column < count_columns(reduction); column++) {
+        const Axis *axis = reduction->axes[column];
+        line_cost += (axis->plane_count + 7) / 8 * 150 * LINE_VECTORS;
+        if (column == reduction->axis_count) row_cost += 1;
+        else row_cost += axis->table ? 3 : 2 + 5 * get_bit_length(axis->interval_count);
     }
-    if (reduction->run_count > 1 || aggregation->measure_source != MEASURE_NONE)
-        split_cycles += bitmap_count * (8 * BLOCK_LINES + 40 * reduction->run_count);
-    else if (aggregation->axis_count > 1)
-        split_cycles += bitmap_count /
-                        aggregation->axes[aggregation->axis_count - 1].interval_count *
-                        (8 * BLOCK_LINES);
-    return split_cycles * vectors_per_line <= decode_cycles * DECODE_COST + row_cycles * row_count;
+    if (has_single_table(reduction)) row_cost = 7;
+    return row_cost * row_count + line_cost * (row_count / LINE_ROWS + 1) + 60 * reduction->run_count;
+}
+
+static void aggregate_runs(const Reduction *reduction, Bitmap *mask) {
+    const Run *runs = reduction->block->program->selected_runs;
+    rank_runs(reduction->block, mask, reduction->run_count);
+    for (size_t index = 0, start = 0; index < reduction->run_count; start = runs[index++].stop)
+        add_rows(reduction->aggregation, reduction->cell + runs[index].cell,
+                 reduction->value + runs[index].value, runs[index].stop - start);
+}
+
+static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
+    Block *block = reduction->block;
+    size_t column_count = count_columns(reduction), row_count = count_rows(mask);
+    if (column_count == 0) {
+        aggregate_runs(reduction, mask);
+        return;
+    }
+    uint64_t bit_cost = estimate_bit_counting(reduction, (row_count + LINE_ROWS - 1) / LINE_ROWS);
+    uint64_t row_cost = estimate_row_counting(reduction, row_count);
+    const uint64_t *planes[MAX_AXES + 1];
+    if (estimate_bit_counting(reduction, mask->line_count) <=
+        estimate_compaction(reduction, mask) + MIN(bit_cost, row_cost)) {
+        for (size_t column = 0; column < column_count; column++)
+            planes[column] = get_planes(block, reduction->axes[column], 0);
+        locate_runs(block, mask, reduction->run_count);
+        aggregate_bits(reduction, planes, mask);
+        return;
+    }
+    for (size_t column = 0; column < column_count; column++)
+        planes[column] = compact_planes(block, reduction->axes[column], mask);
+    rank_runs(block, mask, reduction->run_count);
+    if (bit_cost <= row_cost) aggregate_bits(reduction, planes, NULL);
+    else aggregate_rows(reduction, planes);
+}
+
+/* Aggregates rows that are all in one interval of reduction->axes[column]. */
+static void aggregate_interval(const Reduction *reduction, size_t column, size_t interval,
+                               Bitmap *mask) {
+    Reduction remainder = *reduction;
+    Axis axis = *reduction->axes[column];
+    if (column < reduction->axis_count) {
+        remainder.cell += axis.cells[interval];
+        remainder.axis_count--;
+        for (; column < MAX_AXES; column++) remainder.axes[column] = remainder.axes[column + 1];
+    } else if (axis.cells[interval] == CLAMP_INSIDE) {
+        axis.plane_count = reduction->aggregation->inside_plane_count;
+        axis.interval_count = 1;
+        axis.cells += interval;
+        remainder.axes[column] = &axis;
+    } else {
+        remainder.has_measure = false;
+        remainder.value = axis.starts[interval];
+    }
+    aggregate_bitmap(&remainder, mask);
+}
+
+/* Splits `mask` by reduction->axes[column], the sort column. Most lines are in a single interval,
+ * and their planes are not read. */
+static void aggregate_zones(const Reduction *reduction, size_t column, const Bitmap *mask) {
+    Block *block = reduction->block;
+    const Axis *axis = reduction->axes[column];
+    Zones zones;
+    classify_zones(block, axis, &zones);
+    /* Per interval, the set of lines whose zone starts in it or ends just before it. */
+    uint64_t changes[MAX_COMPARED_INTERVALS + 1][BLOCK_LINES / 64];
+    memset(changes, 0, (axis->interval_count + 1) * sizeof *changes);
+    for (size_t index = 0; index < mask->line_count; index++) {
+        size_t line = mask->lines[index];
+        int64_t low = zones.intervals[line][0], high = MAX(low, zones.intervals[line][1]);
+        changes[low][line / 64] ^= UINT64_C(1) << line % 64;
+        changes[high + 1][line / 64] ^= UINT64_C(1) << line % 64;
+        if (low != high) prefetch_zone_planes(block, axis, line);
+    }
+    _Alignas(LINE_BYTES) uint64_t remaining_words[BLOCK_WORDS];
+    copy_lines(mask, remaining_words);
+    uint64_t line_set[BLOCK_LINES / 64] = {0};
+    Bitmap selected;
+    for (size_t interval = 0; interval < axis->interval_count; interval++) {
+        size_t line_count = 0;
+        for (size_t part = 0; part < BLOCK_LINES / 64; part++) {
+            for (uint64_t lines = line_set[part] ^= changes[interval][part]; lines;
+                 lines &= lines - 1) {
+                size_t line = 64 * part + (size_t)__builtin_ctzll(lines);
+                Vector *remaining = (Vector *)(remaining_words + line * LINE_WORDS);
+                Vector above[LINE_VECTORS] = {0}, rows[LINE_VECTORS];
+                if (zones.intervals[line][1] > (int64_t)interval)
+                    compare_zone(block, axis, line, axis->starts[interval + 1], above);
+                for (size_t index = 0; index < LINE_VECTORS; index++) {
+                    rows[index] = remaining[index] & ~above[index];
+                    remaining[index] &= above[index];
+                }
+                line_count = append_line(&selected, line_count, line, rows);
+            }
+        }
+        if (line_count == 0 || axis->cells[interval] == NO_CELL) continue;
+        finish_bitmap(block, &selected, line_count);
+        aggregate_interval(reduction, column, interval, &selected);
+    }
 }
 
 /* Returns false for a damaged store. */
-static bool aggregate_block(const Block *block, const Aggregation *aggregation,
-                            const uint64_t *mask, size_t cell) {
-    MeasureSource source = aggregation->measure_source;
-    const uint8_t *values = source == MEASURE_SEGMENTS ? aggregation->measure.data : NULL;
-    Reduction reduction = {block, aggregation, list_runs(block, &aggregation->grouping, values)};
+static bool aggregate_block(Block *block, const Aggregation *aggregation, Bitmap *mask,
+                            size_t cell) {
+    Reduction reduction = {
+        .block = block,
+        .aggregation = aggregation,
+        .run_count = list_runs(block, &aggregation->grouping, aggregation->measure.segment_values),
+        .cell = cell,
+        .axis_count = aggregation->axis_count,
+        .has_measure = aggregation->measure_source == MEASURE_PLANES,
+    };
     if (reduction.run_count == 0) return false;
-    if (aggregation->axis_count == 0 && source != MEASURE_PLANES) {
-        reduce_runs(&reduction, mask, cell, CLAMP_INSIDE);
-        return true;
+    if (reduction.run_count == 1 && block->program->runs->cell >= NO_CELL) return true;
+    for (size_t column = 0; column < reduction.axis_count; column++)
+        reduction.axes[column] = &aggregation->axes[column];
+    reduction.axes[reduction.axis_count] = &aggregation->measure;
+    for (size_t column = 0; column < count_columns(&reduction); column++) {
+        if (reduction.axes[column]->zones && is_compared(reduction.axes[column])) {
+            aggregate_zones(&reduction, column, mask);
+            return true;
+        }
     }
-    LineList list;
-    list_lines(block, mask, &list);
-    if (get_split_register_count(aggregation) &&
-        is_splitting_cheaper(&reduction, list.count, count_rows(mask, 0, block->row_count)))
-        aggregate_bitmaps(&reduction, mask, cell);
-    else aggregate_rows(&reduction, mask, &list, cell);
+    aggregate_bitmap(&reduction, mask);
     return true;
 }

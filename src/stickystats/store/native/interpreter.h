@@ -1,32 +1,35 @@
 /* Runs a program one block at a time, so that its intermediate bitmaps stay in the CPU's caches.
- * Each kernel_*.c compiles this for one instruction set, and defines RUN_BLOCKS as its name. */
+ * Each kernel_*.c compiles this for one instruction set, and defines RUN_BLOCKS as its name. Each
+ * header below depends on those before it. */
 #include "block.h"
-
-#include "aggregation.h"
+#include "comparison.h"
+#include "compaction.h"
+#include "postings.h"
 #include "selection.h"
+#include "reduction.h"
+#include "bit_counting.h"
+#include "row_counting.h"
+#include "aggregation.h"
 
-static const uint64_t EMPTY_BITMAP[BLOCK_WORDS] __attribute__((aligned(LINE_BYTES)));
-
-static bool has_any_row(const Block *block, const uint64_t *bitmap) {
-    FOR_EACH_VECTOR(word, 0, block->line_count)
-        if (has_any_bit(VECTOR_AT(bitmap + word))) return true;
-    return false;
-}
-
-static bool run_instruction(const Block *block, const Instruction *instruction,
-                            const uint64_t **result) {
+/* Returns false for a damaged store. */
+static bool run_instruction(Block *block, const Instruction *instruction, Bitmap **result) {
     const Program *program = block->program;
-    const uint64_t *mask = program->bitmaps[instruction->mask];
-    const uint64_t *other = program->bitmaps[instruction->other];
-    uint64_t *output = program->registers + instruction->destination * BLOCK_WORDS;
+    Bitmap *mask = program->bitmaps[instruction->mask];
+    Bitmap *other = program->bitmaps[instruction->other];
+    Bitmap *output = &program->registers[instruction->destination];
     *result = NULL;
-    if (!mask && !(instruction->opcode == UNITE && other)) return true;
-    mask = mask ? mask : EMPTY_BITMAP;
-    other = other ? other : EMPTY_BITMAP;
+    if (!mask && instruction->opcode == UNITE) mask = other, other = NULL;
+    if (!mask) return true;
     switch (instruction->opcode) {
-    case SELECT_SEGMENTS:
-        if (!select_segments(block, instruction->grouping, mask, output)) return false;
+    case SELECT_SEGMENTS: {
+        size_t run_count = list_runs(block, instruction->grouping, NULL);
+        if (run_count == 0) return false;
+        if (run_count == 1 && program->runs->cell >= NO_CELL) return true;
+        /* Only register 0 is never reused, so no other may stand for two bitmaps. */
+        if (run_count == 1 && mask == program->registers) output = mask;
+        else select_runs(block, run_count, mask, output);
         break;
+    }
     case SELECT_PLANES:
         select_planes(block, instruction->axis, mask, output);
         break;
@@ -37,42 +40,51 @@ static bool run_instruction(const Block *block, const Instruction *instruction,
         if (!select_indexed(block, instruction->lookup, mask, output, true)) return false;
         break;
     case UNITE:
-        FOR_EACH_VECTOR(word, 0, block->line_count)
-            VECTOR_AT(output + word) = VECTOR_AT(mask + word) | VECTOR_AT(other + word);
+        unite_bitmaps(block, mask, other, output);
         break;
     case SUBTRACT:
-        FOR_EACH_VECTOR(word, 0, block->line_count)
-            VECTOR_AT(output + word) = VECTOR_AT(mask + word) & ~VECTOR_AT(other + word);
+        if (other) subtract_bitmap(block, mask, other, output);
+        else intersect_words(block, mask, mask->words, false, output);
         break;
     case AGGREGATE:
         return aggregate_block(block, instruction->aggregation, mask, instruction->cell);
     }
-    if (has_any_row(block, output)) *result = output;
+    if (output->line_count) *result = output;
     return true;
 }
 
-static bool run_stripe(const Program *program, size_t first_block) {
-    size_t stop_block = MIN(first_block + STRIPE_BLOCKS, program->block_count);
-    for (size_t block_index = first_block; block_index < stop_block; block_index++) {
-        size_t row_count = MIN(program->row_count - block_index * BLOCK_ROWS, BLOCK_ROWS);
-        Block block = {program, block_index, row_count, (row_count + LINE_ROWS - 1) / LINE_ROWS};
-        if (block_index == first_block || row_count < BLOCK_ROWS)
-            FOR_EACH_VECTOR(word, 0, BLOCK_LINES)
-                VECTOR_AT(program->registers + word) = get_rows_below(word, row_count);
-        for (size_t index = 0; index < program->instruction_count; index++)
-            if (!run_instruction(&block, &program->instructions[index],
-                                 &program->bitmaps[index + 1]))
-                return false;
+/* Moves `block` to `index`, and makes register 0 hold its rows. */
+static void start_block(Block *block, size_t index) {
+    Bitmap *all_rows = block->program->registers;
+    size_t row_count = MIN(block->program->row_count - index * BLOCK_ROWS, BLOCK_ROWS);
+    block->index = index;
+    if (row_count == block->row_count) {
+        all_rows->version = ++block->last_version;
+        return;
     }
-    return true;
+    block->row_count = row_count;
+    block->line_count = (row_count + LINE_ROWS - 1) / LINE_ROWS;
+    for (size_t line = 0; line < block->line_count; line++) {
+        Vector rows[LINE_VECTORS];
+        FOR_EACH_VECTOR(word)
+            rows[word / VECTOR_WORDS] = get_rows_below(line * LINE_WORDS + word, row_count);
+        append_line(all_rows, line, line, rows);
+    }
+    finish_bitmap(block, all_rows, block->line_count);
 }
 
 bool RUN_BLOCKS(const Program *program) {
+    Block block = {.program = program};
     program->bitmaps[0] = program->registers;
     while (true) {
-        uint64_t first_block =
-            __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED);
-        if (first_block >= program->block_count) return true;
-        if (!run_stripe(program, first_block)) return false;
+        uint64_t first = __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED);
+        if (first >= program->block_count) return true;
+        for (size_t index = first; index < MIN(first + STRIPE_BLOCKS, program->block_count); index++) {
+            start_block(&block, index);
+            for (size_t position = 0; position < program->instruction_count; position++)
+                if (!run_instruction(&block, &program->instructions[position],
+                                     &program->bitmaps[position + 1]))
+                    return false;
+        }
     }
 }

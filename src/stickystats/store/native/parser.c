@@ -78,6 +78,24 @@ static bool build_axis_table(Parser *parser, Axis *axis) {
     return true;
 }
 
+static bool find_column(Parser *parser, size_t offset, Axis *axis) {
+    Column column = {.plane_count = axis->plane_count, .next = parser->columns};
+    LOCATE(column.planes, offset, parser->program.line_count * axis->plane_count * LINE_WORDS);
+    for (axis->column = parser->columns; axis->column; axis->column = axis->column->next)
+        if (axis->column->planes == column.planes && axis->column->plane_count == axis->plane_count)
+            return true;
+    ALLOCATE(axis->column, 1);
+    *(parser->columns = axis->column) = column;
+    return true;
+}
+
+/* Prepares a column whose rows may be compacted. */
+static bool reserve_compaction(Parser *parser, Column *column) {
+    if (column->aggregation_count++ == 0)
+        ALLOCATE(column->compacted_planes, column->plane_count * BLOCK_WORDS);
+    return true;
+}
+
 /* `segment_count` is 0 for a column of bit planes. */
 static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Axis *axis) {
     PyObject *starts, *cells;
@@ -89,9 +107,11 @@ static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Ax
     REQUIRE(segment_count ? plane_count == 8 : 1 <= plane_count && plane_count <= MAX_PLANES);
     REQUIRE(1 <= count && count < NO_CELL && get_length(cells) == count);
     REQUIRE(1 <= stride && stride < NO_CELL);
-    LOCATE(axis->data, offset,
-           segment_count ? segment_count : parser->program.line_count * plane_count * LINE_BYTES);
-    if (zones_offset) LOCATE(axis->zones, zones_offset, 2 * parser->program.line_count);
+    if (segment_count) LOCATE(axis->segment_values, offset, segment_count);
+    else REQUIRE(find_column(parser, offset, axis));
+    /* Zones are read in whole vectors. Arrays are padded to lines, and a layout follows them. */
+    size_t zone_value_count = (2 * parser->program.line_count + LINE_WORDS - 1) & -LINE_WORDS;
+    if (zones_offset) LOCATE(axis->zones, zones_offset, zone_value_count);
     ALLOCATE(axis->starts, count);
     ALLOCATE(axis->cells, count);
     int64_t start = 0, cell, max_value = (int64_t)((UINT64_C(1) << plane_count) - 1);
@@ -141,6 +161,8 @@ static bool parse_aggregation(Parser *parser, PyObject *tuple, Aggregation *aggr
     aggregation->output = parser->output + offset;
     REQUIRE(parse_grouping(parser, grouping, &aggregation->grouping));
     REQUIRE(parse_axes(parser, axes, 0, aggregation->axes, &aggregation->axis_count));
+    for (size_t index = 0; index < aggregation->axis_count; index++)
+        REQUIRE(reserve_compaction(parser, aggregation->axes[index].column));
     if (measure == Py_None) return true;
     int is_clustered;
     long long lower, width, null_value;
@@ -151,7 +173,18 @@ static bool parse_aggregation(Parser *parser, PyObject *tuple, Aggregation *aggr
     aggregation->null_value = (uint64_t)null_value;
     size_t segment_count = is_clustered ? aggregation->grouping.segment_count : 0;
     REQUIRE(!is_clustered || segment_count > 0);
-    return parse_axis(parser, measure_axis, segment_count, &aggregation->measure);
+    Axis *axis = &aggregation->measure;
+    REQUIRE(parse_axis(parser, measure_axis, segment_count, axis) && is_compared(axis));
+    size_t inside_plane_count = get_bit_length(aggregation->lower + aggregation->width);
+    aggregation->inside_plane_count = MAX(1, MIN(inside_plane_count, axis->plane_count));
+    return is_clustered || reserve_compaction(parser, axis->column);
+}
+
+static size_t count_compared_intervals(const Aggregation *aggregation) {
+    size_t count = aggregation->measure.interval_count;
+    for (size_t index = 0; index < aggregation->axis_count; index++)
+        if (is_compared(&aggregation->axes[index])) count += aggregation->axes[index].interval_count;
+    return count;
 }
 
 static bool parse_index(Parser *parser, PyObject *tuple, Index *index) {
@@ -241,7 +274,9 @@ static bool parse_instruction(Parser *parser, PyObject *tuple, Aggregation *aggr
         return parse_grouping(parser, operand, instruction->grouping);
     case SELECT_PLANES:
         ALLOCATE(instruction->axis, 1);
-        return parse_axis(parser, operand, 0, instruction->axis);
+        REQUIRE(parse_axis(parser, operand, 0, instruction->axis));
+        return is_compared(instruction->axis) ||
+               reserve_compaction(parser, instruction->axis->column);
     case SELECT_CODES:
     case SELECT_INDEXED:
         ALLOCATE(instruction->lookup, 1);
@@ -280,7 +315,7 @@ static bool allocate_registers(Parser *parser) {
         }
         if (result) free_registers[free_count++] = instruction->destination = registers[result];
     }
-    ALLOCATE(program->registers, register_count * BLOCK_WORDS);
+    ALLOCATE(program->registers, register_count);
     ALLOCATE(program->bitmaps, program->instruction_count + 1);
     return true;
 }
@@ -293,13 +328,13 @@ bool parse_program(Parser *parser, size_t row_count, PyObject *instructions,
     program->line_count = (row_count + LINE_ROWS - 1) / LINE_ROWS;
     program->block_count = (row_count + BLOCK_ROWS - 1) / BLOCK_ROWS;
     Aggregation *aggregations;
-    size_t aggregation_count = get_length(aggregation_tuples), scratch_count = 0, run_count = 1;
+    size_t aggregation_count = get_length(aggregation_tuples), interval_count = 0, run_count = 1;
     ALLOCATE(aggregations, aggregation_count);
     for (size_t index = 0; index < aggregation_count; index++) {
         Aggregation *aggregation = &aggregations[index];
         REQUIRE(
             parse_aggregation(parser, PyTuple_GET_ITEM(aggregation_tuples, index), aggregation));
-        scratch_count = MAX(scratch_count, get_split_register_count(aggregation));
+        interval_count = MAX(interval_count, count_compared_intervals(aggregation));
         run_count = MAX(run_count, aggregation->grouping.segment_count);
     }
     program->instruction_count = get_length(instructions);
@@ -311,7 +346,8 @@ bool parse_program(Parser *parser, size_t row_count, PyObject *instructions,
         if (instruction->opcode == SELECT_SEGMENTS)
             run_count = MAX(run_count, instruction->grouping->segment_count);
     }
-    ALLOCATE(program->scratch, scratch_count * BLOCK_WORDS);
+    ALLOCATE(program->bound_planes, interval_count * CHUNK_LINES * LINE_WORDS);
+    ALLOCATE(program->selected_runs, MIN(run_count, BLOCK_ROWS));
     ALLOCATE(program->runs, MIN(run_count, BLOCK_ROWS));
     return allocate_registers(parser);
 }

@@ -23,6 +23,9 @@
 #define BLOCK_ROWS (BLOCK_LINES * LINE_ROWS)
 
 #define STRIPE_BLOCKS 8 /* What a thread claims at a time. */
+#define CHUNK_LINES 8   /* Rows are aggregated in chunks that fit the L1 cache. */
+#define CHUNK_ROWS (CHUNK_LINES * LINE_ROWS)
+#define PREFETCH_LINES 64
 
 #define MAX_AXES 3
 #define MAX_PLANES 63
@@ -34,10 +37,33 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
+/* A set of rows of the current block. */
+typedef struct {
+    _Alignas(LINE_BYTES) uint64_t words[BLOCK_WORDS]; /* Undefined outside `lines`. */
+    uint64_t version;                                 /* Unique to this content within a scan. */
+    size_t line_count;
+    /* The ascending lines that have a row, followed by lines to prefetch. */
+    uint8_t lines[BLOCK_LINES + PREFETCH_LINES];
+    size_t row_count; /* 0 until count_rows has also filled line_row_counts. */
+    uint16_t line_row_counts[BLOCK_LINES];
+} Bitmap;
+
+/* A column of bit planes. Every axis on it shares its compacted planes. */
+typedef struct Column {
+    const uint64_t *planes;
+    size_t plane_count;
+    size_t aggregation_count;
+    uint64_t *compacted_planes; /* Laid out as one block of `planes`. */
+    uint64_t compacted_version; /* Of the bitmap whose rows they hold. */
+    size_t compacted_plane_count;
+    struct Column *next;
+} Column;
+
 /* A column, and a step function from its stored values to cells. */
 typedef struct {
-    const uint8_t *data; /* Bit planes, or for a cluster column one byte per segment. */
-    size_t plane_count;
+    Column *column;                /* NULL for a cluster column. */
+    const uint8_t *segment_values; /* Only for a cluster column. */
+    size_t plane_count;            /* Higher planes are not read. */
     const uint64_t *zones; /* [line][2]: the minimum and maximum value; or NULL. */
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
@@ -70,6 +96,7 @@ typedef struct {
     uint64_t lower; /* As a stored value, in two's complement. */
     uint64_t width;
     uint64_t null_value;
+    size_t inside_plane_count; /* Higher planes are 0 for every value inside the clamp. */
 } Aggregation;
 
 typedef struct {
@@ -155,33 +182,21 @@ typedef struct {
     uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;
     Instruction *instructions;
-    const uint64_t **bitmaps; /* For the current block; NULL stands for an empty bitmap. */
-    uint64_t *registers;      /* Register 0 holds bitmap 0. */
-    uint64_t *scratch;        /* get_split_register_count() registers for any aggregation. */
-    Run *runs;                /* As many as a block can have. */
+    bool has_fast_pext;
+    Bitmap **bitmaps;       /* For the current block; NULL stands for an empty bitmap. */
+    Bitmap *registers;      /* Register 0 holds bitmap 0. */
+    uint64_t *bound_planes; /* CHUNK_LINES lines per interval of any one aggregation. */
+    Run *runs;              /* As many as a block can have. */
+    Run *selected_runs;     /* The same. */
 } Program;
 
 static inline bool is_compared(const Axis *axis) {
     return axis->interval_count <= MAX_COMPARED_INTERVALS;
 }
 
-/* Returns the number of scratch registers needed to aggregate by splitting bitmaps, or 0 if the
- * aggregation needs none or can only be computed row by row. */
-static inline size_t get_split_register_count(const Aggregation *aggregation) {
-    size_t count = 0;
-    if (aggregation->measure_source == MEASURE_PLANES) {
-        if (aggregation->values_per_cell != 2 || !is_compared(&aggregation->measure)) return 0;
-        count = aggregation->measure.interval_count;
-    }
-    for (size_t index = 0; index < aggregation->axis_count; index++) {
-        if (!is_compared(&aggregation->axes[index])) return 0;
-        count += aggregation->axes[index].interval_count;
-    }
-    return count;
+static inline size_t get_bit_length(uint64_t value) {
+    return value ? 64 - (size_t)__builtin_clzll(value) : 0;
 }
-
-/* Per byte of a mask, the positions of its set bits as ascending bytes. */
-extern uint64_t compress_orders[256];
 
 /* These return false if an offset in the mapping is out of range. */
 bool resolve_patterns(Lookup *lookup);

@@ -1,166 +1,146 @@
-/* The instructions that select rows. Those that return a bool return false for a damaged store. */
+/* The instructions that select rows of a mask. */
 
-/* With more ranges, postings are prefetched within the block and not for the next block. */
-#define MAX_PREFETCHED_RANGES 64
-#define PREFETCH_RANGES 16
-#define POSTING_GROUP_LENGTH 8
-#define SHORT_POSTINGS 64
-#define POSTING_BUFFER_LENGTH 2048
-
-static bool select_segments(const Block *block, const Grouping *grouping, const uint64_t *mask,
-                            uint64_t *output) {
-    size_t run_count = list_runs(block, grouping, NULL), start = 0;
-    memset(output, 0, block->line_count * LINE_BYTES);
+/* `output` gets the rows of `mask` in those of program->runs that have a cell. */
+static void select_runs(Block *block, size_t run_count, const Bitmap *mask, Bitmap *output) {
+    memset(output->words, 0, BLOCK_BYTES);
+    size_t start = 0;
     for (const Run *run = block->program->runs; run < block->program->runs + run_count; run++) {
         if (run->cell < NO_CELL) {
             size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
-            Vector rows = ~get_rows_below(word, start);
-            for (; (word + VECTOR_WORDS) * 64 < run->stop;
-                 word += VECTOR_WORDS, rows = ~(Vector){0})
-                VECTOR_AT(output + word) |= rows & VECTOR_AT(mask + word);
-            rows &= get_rows_below(word, run->stop);
-            VECTOR_AT(output + word) |= rows & VECTOR_AT(mask + word);
+            Vector rows = VECTOR_AT(output->words + word) | ~get_rows_below(word, start);
+            for (; (word + VECTOR_WORDS) * 64 < run->stop; word += VECTOR_WORDS, rows = ~(Vector){0})
+                VECTOR_AT(output->words + word) = rows;
+            VECTOR_AT(output->words + word) = rows & get_rows_below(word, run->stop);
         }
         start = run->stop;
     }
-    return run_count > 0;
+    intersect_words(block, mask, output->words, false, output);
 }
 
-static void select_planes(const Block *block, const Axis *axis, const uint64_t *mask,
-                          uint64_t *output) {
-    if (is_compared(axis)) {
-        compare_planes(block, axis, mask, output, COMPARE_SELECT);
-        return;
+/* The axis's intervals alternate with NO_CELL, so each start flips the result. */
+static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, Bitmap *output) {
+    uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
+    size_t distance = get_prefetch_distance(axis->plane_count);
+    prefetch_lines(block, axis, mask, 0, distance);
+    for (size_t first = 0; first < mask->line_count; first += GROUP_LINES) {
+        const uint64_t *planes[GROUP_LINES];
+        uint64_t *words[GROUP_LINES];
+        Vector result[GROUP_VECTORS], at_least[GROUP_VECTORS];
+        prefetch_lines(block, axis, mask, first + distance, first + distance + GROUP_LINES);
+        for (size_t index = 0; index < GROUP_LINES; index++) {
+            size_t line = mask->lines[MIN(first + index, mask->line_count - 1)];
+            planes[index] = get_planes(block, axis, line);
+            words[index] = output->words + line * LINE_WORDS;
+        }
+        FOR_EACH_MEMBER(member) result[member] = (Vector){0} + includes_zero;
+        for (size_t interval = 1; interval < axis->interval_count; interval++) {
+            compare_group(planes, axis->plane_count, axis->starts[interval], at_least);
+            FOR_EACH_MEMBER(member) result[member] ^= at_least[member];
+        }
+        FOR_EACH_MEMBER(member)
+            VECTOR_AT(words[member / LINE_VECTORS] + member % LINE_VECTORS * VECTOR_WORDS) =
+                result[member];
     }
-    LineList list;
+    intersect_words(block, mask, output->words, false, output);
+}
+
+/* Like select_compared, but reads the planes only of lines whose zone spans several intervals. */
+static void select_zones(Block *block, const Axis *axis, const Bitmap *mask, Bitmap *output) {
+    Zones zones;
+    classify_zones(block, axis, &zones);
+    uint8_t mixed_lines[BLOCK_LINES];
+    size_t mixed_count = 0;
+    uint64_t includes_zero = axis->cells[0] != NO_CELL;
+    for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
+        size_t line = mask->lines[index];
+        mixed_lines[mixed_count] = (uint8_t)line;
+        mixed_count += zones.intervals[line][0] != zones.intervals[line][1];
+    }
+    for (size_t index = 0; index < mixed_count; index++)
+        prefetch_zone_planes(block, axis, mixed_lines[index]);
+    for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
+        size_t line = mask->lines[index];
+        uint64_t rows = -(((uint64_t)zones.intervals[line][0] ^ includes_zero) & 1);
+        FOR_EACH_VECTOR(word) VECTOR_AT(output->words + line * LINE_WORDS + word) = (Vector){0} + rows;
+    }
+    for (size_t index = 0; index < mixed_count; index++) {
+        size_t line = mixed_lines[index];
+        for (int64_t interval = zones.intervals[line][0]; interval < zones.intervals[line][1];) {
+            Vector at_least[LINE_VECTORS];
+            compare_zone(block, axis, line, axis->starts[++interval], at_least);
+            FOR_EACH_VECTOR(word)
+                VECTOR_AT(output->words + line * LINE_WORDS + word) ^= at_least[word / VECTOR_WORDS];
+        }
+    }
+    intersect_words(block, mask, output->words, false, output);
+}
+
+static void select_decoded(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
+    const uint64_t *planes = compact_planes(block, axis, mask);
     Values values;
     uint32_t cells[CHUNK_ROWS];
-    list_lines(block, mask, &list);
-    memset(output, 0, block->line_count * LINE_BYTES);
-    for (size_t first = 0; first < list.count; first += CHUNK_LINES) {
-        size_t count = decode_chunk(block, axis, mask, &list, first, &values);
-        memset(cells, 0, count * sizeof *cells);
-        add_cells(axis, &values, count, cells);
-        const uint32_t *cell = cells;
-        for (size_t index = first; index < MIN(first + CHUNK_LINES, list.count); index++) {
-            size_t first_word = (size_t)list.lines[index] * LINE_WORDS;
-            for (size_t word = first_word; word < first_word + LINE_WORDS; word++) {
-                uint64_t selected = 0;
-                for (uint64_t rows = mask[word]; rows; rows &= rows - 1)
-                    selected |= rows & -rows & -(uint64_t)(*cell++ < NO_CELL);
-                output[word] = selected;
+    size_t rank = 0;
+    list_words(block, mask);
+    for (const uint16_t *word = block->words; word < block->words + block->word_count; word++) {
+        uint64_t selected = 0;
+        for (uint64_t rows = mask->words[*word]; rows; rows &= rows - 1, rank++) {
+            if (rank % CHUNK_ROWS == 0) {
+                size_t row_count = MIN(mask->row_count - rank, CHUNK_ROWS);
+                decode_chunk(axis, planes, rank, row_count, &values);
+                memset(cells, 0, row_count * sizeof *cells);
+                add_cells(axis, &values, row_count, cells);
             }
+            selected |= rows & -rows & -(uint64_t)(cells[rank % CHUNK_ROWS] < NO_CELL);
         }
+        output->words[*word] = selected;
     }
+    intersect_words(block, mask, output->words, false, output);
 }
 
-INLINE const uint32_t *get_directory_entry(const Index *index, size_t block_index, size_t id) {
-    return index->directory + block_index * index->directory_length + (id >> index->shift);
+static void select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
+    if (!is_compared(axis)) select_decoded(block, axis, mask, output);
+    else if (axis->zones) select_zones(block, axis, mask, output);
+    else select_compared(block, axis, mask, output);
 }
 
-/* Returns the position of the block's first posting of `id` or a higher one. If the store is
- * damaged, the result may exceed posting_count. */
-INLINE size_t find_posting(const Index *index, size_t block_index, size_t id) {
-    const uint32_t *entry = get_directory_entry(index, block_index, id);
-    size_t block_start = index->block_starts[block_index], low = block_start + entry[0];
-    size_t low_id = id & (((size_t)1 << index->shift) - 1);
-    if (low_id == 0) return low;
-    size_t high = block_start + entry[1];
-    if (high > index->posting_count) return SIZE_MAX;
-    while (low < high) {
-        size_t middle = low + (high - low) / 2;
-        if (index->low_ids[middle] < low_id) low = middle + 1;
-        else high = middle;
-    }
-    return low;
-}
-
-INLINE void prefetch_postings(const Index *index, size_t block_index, Range range) {
-    size_t start = *get_directory_entry(index, block_index, range.start);
-    size_t length = *get_directory_entry(index, block_index, range.stop) - start;
-    start += index->block_starts[block_index];
-    for (size_t offset = 0; offset < MIN(length, 256) + LINE_BYTES / 2; offset += LINE_BYTES / 2)
-        prefetch(index->postings, (start + offset) * 2);
-    if (index->shift) prefetch(index->low_ids, start * 2);
-}
-
-INLINE void apply_row(uint64_t *bitmap, uint32_t row, bool is_xor) {
-    typedef uint32_t __attribute__((may_alias)) Word;
-    Word *word = (Word *)bitmap + (row >> 5), bit = UINT32_C(1) << (row & 31);
-    *word = is_xor ? *word ^ bit : *word | bit;
-}
-
-INLINE void apply_postings(const uint16_t *postings, size_t count, uint64_t *output, bool is_xor) {
-    size_t first = 0;
-    while (first + POSTING_GROUP_LENGTH <= count) {
-        /* Loading a group of postings before its first store is a fifth faster. */
-        uint32_t rows[POSTING_GROUP_LENGTH];
-        prefetch(postings + first, 16 * LINE_BYTES);
-        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++) {
-            rows[index] = postings[first++];
-            __asm__("" : "+r"(rows[index]));
-        }
-        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++)
-            apply_row(output, rows[index], is_xor);
-    }
-    for (; first < count; first++) apply_row(output, postings[first], is_xor);
-}
-
-/* Short lists are first concatenated by fixed-size copies: a loop per list would mispredict. */
-INLINE bool apply_ranges(const Block *block, const Lookup *lookup, uint64_t *output, bool is_xor) {
-    const Index *index = &lookup->index;
-    uint16_t buffer[POSTING_BUFFER_LENGTH + SHORT_POSTINGS];
-    size_t buffered_count = 0, range_count = lookup->range_count;
-    for (size_t position = 0; position < range_count; position++) {
-        Range range = lookup->ranges[position];
-        if (range_count > MAX_PREFETCHED_RANGES) {
-            size_t later = MIN(position + PREFETCH_RANGES, range_count - 1);
-            prefetch_postings(index, block->index, lookup->ranges[later]);
-            prefetch(get_directory_entry(index, block->index, range.start),
-                     index->directory_length * 4);
-        } else if (block->index + 2 < block->program->block_count) {
-            prefetch(get_directory_entry(index, block->index + 2, range.start), 0);
-            prefetch(get_directory_entry(index, block->index + 2, range.stop), 0);
-            prefetch_postings(index, block->index + 1, range);
-        }
-        size_t start = find_posting(index, block->index, range.start);
-        size_t stop = find_posting(index, block->index, range.stop);
-        if (start > stop || stop > index->posting_count) return false;
-        if (stop - start > SHORT_POSTINGS || start + SHORT_POSTINGS > index->posting_count) {
-            apply_postings(index->postings + start, stop - start, output, is_xor);
-            continue;
-        }
-        memcpy(buffer + buffered_count, index->postings + start, SHORT_POSTINGS * 2);
-        buffered_count += stop - start;
-        if (buffered_count > POSTING_BUFFER_LENGTH) {
-            apply_postings(buffer, buffered_count, output, is_xor);
-            buffered_count = 0;
-        }
-    }
-    apply_postings(buffer, buffered_count, output, is_xor);
-    return true;
-}
-
-INLINE bool select_indexed(const Block *block, const Lookup *lookup, const uint64_t *mask,
-                           uint64_t *output, bool is_xor) {
-    memset(output, 0, BLOCK_BYTES);
-    LineList list;
-    if (lookup->bitmap_count) list_lines(block, mask, &list);
+/* Returns false for a damaged store. */
+INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mask, Bitmap *output,
+                           bool is_xor) {
+    uint64_t *words = output->words;
+    memset(words, 0, BLOCK_BYTES);
+    if (!(is_xor ? flip_postings : set_postings)(block, lookup, words)) return false;
     for (size_t position = 0; position < lookup->bitmap_count; position++) {
         size_t first_line =
             lookup->bitmap_ids[position] * block->program->line_count + block->index * BLOCK_LINES;
         const uint64_t *bitmap = (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
-        for (size_t index = 0; index < list.count; index++) {
-            prefetch(bitmap, (size_t)list.lines[index + PREFETCH_LINES] * LINE_BYTES);
-            FOR_EACH_VECTOR(word, (size_t)list.lines[index], 1) {
-                if (is_xor) VECTOR_AT(output + word) ^= VECTOR_AT(bitmap + word);
-                else VECTOR_AT(output + word) |= VECTOR_AT(bitmap + word);
+#pragma GCC unroll 2
+        for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
+            size_t first = (size_t)mask->lines[index] * LINE_WORDS;
+            prefetch(bitmap, (size_t)mask->lines[index + PREFETCH_LINES] * LINE_BYTES);
+            FOR_EACH_VECTOR(word) {
+                if (is_xor) VECTOR_AT(words + first + word) ^= VECTOR_AT(bitmap + first + word);
+                else VECTOR_AT(words + first + word) |= VECTOR_AT(bitmap + first + word);
             }
         }
     }
-    if (!apply_ranges(block, lookup, output, is_xor)) return false;
-    uint64_t negation = lookup->is_negated ? UINT64_MAX : 0;
-    FOR_EACH_VECTOR(word, 0, block->line_count)
-        VECTOR_AT(output + word) = (VECTOR_AT(output + word) ^ negation) & VECTOR_AT(mask + word);
+    intersect_words(block, mask, words, lookup->is_negated, output);
     return true;
+}
+
+static void subtract_bitmap(Block *block, const Bitmap *mask, const Bitmap *other, Bitmap *output) {
+    memset(output->words, 0, BLOCK_BYTES);
+    copy_lines(other, output->words);
+    intersect_words(block, mask, output->words, true, output);
+}
+
+/* `other` may be NULL. */
+static void unite_bitmaps(Block *block, const Bitmap *bitmap, const Bitmap *other, Bitmap *output) {
+    memset(output->words, 0, BLOCK_BYTES);
+    copy_lines(bitmap, output->words);
+    for (size_t index = 0; other && index < other->line_count; index++) {
+        size_t first = (size_t)other->lines[index] * LINE_WORDS;
+        FOR_EACH_VECTOR(word)
+            VECTOR_AT(output->words + first + word) |= VECTOR_AT(other->words + first + word);
+    }
+    intersect_words(block, block->program->registers, output->words, false, output);
 }

@@ -9,15 +9,17 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define VECTOR_WORDS (VECTOR_BYTES / 8)
-
-/* The time of transpose_word, relative to AVX-512. */
-#define DECODE_COST (VECTOR_BYTES == 64 ? 1 : VECTOR_BYTES == 32 ? 5 : 8)
+#define LINE_VECTORS (LINE_BYTES / VECTOR_BYTES)
 
 typedef uint64_t Vector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 
 #define VECTOR_AT(pointer) (*(Vector *)(pointer))
 
-INLINE Vector count_lane_bits(Vector bits) {
+#define FOR_EACH_VECTOR(word) \
+    _Pragma("GCC unroll 4") for (size_t word = 0; word < LINE_WORDS; word += VECTOR_WORDS)
+
+/* Returns partial bit counts. Those of up to CHUNK_LINES lines may be added before sum_counts. */
+INLINE Vector count_bits(Vector bits) {
 #if VECTOR_BYTES == 64
     return (Vector)_mm512_popcnt_epi64((__m512i)bits);
 #elif VECTOR_BYTES == 32
@@ -26,7 +28,7 @@ INLINE Vector count_lane_bits(Vector bits) {
         _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 1, 2, 2, 3, 1, 2, 2, 3, 2, 3, 3, 4));
     __m256i low = _mm256_shuffle_epi8(counts, (__m256i)(bits & nibbles));
     __m256i high = _mm256_shuffle_epi8(counts, (__m256i)(bits >> 4 & nibbles));
-    return (Vector)_mm256_sad_epu8(_mm256_add_epi8(low, high), _mm256_setzero_si256());
+    return (Vector)_mm256_add_epi8(low, high);
 #elif defined(__aarch64__)
     return (Vector)vpaddlq_u32(vpaddlq_u16(vpaddlq_u8(vcntq_u8((uint8x16_t)bits))));
 #else
@@ -49,10 +51,28 @@ INLINE bool has_any_bit(Vector bits) {
 #endif
 }
 
-INLINE uint64_t sum_lanes(Vector lanes) {
-    uint64_t sum = 0;
-    for (int lane = 0; lane < VECTOR_WORDS; lane++) sum += lanes[lane];
-    return sum;
+INLINE uint64_t sum_counts(Vector counts) {
+#if VECTOR_BYTES == 64
+    return (uint64_t)_mm512_reduce_add_epi64((__m512i)counts);
+#elif VECTOR_BYTES == 32
+    __m256i lanes = _mm256_sad_epu8((__m256i)counts, _mm256_setzero_si256());
+    __m128i pair = _mm_add_epi64(_mm256_castsi256_si128(lanes), _mm256_extracti128_si256(lanes, 1));
+    return (uint64_t)_mm_cvtsi128_si64(_mm_add_epi64(pair, _mm_unpackhi_epi64(pair, pair)));
+#else
+    return counts[0] + counts[1];
+#endif
+}
+
+INLINE uint64_t count_line_bits(const uint64_t *line) {
+#if VECTOR_BYTES == 32
+    uint64_t count = 0;
+    for (size_t word = 0; word < LINE_WORDS; word++) count += (uint64_t)_mm_popcnt_u64(line[word]);
+    return count;
+#else
+    Vector counts = {0};
+    FOR_EACH_VECTOR(word) counts += count_bits(VECTOR_AT(line + word));
+    return sum_counts(counts);
+#endif
 }
 
 /* Returns the vector at word index `word` of a bitmap that has the rows below `row`. */
@@ -76,54 +96,20 @@ INLINE Vector get_rows_below(size_t word, size_t row) {
 #endif
 }
 
-/* Transposes one word of each of up to 8 planes into a byte per row, and stores the bytes of the
- * rows in `mask`. May overwrite 64 bytes of `output`. */
-INLINE void transpose_word(const uint64_t *planes, size_t plane_count, uint64_t mask,
-                           uint8_t *output) {
-#if VECTOR_BYTES == 64
-    __m512i bytes = _mm512_setzero_si512();
-    for (size_t plane = 0; plane < plane_count; plane++)
-        bytes = _mm512_mask_add_epi8(bytes, planes[plane * LINE_WORDS], bytes,
-                                     _mm512_set1_epi8((char)(1 << plane)));
-    _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(mask, bytes));
-#elif VECTOR_BYTES == 32
-    /* Each byte of the word is copied to its 8 rows, and each row tests its own bit. */
-    const __m256i bit = _mm256_set1_epi64x((long long)UINT64_C(0x8040201008040201));
-    const uint64_t ones = UINT64_C(0x0101010101010101);
-    for (uint64_t half = 0; half < 2; half++, mask >>= 32) {
-        const Vector spread = (Vector){0, ones, 2 * ones, 3 * ones} + 4 * half * ones;
-        __m256i bytes = _mm256_setzero_si256();
-        for (size_t plane = plane_count; plane--;) {
-            __m256i word = _mm256_set1_epi64x((long long)planes[plane * LINE_WORDS]);
-            __m256i bits = _mm256_and_si256(_mm256_shuffle_epi8(word, (__m256i)spread), bit);
-            bytes = _mm256_sub_epi8(_mm256_add_epi8(bytes, bytes), _mm256_cmpeq_epi8(bits, bit));
-        }
-        Vector order;
-        for (int lane = 0; lane < 4; lane++)
-            order[lane] = compress_orders[mask >> 8 * lane & 255] + (lane & 1) * 8 * ones;
-        Vector compressed = (Vector)_mm256_shuffle_epi8(bytes, (__m256i)order);
-        for (int lane = 0; lane < 4; lane++) {
-            uint64_t rows = compressed[lane];
-            memcpy(output, &rows, sizeof rows);
-            output += __builtin_popcountll(mask >> 8 * lane & 255);
-        }
-    }
-#else
-    /* Lane k collects bit k of every byte, so row 8j + k ends in byte j of lane k. */
-    union {
-        Vector vectors[8 / VECTOR_WORDS];
-        uint8_t bytes[64];
-    } rows = {0};
-    for (size_t plane = 0; plane < plane_count; plane++) {
-        Vector word;
-        for (int lane = 0; lane < VECTOR_WORDS; lane++)
-            word[lane] = planes[plane * LINE_WORDS] >> lane;
-        for (int index = 0; index < 8 / VECTOR_WORDS; index++, word >>= VECTOR_WORDS)
-            rows.vectors[index] |= (word & UINT64_C(0x0101010101010101)) << plane;
-    }
-    for (; mask; mask &= mask - 1) {
-        int row = __builtin_ctzll(mask);
-        *output++ = rows.bytes[(row & 7) * 8 + (row >> 3)];
-    }
-#endif
+/* The address may lie outside the mapping. */
+INLINE void prefetch(const void *base, size_t offset_bytes) {
+    __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes));
 }
+
+/* Expands `statement` with a constant `planes` equal to `count`, which is from 1 to 8 or to 12, so
+ * that loops over the planes are unrolled. */
+#define PLANES_CASE(count, statement) case count: { const size_t planes = count; statement; break; }
+#define PLANES_CASES(first, statement)                                  \
+    PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)     \
+    PLANES_CASE(first + 2, statement) PLANES_CASE(first + 3, statement)
+#define SPECIALIZE_8_PLANES(count, statement) \
+    switch (count) { PLANES_CASES(1, statement) PLANES_CASES(5, statement) }
+#define SPECIALIZE_12_PLANES(count, statement)                                                   \
+    switch (count) {                                                                             \
+        PLANES_CASES(1, statement) PLANES_CASES(5, statement) PLANES_CASES(9, statement)         \
+    }

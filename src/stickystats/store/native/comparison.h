@@ -1,0 +1,107 @@
+/* Comparing bit planes with the starts of an axis's intervals. */
+
+/* Lines are compared in groups, which share the branch on each bit of an interval's start. */
+#define GROUP_LINES (VECTOR_BYTES == 16 ? 2 : 4)
+#define GROUP_VECTORS (GROUP_LINES * LINE_VECTORS)
+#define FOR_EACH_MEMBER(member) \
+    _Pragma("GCC unroll 8") for (size_t member = 0; member < GROUP_VECTORS; member++)
+
+INLINE size_t get_line_words(const Axis *axis) { return axis->column->plane_count * LINE_WORDS; }
+
+INLINE const uint64_t *get_planes(const Block *block, const Axis *axis, size_t line) {
+    return axis->column->planes + (block->index * BLOCK_LINES + line) * get_line_words(axis);
+}
+
+INLINE void prefetch_planes(const uint64_t *planes, size_t first_word, size_t plane_count) {
+    for (size_t plane = 0; plane < plane_count; plane++)
+        prefetch(planes, first_word * 8 + plane * LINE_BYTES);
+}
+
+/* Returns how many of a bitmap's lines the prefetches run ahead, if each has `plane_count`. */
+INLINE size_t get_prefetch_distance(size_t plane_count) {
+    return MIN(PREFETCH_LINES / plane_count + 1, PREFETCH_LINES - CHUNK_LINES);
+}
+
+/* Prefetches the planes of mask->lines[start:stop]. */
+INLINE void prefetch_lines(const Block *block, const Axis *axis, const Bitmap *mask, size_t start,
+                           size_t stop) {
+    const uint64_t *planes = get_planes(block, axis, 0);
+    for (size_t index = start; index < stop; index++)
+        prefetch_planes(planes, mask->lines[index] * get_line_words(axis), axis->plane_count);
+}
+
+/* Sets `at_least` to the rows of a group of lines whose value is at least `start`. */
+INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, uint64_t start,
+                          Vector *at_least) {
+    FOR_EACH_MEMBER(member) at_least[member] = ~(Vector){0};
+    /* From the lowest plane up: at least `start` in the planes so far. */
+    for (size_t plane = __builtin_ctzll(start | UINT64_C(1) << 63); plane < plane_count; plane++) {
+#define BITS(member)                                              \
+    VECTOR_AT(lines[member / LINE_VECTORS] + plane * LINE_WORDS + \
+              member % LINE_VECTORS * VECTOR_WORDS)
+        if (start >> plane & 1) {
+            FOR_EACH_MEMBER(member) at_least[member] &= BITS(member);
+            __asm__(""); /* Keeps the compiler from computing both branches. */
+        } else {
+            FOR_EACH_MEMBER(member) at_least[member] |= BITS(member);
+        }
+#undef BITS
+    }
+}
+
+/* Per line of the block, the intervals of the minimum and maximum of the sort column. */
+typedef struct {
+    _Alignas(LINE_BYTES) int64_t intervals[BLOCK_LINES][2];
+} Zones;
+
+INLINE const uint64_t *get_zone(const Block *block, const Axis *axis, size_t line) {
+    return axis->zones + 2 * (block->index * BLOCK_LINES + line);
+}
+
+static void classify_zones(const Block *block, const Axis *axis, Zones *zones) {
+    typedef int64_t Values __attribute__((vector_size(VECTOR_BYTES), may_alias));
+    const uint64_t *values = get_zone(block, axis, 0);
+    size_t value_count = 2 * block->line_count;
+    for (size_t first = 0; first < value_count; first += GROUP_VECTORS * VECTOR_WORDS) {
+        Values group[GROUP_VECTORS], intervals[GROUP_VECTORS];
+        for (size_t line = 0; line < GROUP_LINES; line++)
+            prefetch(values + first, sizeof *zones + line * LINE_BYTES);
+        FOR_EACH_MEMBER(member) {
+            /* The parser checks the zones' extent rounded up to a vector. */
+            size_t index = first + member * VECTOR_WORDS;
+            group[member] = *(const Values *)(values + (index < value_count ? index : 0));
+            intervals[member] = (Values){0};
+        }
+        for (size_t interval = 1; interval < axis->interval_count; interval++)
+            FOR_EACH_MEMBER(member)
+                intervals[member] -= group[member] > (int64_t)axis->starts[interval] - 1;
+        FOR_EACH_MEMBER(member)
+            ((Values *)zones->intervals)[first / VECTOR_WORDS + member] = intervals[member];
+    }
+}
+
+/* Returns the number of low planes in which the rows of a line of the sort column can differ. */
+INLINE size_t count_zone_planes(const Block *block, const Axis *axis, size_t line) {
+    const uint64_t *zone = get_zone(block, axis, line);
+    return MIN(get_bit_length(zone[0] ^ zone[1]), axis->plane_count);
+}
+
+INLINE void prefetch_zone_planes(const Block *block, const Axis *axis, size_t line) {
+    prefetch_planes(get_planes(block, axis, line), 0, count_zone_planes(block, axis, line));
+}
+
+/* Sets `at_least` to the rows of a line whose value is at least `start`, which must be above the
+ * minimum of the line's zone and not above its maximum. */
+INLINE void compare_zone(const Block *block, const Axis *axis, size_t line, uint64_t start,
+                         Vector *at_least) {
+    const uint64_t *planes = get_planes(block, axis, line);
+    FOR_EACH_VECTOR(word) at_least[word / VECTOR_WORDS] = ~(Vector){0};
+    for (size_t count = count_zone_planes(block, axis, line); count--; start >>= 1) {
+        uint64_t is_bit_clear = (start & 1) - 1;
+        FOR_EACH_VECTOR(word) {
+            Vector bits = VECTOR_AT(planes + word), *rows = &at_least[word / VECTOR_WORDS];
+            *rows = (*rows & (bits | is_bit_clear)) | (bits & is_bit_clear);
+        }
+        planes += LINE_WORDS;
+    }
+}

@@ -1,0 +1,112 @@
+/* Aggregation row by row, for many cells or few rows. */
+
+#define TALLY_COPIES 4
+#define TALLY_VALUES 2048
+
+/* Counts rows of one run when a single axis with a table is decoded. */
+static void count_table_rows(const Aggregation *aggregation, const Axis *axis, const Values *values,
+                             size_t start, size_t stop, size_t cell) {
+    if (cell >= aggregation->cell_count) return;
+    const uint8_t *low = values->bytes[0], *high = values->bytes[1];
+    const uint32_t *table = axis->table;
+    uint64_t *counts = aggregation->output + cell;
+    uint32_t limit = (uint32_t)(aggregation->cell_count - cell);
+    if (axis->plane_count <= 8) {
+#pragma GCC unroll 4
+        for (size_t row = start; row < stop; row++) counts[MIN(table[low[row]], limit)]++;
+    } else {
+#pragma GCC unroll 4
+        for (size_t row = start; row < stop; row++)
+            counts[MIN(table[low[row] | high[row] << 8], limit)]++;
+    }
+}
+
+/* Row counts by stored value, for a run that is long enough to pay for adding them to the cells.
+ * Consecutive rows use different copies, so that equal values do not wait for each other. */
+typedef struct {
+    uint16_t counts[TALLY_COPIES][TALLY_VALUES + 24]; /* Padded against 4 KiB aliasing. */
+} Tally;
+
+static void tally_values(Tally *restrict tally, const Values *values, size_t plane_count,
+                         size_t start, size_t stop) {
+    uint16_t wide[CHUNK_ROWS];
+    size_t count = stop - start, row = 0;
+    const uint8_t *low = values->bytes[0] + start, *high = values->bytes[1] + start;
+    for (size_t index = 0; index < count; index++)
+        wide[index] = (uint16_t)(plane_count > 8 ? low[index] | high[index] << 8 : low[index]);
+#pragma GCC unroll 2
+    for (; row + TALLY_COPIES <= count; row += TALLY_COPIES) {
+        uint64_t group;
+        memcpy(&group, wide + row, sizeof group);
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++)
+            tally->counts[copy][(uint16_t)(group >> 16 * copy)]++;
+    }
+    for (; row < count; row++) tally->counts[0][wide[row]]++;
+}
+
+static void flush_tally(const Aggregation *aggregation, const Axis *axis, const Tally *tally,
+                        size_t cell) {
+    for (size_t value = 0; value < (size_t)1 << axis->plane_count; value++) {
+        uint64_t count = 0;
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++) count += tally->counts[copy][value];
+        if (count)
+            aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
+    }
+}
+
+/* Whether a cell needs no more than one table lookup. */
+INLINE bool has_single_table(const Reduction *reduction) {
+    return reduction->aggregation->measure_source == MEASURE_NONE && reduction->axis_count == 1 &&
+           reduction->axes[0]->table;
+}
+
+/* Aggregates program->selected_runs. `planes` has a compacted block per column. */
+static void aggregate_rows(const Reduction *reduction, const uint64_t *const *planes) {
+    const Aggregation copy = *reduction->aggregation, *aggregation = &copy; /* Cannot alias sums. */
+    const Axis *first_axis = reduction->axes[0];
+    const Run *run = reduction->block->program->selected_runs;
+    size_t row_count = run[reduction->run_count - 1].stop, run_start = 0;
+    size_t value_count = (size_t)1 << first_axis->plane_count;
+    bool is_fused = has_single_table(reduction), is_tallied = false;
+    Values values;
+    uint32_t cells[CHUNK_ROWS];
+    uint64_t measures[CHUNK_ROWS];
+    Tally tally;
+    for (size_t first = 0; first < row_count; first += CHUNK_ROWS) {
+        size_t count = MIN(row_count - first, CHUNK_ROWS);
+        if (!is_fused) memset(cells, 0, count * sizeof *cells);
+        for (size_t column = 0; column < count_columns(reduction); column++) {
+            const Axis *axis = reduction->axes[column];
+            decode_chunk(axis, planes[column], first, count, &values);
+            if (column == reduction->axis_count)
+                widen_values(&values, axis->plane_count, count, measures);
+            else if (!is_fused) add_cells(axis, &values, count, cells);
+        }
+        for (size_t start = 0, stop; start < count; start = stop) {
+            while (run->stop <= first + start) run_start = run++->stop;
+            stop = MIN(run->stop - first, count);
+            if (run->cell >= NO_CELL) continue;
+            if (run_start == first + start) {
+                is_tallied = is_fused && value_count <= TALLY_VALUES &&
+                             run->stop - run_start >= 4 * value_count;
+                for (size_t copy = 0; is_tallied && copy < TALLY_COPIES; copy++)
+                    memset(tally.counts[copy], 0, value_count * sizeof **tally.counts);
+            }
+            size_t cell = reduction->cell + run->cell;
+            if (is_tallied) {
+                tally_values(&tally, &values, first_axis->plane_count, start, stop);
+                if (first + stop == run->stop) flush_tally(aggregation, first_axis, &tally, cell);
+            } else if (is_fused) {
+                count_table_rows(aggregation, first_axis, &values, start, stop, cell);
+            } else if (aggregation->measure_source == MEASURE_NONE) {
+                for (size_t row = start; row < stop; row++)
+                    aggregation->output[MIN(cell + cells[row], aggregation->cell_count)]++;
+            } else {
+                uint64_t value = reduction->value + run->value;
+                for (size_t row = start; row < stop; row++)
+                    add_measure(aggregation, cell + cells[row],
+                                reduction->has_measure ? measures[row] : value, 1);
+            }
+        }
+    }
+}
