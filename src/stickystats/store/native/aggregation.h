@@ -1,27 +1,30 @@
 /* Summing a block's selected rows into cells, by the method with the lowest estimated cost. Costs
  * are in CPU instructions. */
 
-/* Of counting the bits of one line's intersection with a plane. */
+/* Per line: of counting its intersection with a plane, of compress_bytes, and of preparing that.
+ * Without a byte shuffle, the last two also have a cost per selected byte. */
 #define LINE_COUNT_COST (VECTOR_BYTES == 64 ? 6 : VECTOR_BYTES == 32 ? 20 : 50)
+#define LINE_COMPRESSION_COST (VECTOR_BYTES == 64 ? 6 : 14)
+#define LINE_PREPARATION_COST (VECTOR_BYTES == 64 ? 4 : VECTOR_BYTES == 32 ? 55 : 30)
+
+INLINE uint64_t estimate_compression(uint64_t byte_count, uint64_t line_count) {
+    return LINE_COMPRESSION_COST * line_count + (VECTOR_BYTES == 16 ? 2 * byte_count : 0);
+}
+
+INLINE uint64_t estimate_preparation(uint64_t byte_count, uint64_t line_count) {
+    return LINE_PREPARATION_COST * line_count + (VECTOR_BYTES == 16 ? 5 * byte_count : 0);
+}
 
 static uint64_t estimate_compaction(const Reduction *reduction, const Bitmap *mask) {
-    const Block *block = reduction->block;
-    uint64_t row_count = mask->row_count, word_count = mask->line_count * LINE_WORDS, cost = 0;
-    if (row_count == block->row_count) return 0;
-    if (block->words_version != mask->version) cost = 3 * word_count;
-    word_count = MIN(word_count, 5 * word_count * row_count / (4 * (word_count + row_count)));
-    uint64_t plane_cost = 4 * word_count + row_count / 16, pass_cost = 14 * word_count + row_count;
-    if (!block->program->has_fast_pext) {
-        uint64_t range_count = row_count - row_count * row_count / (mask->line_count * LINE_ROWS);
-        plane_cost += 3 * range_count;
-        pass_cost += 40 * word_count + 10 * range_count;
-    }
+    const Compaction *compaction = reduction->block->compaction;
+    uint64_t plane_cost = estimate_compression(compaction->byte_count, mask->line_count), cost = 0;
     for (size_t column = 0; column < count_columns(reduction); column++) {
         const Axis *axis = reduction->axes[column];
         if (!is_compacted(axis, mask))
-            cost += (pass_cost + axis->plane_count * plane_cost) / axis->column->aggregation_count;
+            cost += (axis->plane_count + 1) * plane_cost / MIN(axis->column->aggregation_count, 2);
     }
-    return cost;
+    if (compaction->is_prepared) return cost;
+    return cost + plane_cost + estimate_preparation(compaction->byte_count, mask->line_count);
 }
 
 static uint64_t estimate_bit_counting(const Reduction *reduction, uint64_t line_count) {
@@ -29,10 +32,13 @@ static uint64_t estimate_bit_counting(const Reduction *reduction, uint64_t line_
     for (size_t column = 0; column < count_columns(reduction); column++) {
         const Axis *axis = reduction->axes[column];
         if (!is_compared(axis)) return UINT64_MAX / 2;
-        comparison_cost += (axis->interval_count - 1) * (axis->plane_count + 2) * (LINE_VECTORS + 1);
+        comparison_cost +=
+            (axis->interval_count - 1) * (axis->plane_count + 2) * (LINE_VECTORS + 1);
         uint64_t plane_count = 0;
-        if (column == reduction->axis_count) plane_count = reduction->aggregation->inside_plane_count;
-        if (reduction->aggregation->values_per_cell == 3) plane_count += plane_count * plane_count / 2;
+        if (column == reduction->axis_count)
+            plane_count = reduction->aggregation->inside_plane_count;
+        if (reduction->aggregation->values_per_cell == 3)
+            plane_count += plane_count * plane_count / 2;
         term_count *= axis->interval_count + plane_count;
     }
     uint64_t range_count = line_count / CHUNK_LINES + reduction->run_count;
@@ -41,50 +47,67 @@ static uint64_t estimate_bit_counting(const Reduction *reduction, uint64_t line_
                (LINE_COUNT_COST * (line_count + reduction->run_count - 1) + 30 * range_count);
 }
 
-static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t row_count) {
+static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t line_count,
+                                      uint64_t row_count) {
     uint64_t row_cost = reduction->aggregation->measure_source == MEASURE_NONE ? 8 : 30;
-    uint64_t line_cost = 0;
+    uint64_t word_count = line_count * LINE_WORDS,
+             cost = estimate_preparation(row_count, word_count);
     for (size_t column = 0; column < count_columns(reduction); column++) {
         const Axis *axis = reduction->axes[column];
-        line_cost += (axis->plane_count + 7) / 8 * 150 * LINE_VECTORS;
+        cost += (axis->plane_count + 7) / 8 *
+                (150 * LINE_VECTORS * line_count + estimate_compression(row_count, word_count));
         if (column == reduction->axis_count) row_cost += 1;
         else row_cost += axis->table ? 3 : 2 + 5 * get_bit_length(axis->interval_count);
     }
     if (has_single_table(reduction)) row_cost = 7;
-    return row_cost * row_count + line_cost * (row_count / LINE_ROWS + 1) + 60 * reduction->run_count;
+    return cost + row_cost * row_count + 60 * reduction->run_count;
 }
 
 static void aggregate_runs(const Reduction *reduction, Bitmap *mask) {
-    const Run *runs = reduction->block->program->selected_runs;
-    rank_runs(reduction->block, mask, reduction->run_count);
+    const Program *program = reduction->block->program;
+    Run *runs = program->selected_runs;
+    rank_runs(program->runs, reduction->run_count, mask, runs);
     for (size_t index = 0, start = 0; index < reduction->run_count; start = runs[index++].stop)
         add_rows(reduction->aggregation, reduction->cell + runs[index].cell,
                  reduction->value + runs[index].value, runs[index].stop - start);
 }
 
+static uint64_t estimate_counting(const Reduction *reduction, uint64_t line_count,
+                                  uint64_t row_count) {
+    return MIN(estimate_bit_counting(reduction, line_count),
+               estimate_row_counting(reduction, line_count, row_count));
+}
+
 static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
     Block *block = reduction->block;
-    size_t column_count = count_columns(reduction), row_count = count_rows(mask);
+    size_t column_count = count_columns(reduction);
     if (column_count == 0) {
         aggregate_runs(reduction, mask);
         return;
     }
-    uint64_t bit_cost = estimate_bit_counting(reduction, (row_count + LINE_ROWS - 1) / LINE_ROWS);
-    uint64_t row_cost = estimate_row_counting(reduction, row_count);
-    const uint64_t *planes[MAX_AXES + 1];
-    if (estimate_bit_counting(reduction, mask->line_count) <=
-        estimate_compaction(reduction, mask) + MIN(bit_cost, row_cost)) {
+    /* Each of these bytes has at least one row, which is exact enough for a sparse bitmap. */
+    size_t byte_count = count_bytes(block, mask), line_count = byte_count / LINE_BYTES + 1;
+    const Run *runs = block->program->runs;
+    Planes planes[MAX_AXES + 1];
+    if (estimate_compaction(reduction, mask) +
+            estimate_counting(reduction, line_count, byte_count) <
+        estimate_counting(reduction, mask->line_count, byte_count)) {
+        Bitmap *compacted_mask = compact_bitmap(block, mask);
         for (size_t column = 0; column < column_count; column++)
-            planes[column] = get_planes(block, reduction->axes[column], 0);
-        locate_runs(block, mask, reduction->run_count);
-        aggregate_bits(reduction, planes, mask);
-        return;
+            planes[column] = compact_planes(block, reduction->axes[column], mask);
+        locate_runs(runs, reduction->run_count, mask, block->compaction->selections, byte_count,
+                    block->program->selected_runs);
+        runs = block->program->selected_runs;
+        mask = compacted_mask;
+    } else {
+        for (size_t column = 0; column < column_count; column++)
+            planes[column] = get_stored_planes(block, reduction->axes[column]);
     }
-    for (size_t column = 0; column < column_count; column++)
-        planes[column] = compact_planes(block, reduction->axes[column], mask);
-    rank_runs(block, mask, reduction->run_count);
-    if (bit_cost <= row_cost) aggregate_bits(reduction, planes, NULL);
-    else aggregate_rows(reduction, planes);
+    uint64_t bit_cost = estimate_bit_counting(reduction, mask->line_count);
+    if (bit_cost <= estimate_row_counting(reduction, mask->line_count, byte_count) ||
+        bit_cost <= estimate_row_counting(reduction, mask->line_count, count_rows(mask)))
+        aggregate_bits(reduction, planes, mask, runs);
+    else aggregate_rows(reduction, planes, mask, runs);
 }
 
 /* Aggregates rows that are all in one interval of reduction->axes[column]. */

@@ -10,6 +10,7 @@ typedef struct {
     /* Per column and line. Bound plane i has the rows from the start of interval i, if i > 0. */
     const uint64_t *planes[MAX_AXES + 1][CHUNK_LINES];
     uint64_t *bounds[MAX_AXES + 1][CHUNK_LINES];
+    size_t plane_words;           /* From one of `planes` to the next. */
     size_t first_line, stop_line; /* Of the current run. */
     uint64_t value;               /* Of the current run. */
 } Chunk;
@@ -19,16 +20,17 @@ typedef struct {
 
 INLINE uint64_t count_chunk_rows(const Chunk *chunk, const ChunkRows *rows) {
     Vector counts = {0};
-    FOR_EACH_RUN_VECTOR(chunk, line, word) counts += count_bits(VECTOR_AT(rows->lines[line] + word));
+    FOR_EACH_RUN_VECTOR(chunk, line, word)
+        counts += count_bits(VECTOR_AT(rows->lines[line] + word));
     return sum_counts(counts);
 }
 
 INLINE uint64_t count_plane_rows(const Chunk *chunk, const ChunkRows *rows,
-                                 const uint64_t *const *planes, size_t plane) {
+                                 const uint64_t *const *planes, size_t first_word) {
     Vector counts = {0};
     FOR_EACH_RUN_VECTOR(chunk, line, word)
         counts += count_bits(VECTOR_AT(rows->lines[line] + word) &
-                             VECTOR_AT(planes[line] + plane * LINE_WORDS + word));
+                             VECTOR_AT(planes[line] + first_word + word));
     return sum_counts(counts);
 }
 
@@ -49,21 +51,24 @@ INLINE bool select_interval(const Chunk *chunk, size_t column, size_t interval,
 
 /* Adds `count` rows whose measure is inside the clamp. A sum of stored values is the weighted sum
  * of the planes' counts, and a sum of squares that of the counts of each pair of planes. */
-static void add_inside_rows(const Chunk *chunk, const ChunkRows *rows, size_t cell, uint64_t count) {
+static void add_inside_rows(const Chunk *chunk, const ChunkRows *rows, size_t cell,
+                            uint64_t count) {
     const Aggregation *aggregation = chunk->reduction->aggregation;
     const uint64_t *const *planes = chunk->planes[chunk->reduction->axis_count];
     uint64_t sum = 0, square_sum = 0, lower = aggregation->lower;
+    size_t plane_words = chunk->plane_words;
     for (size_t plane = 0; plane < aggregation->inside_plane_count; plane++) {
-        uint64_t plane_sum = count_plane_rows(chunk, rows, planes, plane) << plane;
+        uint64_t plane_sum = count_plane_rows(chunk, rows, planes, plane * plane_words) << plane;
         sum += plane_sum;
         if (aggregation->values_per_cell == 2 || plane_sum == 0) continue;
         ChunkRows plane_rows;
         FOR_EACH_RUN_VECTOR(chunk, line, word)
             VECTOR_AT(plane_rows.lines[line] + word) =
                 VECTOR_AT(rows->lines[line] + word) &
-                VECTOR_AT(planes[line] + plane * LINE_WORDS + word);
+                VECTOR_AT(planes[line] + plane * plane_words + word);
         for (size_t other = 0; other < plane; other++)
-            plane_sum += count_plane_rows(chunk, &plane_rows, planes, other) << (other + 1);
+            plane_sum += 2 * count_plane_rows(chunk, &plane_rows, planes, other * plane_words)
+                         << other;
         square_sum += plane_sum << plane;
     }
     square_sum += lower * (lower * count - 2 * sum);
@@ -79,7 +84,8 @@ static void count_last_column(const Chunk *chunk, size_t column, const ChunkRows
     for (size_t interval = 0; remaining_count; interval++) {
         uint64_t count = remaining_count;
         bool is_last = interval + 1 == axis->interval_count;
-        remaining_count = is_last ? 0 : count_plane_rows(chunk, rows, bounds, interval + 1);
+        remaining_count =
+            is_last ? 0 : count_plane_rows(chunk, rows, bounds, (interval + 1) * LINE_WORDS);
         count -= remaining_count;
         if (!reduction->has_measure) {
             add_rows(reduction->aggregation, cell + axis->cells[interval], chunk->value, count);
@@ -114,14 +120,15 @@ static void compare_chunk(const Chunk *chunk, size_t column, size_t first_line) 
     memcpy(bounds, chunk->bounds[column] + first_line, sizeof bounds);
     for (size_t interval = 1; interval < axis->interval_count; interval++) {
         Vector at_least[GROUP_VECTORS];
-        compare_group(planes, axis->plane_count, axis->starts[interval], at_least);
+        compare_group(planes, axis->plane_count, chunk->plane_words, axis->starts[interval],
+                      at_least);
         FOR_EACH_MEMBER(member)
             VECTOR_AT(bounds[member / LINE_VECTORS] + interval * LINE_WORDS +
                       member % LINE_VECTORS * VECTOR_WORDS) = at_least[member];
     }
 }
 
-/* Counts the rows in [start, stop) of a chunk. `lines` are those of `mask`, which may be NULL. */
+/* Counts the rows in [start, stop) of a chunk. `lines` are its lines of `mask`. */
 static void count_run(Chunk *chunk, const Bitmap *mask, const uint8_t *lines, size_t start,
                       size_t stop, const Run *run) {
     ChunkRows rows;
@@ -130,7 +137,7 @@ static void count_run(Chunk *chunk, const Bitmap *mask, const uint8_t *lines, si
     chunk->value = chunk->reduction->value + run->value;
     FOR_EACH_RUN_VECTOR(chunk, line, word)
         VECTOR_AT(rows.lines[line] + word) =
-            mask ? VECTOR_AT(mask->words + lines[line] * LINE_WORDS + word) : ~(Vector){0};
+            VECTOR_AT(mask->words + lines[line] * LINE_WORDS + word);
     FOR_EACH_VECTOR(word) {
         size_t first = chunk->first_line, last = chunk->stop_line - 1;
         VECTOR_AT(rows.lines[first] + word) &= ~get_rows_below(first * LINE_WORDS + word, start);
@@ -139,18 +146,21 @@ static void count_run(Chunk *chunk, const Bitmap *mask, const uint8_t *lines, si
     count_cells(chunk, 0, &rows, chunk->reduction->cell + run->cell);
 }
 
-/* Aggregates program->selected_runs. `planes` has a block per column. If `mask` is NULL they are
- * compacted; otherwise they are the store's, and only the lines of `mask` are read. */
-static void aggregate_bits(const Reduction *reduction, const uint64_t *const *planes,
-                           const Bitmap *mask) {
-    const Run *run = reduction->block->program->selected_runs;
-    size_t row_count = run[reduction->run_count - 1].stop, column_count = count_columns(reduction);
-    size_t line_count = (row_count + LINE_ROWS - 1) / LINE_ROWS;
+/* `planes` has an entry per column. */
+static void aggregate_bits(const Reduction *reduction, const Planes *planes, const Bitmap *mask,
+                           const Run *runs) {
+    size_t line_count = mask->line_count, row_count = line_count * LINE_ROWS;
+    size_t column_count = count_columns(reduction);
+    Run *run = reduction->block->program->selected_runs;
+    locate_runs(runs, reduction->run_count, mask, NULL, line_count * LINE_BYTES, run);
+    run[reduction->run_count - 1].stop = (uint32_t)row_count;
     Chunk chunk;
     chunk.reduction = reduction;
+    chunk.plane_words = planes->plane_words;
     uint64_t *bounds = reduction->block->program->bound_planes;
     for (size_t column = 0; column < column_count; column++) {
-        if (mask) prefetch_lines(reduction->block, reduction->axes[column], mask, 0, CHUNK_LINES);
+        if (planes->is_stored)
+            prefetch_lines(reduction->block, reduction->axes[column], mask, 0, CHUNK_LINES);
         for (size_t line = 0; line < CHUNK_LINES; line++) {
             chunk.bounds[column][line] = bounds;
             bounds += reduction->axes[column]->interval_count * LINE_WORDS;
@@ -162,11 +172,13 @@ static void aggregate_bits(const Reduction *reduction, const uint64_t *const *pl
             for (size_t line = 0; line < CHUNK_LINES; line++) {
                 size_t index = MIN(first + line, line_count - 1);
                 chunk.planes[column][line] =
-                    planes[column] + (mask ? mask->lines[index] : index) * get_line_words(axis);
+                    planes[column].words + mask->lines[index] * planes[column].line_words;
             }
-            for (size_t line = 0; line < MIN(CHUNK_LINES, line_count - first); line += GROUP_LINES) {
+            for (size_t line = 0; line < MIN(CHUNK_LINES, line_count - first);
+                 line += GROUP_LINES) {
                 size_t later = first + line + CHUNK_LINES;
-                if (mask) prefetch_lines(reduction->block, axis, mask, later, later + GROUP_LINES);
+                if (planes->is_stored)
+                    prefetch_lines(reduction->block, axis, mask, later, later + GROUP_LINES);
                 compare_chunk(&chunk, column, line);
             }
         }
@@ -175,7 +187,7 @@ static void aggregate_bits(const Reduction *reduction, const uint64_t *const *pl
             while (run->stop <= start) run++;
             stop = MIN(run->stop, stop_row);
             if (run->cell < NO_CELL)
-                count_run(&chunk, mask, mask ? mask->lines + first : NULL, start - first_row,
+                count_run(&chunk, mask, mask->lines + first, start - first_row,
                           stop - first_row, run);
         }
     }

@@ -1,16 +1,23 @@
 /* One block of rows: its bitmaps, and its runs of rows that are equal in the cluster columns. */
 #include "vector.h"
 
+/* The bytes of a bitmap that have a row. */
+typedef struct {
+    uint64_t version; /* Of that bitmap. */
+    size_t byte_count;
+    uint64_t selections[BLOCK_LINES]; /* Per entry of the bitmap's `lines`. */
+    bool is_prepared;                 /* Whether the other fields are filled. */
+    Compression compressions[BLOCK_LINES];
+    Bitmap mask; /* Those bytes, concatenated. */
+} Compaction;
+
 typedef struct {
     const Program *program;
     size_t index;
     size_t row_count;
     size_t line_count;
     uint64_t last_version;
-    /* The words that have a row, in the bitmap whose version is `words_version`. */
-    uint64_t words_version;
-    size_t word_count;
-    uint16_t words[BLOCK_WORDS];
+    Compaction *compaction; /* The latest. */
 } Block;
 
 /* Stores one line of a bitmap that has `line_count` lower lines; returns its new line count. */
@@ -53,6 +60,23 @@ static void intersect_words(Block *block, const Bitmap *mask, const uint64_t *wo
     finish_bitmap(block, output, line_count);
 }
 
+/* Completes `output` as the rows of `mask` that are in output->words. */
+static void mask_bitmap(Block *block, const Bitmap *mask, Bitmap *output) {
+    if (mask != block->program->registers || block->row_count < BLOCK_ROWS) {
+        intersect_words(block, mask, output->words, false, output);
+        return;
+    }
+    size_t line_count = 0;
+#pragma GCC unroll 4
+    for (size_t line = 0; line < BLOCK_LINES; line++) {
+        Vector rows = {0};
+        FOR_EACH_VECTOR(word) rows |= VECTOR_AT(output->words + line * LINE_WORDS + word);
+        output->lines[line_count] = (uint8_t)line;
+        line_count += has_any_bit(rows);
+    }
+    finish_bitmap(block, output, line_count);
+}
+
 static void copy_lines(const Bitmap *bitmap, uint64_t *words) {
     for (size_t index = 0; index < bitmap->line_count; index++) {
         size_t first = (size_t)bitmap->lines[index] * LINE_WORDS;
@@ -90,7 +114,8 @@ static size_t list_runs(const Block *block, const Grouping *grouping, const uint
         size_t stop = MIN(grouping->segment_ends[segment] - first_row, block->row_count);
         if (stop <= last.stop || stop > block->row_count) return 0;
         Run run = {(uint32_t)stop, 0, values ? values[segment] : 0};
-        for (const Axis *axis = grouping->axes; axis < grouping->axes + grouping->axis_count; axis++)
+        for (const Axis *axis = grouping->axes; axis < grouping->axes + grouping->axis_count;
+             axis++)
             run.cell += axis->table[axis->segment_values[segment]];
         count += (run.cell != last.cell) | (run.value != last.value);
         runs[count - 1] = last = run;
@@ -98,15 +123,13 @@ static size_t list_runs(const Block *block, const Grouping *grouping, const uint
     return count;
 }
 
-/* Copies program->runs to program->selected_runs, with each stop replaced by the number of rows
- * of `mask` below it. Runs become empty if they have none. */
-static void rank_runs(const Block *block, Bitmap *mask, size_t run_count) {
-    const Run *runs = block->program->runs;
-    Run *output = block->program->selected_runs;
+/* Copies `runs` to `output`, with each stop replaced by the number of rows of `mask` below it.
+ * Runs become empty if they have none. */
+static void rank_runs(const Run *runs, size_t run_count, Bitmap *mask, Run *output) {
     output[run_count - 1] = runs[run_count - 1];
     output[run_count - 1].stop = (uint32_t)count_rows(mask);
     if (run_count == 1) return;
-    uint32_t ranks[BLOCK_LINES], rank = 0;
+    uint32_t ranks[BLOCK_LINES + 1], rank = 0;
     size_t last_line = runs[run_count - 2].stop / LINE_ROWS;
 #pragma GCC unroll 4
     for (size_t line = 0; line <= last_line; line++) {
@@ -126,16 +149,26 @@ static void rank_runs(const Block *block, Bitmap *mask, size_t run_count) {
     }
 }
 
-/* Like rank_runs, but a stop becomes its position in the concatenated lines of `mask`. */
-static void locate_runs(const Block *block, const Bitmap *mask, size_t run_count) {
-    size_t lower_count = 0;
+/* Like rank_runs, but a stop becomes its position among the concatenated lines of `mask`, or among
+ * their concatenated bytes in `selections` unless that is NULL. */
+static void locate_runs(const Run *runs, size_t run_count, const Bitmap *mask,
+                        const uint64_t *selections, size_t byte_count, Run *output) {
+    size_t lower_count = 0, lower_byte_count = 0;
     for (size_t index = 0; index < run_count; index++) {
-        Run run = block->program->runs[index];
-        size_t line = run.stop / LINE_ROWS;
-        if (line > mask->lines[mask->line_count - 1]) lower_count = mask->line_count;
-        while (lower_count < mask->line_count && mask->lines[lower_count] < line) lower_count++;
-        bool has_rows = lower_count < mask->line_count && mask->lines[lower_count] == line;
-        run.stop = (uint32_t)(lower_count * LINE_ROWS + (has_rows ? run.stop % LINE_ROWS : 0));
-        block->program->selected_runs[index] = run;
+        Run run = runs[index];
+        size_t line = run.stop / LINE_ROWS, byte = run.stop / 8 % LINE_BYTES, bit = run.stop % 8;
+        if (line > mask->lines[mask->line_count - 1]) {
+            run.stop = (uint32_t)(8 * byte_count);
+        } else {
+            for (; mask->lines[lower_count] < line; lower_count++)
+                lower_byte_count +=
+                    selections ? (size_t)__builtin_popcountll(selections[lower_count]) : LINE_BYTES;
+            uint64_t selection = selections ? selections[lower_count] : UINT64_MAX;
+            if (mask->lines[lower_count] != line) selection = 0;
+            bit *= selection >> byte & 1;
+            size_t rank = (size_t)__builtin_popcountll(selection & ((UINT64_C(1) << byte) - 1));
+            run.stop = (uint32_t)(8 * (lower_byte_count + rank) + bit);
+        }
+        output[index] = run;
     }
 }

@@ -19,7 +19,7 @@ INLINE void prefetch_planes(const uint64_t *planes, size_t first_word, size_t pl
 
 /* Returns how many of a bitmap's lines the prefetches run ahead, if each has `plane_count`. */
 INLINE size_t get_prefetch_distance(size_t plane_count) {
-    return MIN(PREFETCH_LINES / plane_count + 1, PREFETCH_LINES - CHUNK_LINES);
+    return MIN(2 * PREFETCH_LINES / plane_count + 1, PREFETCH_LINES - CHUNK_LINES);
 }
 
 /* Prefetches the planes of mask->lines[start:stop]. */
@@ -30,14 +30,26 @@ INLINE void prefetch_lines(const Block *block, const Axis *axis, const Bitmap *m
         prefetch_planes(planes, mask->lines[index] * get_line_words(axis), axis->plane_count);
 }
 
+/* A column's planes in one block, in the store or compacted. */
+typedef struct {
+    const uint64_t *words;
+    size_t line_words;  /* From one line to the next. */
+    size_t plane_words; /* From one plane to the next. */
+    bool is_stored;
+} Planes;
+
+INLINE Planes get_stored_planes(const Block *block, const Axis *axis) {
+    return (Planes){get_planes(block, axis, 0), get_line_words(axis), LINE_WORDS, true};
+}
+
 /* Sets `at_least` to the rows of a group of lines whose value is at least `start`. */
-INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, uint64_t start,
-                          Vector *at_least) {
+INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, size_t plane_words,
+                          uint64_t start, Vector *at_least) {
     FOR_EACH_MEMBER(member) at_least[member] = ~(Vector){0};
     /* From the lowest plane up: at least `start` in the planes so far. */
     for (size_t plane = __builtin_ctzll(start | UINT64_C(1) << 63); plane < plane_count; plane++) {
-#define BITS(member)                                              \
-    VECTOR_AT(lines[member / LINE_VECTORS] + plane * LINE_WORDS + \
+#define BITS(member)                                               \
+    VECTOR_AT(lines[member / LINE_VECTORS] + plane * plane_words + \
               member % LINE_VECTORS * VECTOR_WORDS)
         if (start >> plane & 1) {
             FOR_EACH_MEMBER(member) at_least[member] &= BITS(member);

@@ -4,6 +4,7 @@
 #include "block.h"
 #include "comparison.h"
 #include "compaction.h"
+#include "decoding.h"
 #include "postings.h"
 #include "selection.h"
 #include "reduction.h"
@@ -74,12 +75,15 @@ static void start_block(Block *block, size_t index) {
 }
 
 bool RUN_BLOCKS(const Program *program) {
-    Block block = {.program = program};
+    Compaction compaction;
+    compaction.version = 0;
+    Block block = {.program = program, .compaction = &compaction};
     program->bitmaps[0] = program->registers;
     while (true) {
         uint64_t first = __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED);
         if (first >= program->block_count) return true;
-        for (size_t index = first; index < MIN(first + STRIPE_BLOCKS, program->block_count); index++) {
+        for (size_t index = first; index < MIN(first + STRIPE_BLOCKS, program->block_count);
+             index++) {
             start_block(&block, index);
             for (size_t position = 0; position < program->instruction_count; position++)
                 if (!run_instruction(&block, &program->instructions[position],

@@ -8,11 +8,11 @@
 typedef struct {
     const char *name;
     RunBlocks *run_blocks;
-    bool has_fast_pext;
 } Kernel;
 
-static Kernel kernels[4]; /* Those that this CPU supports, fastest first. */
+static Kernel kernels[3]; /* Those that this CPU supports, fastest first. */
 static size_t kernel_count;
+uint64_t compress_orders[256];
 
 /* Reading a page of a truncated file or a failing disk raises SIGBUS. That ends the scan only. */
 typedef struct {
@@ -92,7 +92,6 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
         kernel = find_kernel(kernel_name);
     else PyErr_SetString(PyExc_ValueError, "next_block must be one aligned 64-bit integer");
     parser.program.next_block = next_block.buf;
-    parser.program.has_fast_pext = kernel && kernel->has_fast_pext;
     if (kernel && parse_program(&parser, (size_t)row_count, instructions, aggregations)) {
         PyThreadState *thread_state = PyEval_SaveThread();
         bool is_intact = run_guarded_program(&parser, kernel);
@@ -107,26 +106,25 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
 }
 
 static void initialize_kernels(void) {
+    for (unsigned mask = 1; mask < 256; mask++)
+        compress_orders[mask] =
+            compress_orders[mask & (mask - 1)] << 8 | (unsigned)__builtin_ctz(mask);
 #ifdef __x86_64__
     bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
                     __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("popcnt");
     if (has_avx2 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
         __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vpopcntdq"))
-        kernels[kernel_count++] = (Kernel){"avx512", run_blocks_avx512, true};
-    /* Before Zen 3, AMD's PEXT is microcode that takes up to 300 cycles. */
-    bool has_slow_pext = __builtin_cpu_is("amdfam15h") || __builtin_cpu_is("amdfam17h");
-    if (has_avx2 && !has_slow_pext)
-        kernels[kernel_count++] = (Kernel){"avx2", run_blocks_avx2, true};
-    if (has_avx2) kernels[kernel_count++] = (Kernel){"avx2-no-pext", run_blocks_avx2, false};
+        kernels[kernel_count++] = (Kernel){"avx512", run_blocks_avx512};
+    if (has_avx2) kernels[kernel_count++] = (Kernel){"avx2", run_blocks_avx2};
 #endif
-    kernels[kernel_count++] = (Kernel){"baseline", run_blocks_baseline, false};
+    kernels[kernel_count++] = (Kernel){"baseline", run_blocks_baseline};
 }
 
 static PyObject *get_kernel_names(PyObject *module, PyObject *unused) {
     (void)module, (void)unused;
-    const char *formats[] = {"(s)", "(ss)", "(sss)", "(ssss)"};
+    const char *formats[] = {"(s)", "(ss)", "(sss)"};
     return Py_BuildValue(formats[kernel_count - 1], kernels[0].name, kernels[1].name,
-                         kernels[2].name, kernels[3].name);
+                         kernels[2].name);
 }
 
 static PyMethodDef methods[] = {

@@ -92,7 +92,7 @@ static bool find_column(Parser *parser, size_t offset, Axis *axis) {
 /* Prepares a column whose rows may be compacted. */
 static bool reserve_compaction(Parser *parser, Column *column) {
     if (column->aggregation_count++ == 0)
-        ALLOCATE(column->compacted_planes, column->plane_count * BLOCK_WORDS);
+        ALLOCATE(column->compacted_planes, column->plane_count * COMPACTED_PLANE_WORDS);
     return true;
 }
 
@@ -183,7 +183,8 @@ static bool parse_aggregation(Parser *parser, PyObject *tuple, Aggregation *aggr
 static size_t count_compared_intervals(const Aggregation *aggregation) {
     size_t count = aggregation->measure.interval_count;
     for (size_t index = 0; index < aggregation->axis_count; index++)
-        if (is_compared(&aggregation->axes[index])) count += aggregation->axes[index].interval_count;
+        if (is_compared(&aggregation->axes[index]))
+            count += aggregation->axes[index].interval_count;
     return count;
 }
 
@@ -274,9 +275,7 @@ static bool parse_instruction(Parser *parser, PyObject *tuple, Aggregation *aggr
         return parse_grouping(parser, operand, instruction->grouping);
     case SELECT_PLANES:
         ALLOCATE(instruction->axis, 1);
-        REQUIRE(parse_axis(parser, operand, 0, instruction->axis));
-        return is_compared(instruction->axis) ||
-               reserve_compaction(parser, instruction->axis->column);
+        return parse_axis(parser, operand, 0, instruction->axis);
     case SELECT_CODES:
     case SELECT_INDEXED:
         ALLOCATE(instruction->lookup, 1);

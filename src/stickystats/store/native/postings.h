@@ -1,10 +1,11 @@
-/* Setting or flipping the bits of an index's postings. A bool result is false for a damaged store. */
+/* Setting or flipping the bits of an index's postings. A result of false means a damaged store. */
 
 /* With more ranges, postings are prefetched within the block and not for the next block. */
 #define MAX_PREFETCHED_RANGES 64
 #define PREFETCH_RANGES 24
 #define POSTING_GROUP_LENGTH 8
-#define SHORT_POSTINGS 32
+#define PREFETCH_POSTING_LINES 4
+#define SHORT_POSTINGS 16
 #define POSTING_BUFFER_LENGTH 256
 #define SEARCH_GROUP_LENGTH 16
 
@@ -21,7 +22,8 @@ INLINE size_t find_posting(const Index *index, size_t block_index, size_t id) {
     uint16_t low_id = (uint16_t)(id & (((size_t)1 << index->shift) - 1));
     size_t high = block_start + entry[1];
     if (low > high || high > index->posting_count) return SIZE_MAX;
-    size_t group_length = high + SEARCH_GROUP_LENGTH <= index->posting_count ? SEARCH_GROUP_LENGTH : 0;
+    size_t group_length =
+        high + SEARCH_GROUP_LENGTH <= index->posting_count ? SEARCH_GROUP_LENGTH : 0;
     while (high - low > group_length) {
         size_t middle = low + (high - low) / 2;
         bool is_lower = index->low_ids[middle] < low_id;
@@ -37,14 +39,14 @@ INLINE size_t find_posting(const Index *index, size_t block_index, size_t id) {
     return low + lower_count;
 }
 
-/* Prefetches the first and last postings of `range`, and returns the position of about its first. */
+/* Prefetches the first postings of `range`, and returns the position of about its first. */
 INLINE size_t prefetch_postings(const Index *index, size_t block_index, Range range) {
     size_t block_start = index->block_starts[block_index];
     size_t start = block_start + *get_directory_entry(index, block_index, range.start);
     size_t stop = block_start + get_directory_entry(index, block_index, range.stop)[!!index->shift];
-    prefetch(index->postings, 2 * start);
-    prefetch(index->postings, 2 * start + LINE_BYTES - 1);
-    prefetch(index->postings, 2 * stop);
+    for (size_t line = 0; line < PREFETCH_POSTING_LINES; line++)
+        prefetch(index->postings,
+                 MIN(2 * start + line * LINE_BYTES, 2 * stop + 2 * SHORT_POSTINGS - 1));
     if (index->shift) {
         prefetch(index->low_ids, 2 * start);
         prefetch(index->low_ids, 2 * stop);
@@ -52,9 +54,11 @@ INLINE size_t prefetch_postings(const Index *index, size_t block_index, Range ra
     return start;
 }
 
-INLINE void apply_row(uint64_t *bitmap, uint32_t row, bool is_xor) {
+INLINE void apply_row(uint64_t *bitmap, size_t row, bool is_xor) {
     typedef uint32_t __attribute__((may_alias)) Word;
-    Word *word = (Word *)bitmap + (row >> 5), bit = UINT32_C(1) << (row & 31);
+    Word bit = UINT32_C(1) << (row & 31);
+    __asm__("" : "+r"(row) : "r"(bit)); /* Saves a copy of `row`. */
+    Word *word = (Word *)bitmap + (row >> 5);
     *word = is_xor ? *word ^ bit : *word | bit;
 }
 
@@ -64,7 +68,7 @@ INLINE void apply_groups(const uint16_t *postings, size_t count, size_t distance
                          uint64_t *output, bool is_xor) {
     for (const uint16_t *stop = postings + count; postings < stop;) {
         /* Loading a group of postings before its first store is a fifth faster. */
-        uint32_t rows[POSTING_GROUP_LENGTH];
+        size_t rows[POSTING_GROUP_LENGTH];
         prefetch(postings, distance_bytes);
         for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++) {
             rows[index] = *postings++;
@@ -88,11 +92,13 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
         size_t start = find_posting(index, block_index, range.start);
         size_t stop = find_posting(index, block_index, range.stop);
         if (start > stop || stop > index->posting_count) return false;
-        size_t distance_bytes = 4 * LINE_BYTES, directory_bytes = index->directory_length * 4;
+        size_t distance_bytes = PREFETCH_POSTING_LINES * LINE_BYTES;
+        size_t directory_bytes = index->directory_length * 4;
         if (is_long_list) {
             Range later_range = ranges[MIN(position + PREFETCH_RANGES, range_count - 1)];
             prefetch_postings(index, block_index, later_range);
             prefetch(get_directory_entry(index, block_index, range.start), directory_bytes);
+            prefetch(get_directory_entry(index, block_index, range.stop), directory_bytes);
         } else if (block_index + 1 < block->program->block_count) {
             prefetch(get_directory_entry(index, block_index, range.start), 2 * directory_bytes);
             prefetch(get_directory_entry(index, block_index, range.stop), 2 * directory_bytes);

@@ -26,6 +26,8 @@
 #define CHUNK_LINES 8   /* Rows are aggregated in chunks that fit the L1 cache. */
 #define CHUNK_ROWS (CHUNK_LINES * LINE_ROWS)
 #define PREFETCH_LINES 64
+/* The extra line takes the overrun of a compaction, and keeps planes in different cache sets. */
+#define COMPACTED_PLANE_WORDS (BLOCK_WORDS + LINE_WORDS)
 
 #define MAX_AXES 3
 #define MAX_PLANES 63
@@ -39,13 +41,13 @@
 
 /* A set of rows of the current block. */
 typedef struct {
-    _Alignas(LINE_BYTES) uint64_t words[BLOCK_WORDS]; /* Undefined outside `lines`. */
-    uint64_t version;                                 /* Unique to this content within a scan. */
+    _Alignas(LINE_BYTES) uint64_t words[COMPACTED_PLANE_WORDS]; /* Undefined outside `lines`. */
+    uint64_t version; /* Unique to this content within a scan. */
     size_t line_count;
     /* The ascending lines that have a row, followed by lines to prefetch. */
     uint8_t lines[BLOCK_LINES + PREFETCH_LINES];
     size_t row_count; /* 0 until count_rows has also filled line_row_counts. */
-    uint16_t line_row_counts[BLOCK_LINES];
+    uint16_t line_row_counts[BLOCK_LINES + 1];
 } Bitmap;
 
 /* A column of bit planes. Every axis on it shares its compacted planes. */
@@ -53,7 +55,7 @@ typedef struct Column {
     const uint64_t *planes;
     size_t plane_count;
     size_t aggregation_count;
-    uint64_t *compacted_planes; /* Laid out as one block of `planes`. */
+    uint64_t *compacted_planes; /* [plane][COMPACTED_PLANE_WORDS] */
     uint64_t compacted_version; /* Of the bitmap whose rows they hold. */
     size_t compacted_plane_count;
     struct Column *next;
@@ -182,7 +184,6 @@ typedef struct {
     uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;
     Instruction *instructions;
-    bool has_fast_pext;
     Bitmap **bitmaps;       /* For the current block; NULL stands for an empty bitmap. */
     Bitmap *registers;      /* Register 0 holds bitmap 0. */
     uint64_t *bound_planes; /* CHUNK_LINES lines per interval of any one aggregation. */
@@ -197,6 +198,9 @@ static inline bool is_compared(const Axis *axis) {
 static inline size_t get_bit_length(uint64_t value) {
     return value ? 64 - (size_t)__builtin_clzll(value) : 0;
 }
+
+/* Per byte of a mask, the positions of its set bits as ascending bytes. */
+extern uint64_t compress_orders[256];
 
 /* These return false if an offset in the mapping is out of range. */
 bool resolve_patterns(Lookup *lookup);

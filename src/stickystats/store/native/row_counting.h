@@ -60,24 +60,29 @@ INLINE bool has_single_table(const Reduction *reduction) {
            reduction->axes[0]->table;
 }
 
-/* Aggregates program->selected_runs. `planes` has a compacted block per column. */
-static void aggregate_rows(const Reduction *reduction, const uint64_t *const *planes) {
+/* `planes` has an entry per column. */
+static void aggregate_rows(const Reduction *reduction, const Planes *planes, Bitmap *mask,
+                           const Run *runs) {
     const Aggregation copy = *reduction->aggregation, *aggregation = &copy; /* Cannot alias sums. */
     const Axis *first_axis = reduction->axes[0];
-    const Run *run = reduction->block->program->selected_runs;
-    size_t row_count = run[reduction->run_count - 1].stop, run_start = 0;
+    Run *run = reduction->block->program->selected_runs;
+    rank_runs(runs, reduction->run_count, mask, run);
+    size_t run_start = 0;
     size_t value_count = (size_t)1 << first_axis->plane_count;
     bool is_fused = has_single_table(reduction), is_tallied = false;
     Values values;
     uint32_t cells[CHUNK_ROWS];
     uint64_t measures[CHUNK_ROWS];
     Tally tally;
-    for (size_t first = 0; first < row_count; first += CHUNK_ROWS) {
-        size_t count = MIN(row_count - first, CHUNK_ROWS);
+    Decoder decoder;
+    for (size_t index = 0, first = 0; index < mask->line_count;
+         index += CHUNK_LINES, first += decoder.row_count) {
+        prepare_decoder(mask, index, &decoder);
+        size_t count = decoder.row_count;
         if (!is_fused) memset(cells, 0, count * sizeof *cells);
         for (size_t column = 0; column < count_columns(reduction); column++) {
             const Axis *axis = reduction->axes[column];
-            decode_chunk(axis, planes[column], first, count, &values);
+            decode_chunk(&decoder, axis, &planes[column], &values);
             if (column == reduction->axis_count)
                 widen_values(&values, axis->plane_count, count, measures);
             else if (!is_fused) add_cells(axis, &values, count, cells);

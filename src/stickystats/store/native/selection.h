@@ -8,13 +8,14 @@ static void select_runs(Block *block, size_t run_count, const Bitmap *mask, Bitm
         if (run->cell < NO_CELL) {
             size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
             Vector rows = VECTOR_AT(output->words + word) | ~get_rows_below(word, start);
-            for (; (word + VECTOR_WORDS) * 64 < run->stop; word += VECTOR_WORDS, rows = ~(Vector){0})
+            for (; (word + VECTOR_WORDS) * 64 < run->stop;
+                 word += VECTOR_WORDS, rows = ~(Vector){0})
                 VECTOR_AT(output->words + word) = rows;
             VECTOR_AT(output->words + word) = rows & get_rows_below(word, run->stop);
         }
         start = run->stop;
     }
-    intersect_words(block, mask, output->words, false, output);
+    mask_bitmap(block, mask, output);
 }
 
 /* The axis's intervals alternate with NO_CELL, so each start flips the result. */
@@ -34,14 +35,14 @@ static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, 
         }
         FOR_EACH_MEMBER(member) result[member] = (Vector){0} + includes_zero;
         for (size_t interval = 1; interval < axis->interval_count; interval++) {
-            compare_group(planes, axis->plane_count, axis->starts[interval], at_least);
+            compare_group(planes, axis->plane_count, LINE_WORDS, axis->starts[interval], at_least);
             FOR_EACH_MEMBER(member) result[member] ^= at_least[member];
         }
         FOR_EACH_MEMBER(member)
             VECTOR_AT(words[member / LINE_VECTORS] + member % LINE_VECTORS * VECTOR_WORDS) =
                 result[member];
     }
-    intersect_words(block, mask, output->words, false, output);
+    mask_bitmap(block, mask, output);
 }
 
 /* Like select_compared, but reads the planes only of lines whose zone spans several intervals. */
@@ -61,7 +62,8 @@ static void select_zones(Block *block, const Axis *axis, const Bitmap *mask, Bit
     for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
         size_t line = mask->lines[index];
         uint64_t rows = -(((uint64_t)zones.intervals[line][0] ^ includes_zero) & 1);
-        FOR_EACH_VECTOR(word) VECTOR_AT(output->words + line * LINE_WORDS + word) = (Vector){0} + rows;
+        FOR_EACH_VECTOR(word)
+            VECTOR_AT(output->words + line * LINE_WORDS + word) = (Vector){0} + rows;
     }
     for (size_t index = 0; index < mixed_count; index++) {
         size_t line = mixed_lines[index];
@@ -69,32 +71,36 @@ static void select_zones(Block *block, const Axis *axis, const Bitmap *mask, Bit
             Vector at_least[LINE_VECTORS];
             compare_zone(block, axis, line, axis->starts[++interval], at_least);
             FOR_EACH_VECTOR(word)
-                VECTOR_AT(output->words + line * LINE_WORDS + word) ^= at_least[word / VECTOR_WORDS];
+                VECTOR_AT(output->words + line * LINE_WORDS + word) ^=
+                    at_least[word / VECTOR_WORDS];
         }
     }
-    intersect_words(block, mask, output->words, false, output);
+    mask_bitmap(block, mask, output);
 }
 
 static void select_decoded(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
-    const uint64_t *planes = compact_planes(block, axis, mask);
+    const Planes planes = get_stored_planes(block, axis);
+    Decoder decoder;
     Values values;
     uint32_t cells[CHUNK_ROWS];
-    size_t rank = 0;
-    list_words(block, mask);
-    for (const uint16_t *word = block->words; word < block->words + block->word_count; word++) {
-        uint64_t selected = 0;
-        for (uint64_t rows = mask->words[*word]; rows; rows &= rows - 1, rank++) {
-            if (rank % CHUNK_ROWS == 0) {
-                size_t row_count = MIN(mask->row_count - rank, CHUNK_ROWS);
-                decode_chunk(axis, planes, rank, row_count, &values);
-                memset(cells, 0, row_count * sizeof *cells);
-                add_cells(axis, &values, row_count, cells);
+    count_rows(mask);
+    for (size_t first = 0; first < mask->line_count; first += CHUNK_LINES) {
+        prepare_decoder(mask, first, &decoder);
+        decode_chunk(&decoder, axis, &planes, &values);
+        memset(cells, 0, decoder.row_count * sizeof *cells);
+        add_cells(axis, &values, decoder.row_count, cells);
+        const uint32_t *cell = cells;
+        for (size_t index = first; index < decoder.stop; index++) {
+            size_t first_word = (size_t)mask->lines[index] * LINE_WORDS;
+            for (size_t word = first_word; word < first_word + LINE_WORDS; word++) {
+                uint64_t selected = 0;
+                for (uint64_t rows = mask->words[word]; rows; rows &= rows - 1)
+                    selected |= rows & -rows & -(uint64_t)(*cell++ < NO_CELL);
+                output->words[word] = selected;
             }
-            selected |= rows & -rows & -(uint64_t)(cells[rank % CHUNK_ROWS] < NO_CELL);
         }
-        output->words[*word] = selected;
     }
-    intersect_words(block, mask, output->words, false, output);
+    mask_bitmap(block, mask, output);
 }
 
 static void select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
@@ -123,7 +129,8 @@ INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mas
             }
         }
     }
-    intersect_words(block, mask, words, lookup->is_negated, output);
+    if (lookup->is_negated) intersect_words(block, mask, words, true, output);
+    else mask_bitmap(block, mask, output);
     return true;
 }
 
@@ -142,5 +149,5 @@ static void unite_bitmaps(Block *block, const Bitmap *bitmap, const Bitmap *othe
         FOR_EACH_VECTOR(word)
             VECTOR_AT(output->words + first + word) |= VECTOR_AT(other->words + first + word);
     }
-    intersect_words(block, block->program->registers, output->words, false, output);
+    mask_bitmap(block, block->program->registers, output);
 }

@@ -101,15 +101,94 @@ INLINE void prefetch(const void *base, size_t offset_bytes) {
     __builtin_prefetch((const void *)((uintptr_t)base + offset_bytes));
 }
 
-/* Expands `statement` with a constant `planes` equal to `count`, which is from 1 to 8 or to 12, so
- * that loops over the planes are unrolled. */
-#define PLANES_CASE(count, statement) case count: { const size_t planes = count; statement; break; }
-#define PLANES_CASES(first, statement)                                  \
-    PLANES_CASE(first, statement) PLANES_CASE(first + 1, statement)     \
-    PLANES_CASE(first + 2, statement) PLANES_CASE(first + 3, statement)
-#define SPECIALIZE_8_PLANES(count, statement) \
-    switch (count) { PLANES_CASES(1, statement) PLANES_CASES(5, statement) }
-#define SPECIALIZE_12_PLANES(count, statement)                                                   \
-    switch (count) {                                                                             \
-        PLANES_CASES(1, statement) PLANES_CASES(5, statement) PLANES_CASES(9, statement)         \
+/* Returns a bit per byte of a line, which is set if the byte is not 0. */
+INLINE uint64_t find_nonzero_bytes(const uint64_t *line) {
+    uint64_t bytes = 0;
+    FOR_EACH_VECTOR(word) {
+#if VECTOR_BYTES == 64
+        __m512i bits = (__m512i)VECTOR_AT(line);
+        bytes = _mm512_test_epi8_mask(bits, bits);
+#elif VECTOR_BYTES == 32
+        __m256i is_zero = _mm256_cmpeq_epi8((__m256i)VECTOR_AT(line + word), (__m256i){0});
+        bytes |= (uint64_t)~(uint32_t)_mm256_movemask_epi8(is_zero) << 8 * word;
+#else
+        /* The product gathers the top bit of each byte. */
+        const uint64_t low_bits = UINT64_C(0x7F7F7F7F7F7F7F7F);
+        Vector bits = VECTOR_AT(line + word);
+        bits = (((bits & low_bits) + low_bits) | bits) & ~low_bits;
+        for (size_t lane = 0; lane < VECTOR_WORDS; lane++)
+            bytes |= bits[lane] * UINT64_C(0x0002040810204081) >> 56 << 8 * (word + lane);
+#endif
     }
+    return bytes;
+}
+
+/* A selection of a line's bytes, prepared for compress_bytes. */
+typedef struct {
+#if VECTOR_BYTES == 64
+    uint64_t selection;
+#elif VECTOR_BYTES == 32
+    uint8_t order[LINE_BYTES]; /* Per 16 bytes, the positions of the selected ones among them. */
+    uint8_t offsets[4];        /* Per 16 bytes, the number of selected ones before them. */
+#else
+    uint8_t order[LINE_BYTES + 8];
+#endif
+    uint8_t count;
+} Compression;
+
+INLINE void prepare_compression(uint64_t selection, Compression *compression) {
+#if VECTOR_BYTES == 64
+    *compression = (Compression){selection, (uint8_t)__builtin_popcountll(selection)};
+#elif VECTOR_BYTES == 32
+    size_t count = 0;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < 4; part++, selection >>= 16) {
+        uint64_t high_order = compress_orders[selection >> 8 & 255] | UINT64_C(0x0808080808080808);
+        uint8_t *order = compression->order + 16 * part;
+        memcpy(order, &compress_orders[selection & 255], 8);
+        memcpy(order + _mm_popcnt_u64(selection & 255), &high_order, 8);
+        compression->offsets[part] = (uint8_t)count;
+        count += (size_t)_mm_popcnt_u64(selection & 0xFFFF);
+    }
+    compression->count = (uint8_t)count;
+#else
+    size_t count = 0;
+    for (; selection; selection &= selection - 1)
+        compression->order[count++] = (uint8_t)__builtin_ctzll(selection);
+    memset(compression->order + count, 0, 8);
+    compression->count = (uint8_t)count;
+#endif
+}
+
+/* Copies the selected bytes of each of `line_count` adjacent lines to outputs that are
+ * `stride_bytes` apart. May overwrite up to a line of each output. */
+INLINE void compress_bytes(const Compression *compression, const void *lines, size_t line_count,
+                           uint8_t *output, size_t stride_bytes) {
+    const uint8_t *line = lines, *stop = line + line_count * LINE_BYTES;
+#if VECTOR_BYTES == 64
+    uint64_t selection = compression->selection;
+    for (; line < stop; line += LINE_BYTES, output += stride_bytes)
+        _mm512_storeu_si512(output,
+                            _mm512_maskz_compress_epi8(selection, (__m512i)VECTOR_AT(line)));
+#elif VECTOR_BYTES == 32
+    __m256i low_order = _mm256_loadu_si256((const void *)compression->order);
+    __m256i high_order = _mm256_loadu_si256((const void *)(compression->order + 32));
+    size_t second = compression->offsets[1], third = compression->offsets[2];
+    size_t fourth = compression->offsets[3];
+    for (; line < stop; line += LINE_BYTES, output += stride_bytes) {
+        __m256i low = _mm256_shuffle_epi8((__m256i)VECTOR_AT(line), low_order);
+        __m256i high = _mm256_shuffle_epi8((__m256i)VECTOR_AT(line + 32), high_order);
+        _mm_storeu_si128((void *)output, _mm256_castsi256_si128(low));
+        _mm_storeu_si128((void *)(output + second), _mm256_extracti128_si256(low, 1));
+        _mm_storeu_si128((void *)(output + third), _mm256_castsi256_si128(high));
+        _mm_storeu_si128((void *)(output + fourth), _mm256_extracti128_si256(high, 1));
+    }
+#else
+    for (size_t first = 0; first < compression->count; first += 8) {
+        uint8_t order[8], *bytes = output + first;
+        memcpy(order, compression->order + first, 8);
+        for (line = lines; line < stop; line += LINE_BYTES, bytes += stride_bytes)
+            for (size_t index = 0; index < 8; index++) bytes[index] = line[order[index]];
+    }
+#endif
+}

@@ -5,26 +5,38 @@
 
 #include "program.h"
 
-/* Sets `*id` to the first id whose code is above (or, unless `is_upper`, matches) the pattern. */
-static bool find_bound(const Lookup *lookup, const Pattern *pattern, bool is_upper, size_t low,
-                       size_t high, uint32_t *id) {
-    const Vocabulary *vocabulary = &lookup->vocabulary;
+typedef struct {
+    const Vocabulary *vocabulary;
+    const Pattern *pattern;
+    bool is_damaged;
+} Search;
+
+/* Returns a negative number if the code `id` is below the pattern, and 0 if it matches. */
+static int compare_code(Search *search, size_t id) {
+    const Vocabulary *vocabulary = search->vocabulary;
+    const Pattern *pattern = search->pattern;
+    uint64_t start = vocabulary->text_offsets[id], stop = vocabulary->text_offsets[id + 1];
+    if (start > stop || stop > vocabulary->text_size_bytes) return search->is_damaged = true;
+    size_t size_bytes = stop - start;
+    if (pattern->is_prefix) size_bytes = MIN(size_bytes, pattern->size_bytes);
+    int order =
+        memcmp(vocabulary->text + start, pattern->text, MIN(size_bytes, pattern->size_bytes));
+    return order ? order : (size_bytes > pattern->size_bytes) - (size_bytes < pattern->size_bytes);
+}
+
+/* Returns the first id in [low, high] whose code is above (or, unless `is_upper`, matches) the
+ * pattern. The search gallops from `low`, with `step` as the expected distance. */
+static size_t find_bound(Search *search, bool is_upper, size_t low, size_t high, size_t step) {
+    for (; step < high - low; step *= 2) {
+        if (compare_code(search, low + step - 1) < is_upper) low += step;
+        else high = low + step - 1;
+    }
     while (low < high) {
         size_t middle = low + (high - low) / 2;
-        uint64_t start = vocabulary->text_offsets[middle];
-        uint64_t stop = vocabulary->text_offsets[middle + 1];
-        if (start > stop || stop > vocabulary->text_size_bytes) return false;
-        size_t size_bytes = stop - start;
-        if (pattern->is_prefix) size_bytes = MIN(size_bytes, pattern->size_bytes);
-        int order =
-            memcmp(vocabulary->text + start, pattern->text, MIN(size_bytes, pattern->size_bytes));
-        if (order == 0)
-            order = (size_bytes > pattern->size_bytes) - (size_bytes < pattern->size_bytes);
-        if (order < is_upper) low = middle + 1;
+        if (compare_code(search, middle) < is_upper) low = middle + 1;
         else high = middle;
     }
-    *id = (uint32_t)low;
-    return true;
+    return low;
 }
 
 static int compare_ranges(const void *first, const void *second) {
@@ -60,12 +72,16 @@ bool resolve_patterns(Lookup *lookup) {
     Range *matches = lookup->ranges + lookup->index.bitmap_count;
     size_t match_count = 0, id_count = lookup->index.id_count;
     bool is_sorted = true;
+    size_t start = 0;
     for (size_t index = 0; index < lookup->pattern_count; index++) {
-        const Pattern *pattern = &lookup->patterns[index];
-        Range range;
-        if (!find_bound(lookup, pattern, false, 0, id_count, &range.start)) return false;
-        size_t high = pattern->is_prefix ? id_count : MIN((size_t)range.start + 1, id_count);
-        if (!find_bound(lookup, pattern, true, range.start, high, &range.stop)) return false;
+        Search search = {&lookup->vocabulary, &lookup->patterns[index], false};
+        /* Codes and prefixes are each sorted, so a match is usually just after the previous one. */
+        if (start && compare_code(&search, start - 1) >= 0) start = 0;
+        size_t step = (id_count - start) / (lookup->pattern_count - index) + 1;
+        start = find_bound(&search, false, start, id_count, step);
+        size_t high = search.pattern->is_prefix ? id_count : MIN(start + 1, id_count);
+        Range range = {(uint32_t)start, (uint32_t)find_bound(&search, true, start, high, 4)};
+        if (search.is_damaged) return false;
         if (range.start == range.stop) continue;
         is_sorted &= match_count == 0 || matches[match_count - 1].start <= range.start;
         matches[match_count++] = range;
