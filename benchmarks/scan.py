@@ -1,4 +1,4 @@
-"""CPU time of Store.evaluate per request shape, on one site, with cold CPU caches.
+"""CPU time of Store.evaluate_batch per request shape, on one site, with cold CPU caches.
 
     python -m benchmarks.scan --directory DIR [--dataset claims] [--rows N]
 
@@ -63,8 +63,8 @@ def write_claims(path: Path, row_count: int) -> None:
     pq.write_table(pa.table(columns), path)
 
 
-def generate_claims_requests(count: int) -> list[tuple[str, bytes]]:
-    source = random.Random(1)
+def generate_claims_requests(count: int, seed: int = 1) -> list[tuple[str, bytes]]:
+    source = random.Random(seed)
 
     def sample_where() -> str:
         criteria = [
@@ -103,6 +103,14 @@ def generate_claims_requests(count: int) -> list[tuple[str, bytes]]:
     return requests
 
 
+def copy_store(source: Path, destination: Path) -> None:
+    """Copy as a replica does: in chunks, whose size decides the page size of the mapping."""
+    destination.mkdir()
+    for path in source.iterdir():
+        with path.open("rb") as file, (destination / path.name).open("wb") as copy:
+            shutil.copyfileobj(file, copy, CHUNK_SIZE_BYTES)
+
+
 def prepare_store(
     directory: Path, dataset: str, schema_text: str, row_count: int
 ) -> snapshot.Store:
@@ -118,11 +126,7 @@ def prepare_store(
         load_snapshot(parse_schema(schema_text), [source], directory / "built")
         elapsed_s, cpu_s = time.perf_counter() - started_s, time.process_time() - started_cpu_s
         print(f"built in {elapsed_s:.1f} s ({cpu_s:.1f} CPU s)")
-        # A replica writes its copy in chunks, whose size decides the page size of the mapping.
-        store_directory.mkdir()
-        for path in (directory / "built").iterdir():
-            with path.open("rb") as file, (store_directory / path.name).open("wb") as copy:
-                shutil.copyfileobj(file, copy, CHUNK_SIZE_BYTES)
+        copy_store(directory / "built", store_directory)
         shutil.rmtree(directory / "built")
     return snapshot.open_store(store_directory)
 
@@ -142,6 +146,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dataset", choices=["patients", "claims"], default="patients")
     parser.add_argument("--rows", type=int, default=11_000_000)
     parser.add_argument("--releases", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=1, help="of the requests")
     parser.add_argument("--shapes", nargs="+", help="keep only these shapes of the traffic")
     parser.add_argument("--batch", type=int, default=1, help="releases per evaluation")
     parser.add_argument("--kernel", help="avx512, avx2 or baseline; default: the fastest")
@@ -155,9 +160,10 @@ def main() -> None:
     if arguments.kernel:
         snapshot.KERNEL_NAME = arguments.kernel
     if arguments.dataset == "claims":
-        schema_text, requests = CLAIMS_SCHEMA, generate_claims_requests(arguments.releases)
+        schema_text = CLAIMS_SCHEMA
+        requests = generate_claims_requests(arguments.releases, arguments.seed)
     else:
-        traffic = Traffic(seed=1, analyst_count=1).generate_requests(arguments.releases)
+        traffic = Traffic(arguments.seed, analyst_count=1).generate_requests(arguments.releases)
         schema_text, requests = SCHEMA_PATH.read_text(), [(r.shape, r.body) for r in traffic]
     requests = [entry for entry in requests if not arguments.shapes or entry[0] in arguments.shapes]
     store = prepare_store(arguments.directory, arguments.dataset, schema_text, arguments.rows)
@@ -173,20 +179,19 @@ def main() -> None:
     values = []
     for start in range(0, len(releases), arguments.batch):
         batch = releases[start : start + arguments.batch]
-        definitions = [encode_statistic(statistic) for release in batch for statistic in release]
+        definitions = [list(map(encode_statistic, release)) for release in batch]
         eviction_buffer.max()
-        statistics = [decode_statistic(definition) for definition in definitions]  # As a site does.
+        decoded = [list(map(decode_statistic, release)) for release in definitions]  # As sites do.
         started_ns = time.thread_time_ns()
-        values += store.evaluate(statistics)
+        values += store.evaluate_batch(decoded, manifest.schema)
         time_ms = (time.thread_time_ns() - started_ns) / 1e6 / len(batch)
         times_ms[requests[start][0] if arguments.batch == 1 else "batched"].append(time_ms)
 
     if arguments.check:
         oracle = Oracle(schema_text, arguments.directory / "source.parquet")
         checked_counts: dict[str, int] = defaultdict(int)
-        results = iter(values)
-        for (shape, body), release in zip(requests, releases, strict=True):
-            actual = [next(results).tolist() for _ in release]
+        for (shape, body), release_values in zip(requests, values, strict=True):
+            actual = [x.tolist() for x in release_values]
             checked_counts[shape] += 1
             if checked_counts[shape] <= arguments.check:
                 expected = [x.ravel().tolist() for x in oracle.evaluate_request(json.loads(body))]

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -14,11 +15,14 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from stickystats.query.schema import parse_schema
+from benchmarks.traffic import Traffic
+from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
+from stickystats.query.request import canonicalize_request, decode_request
+from stickystats.query.schema import load_schema, parse_schema
 from stickystats.store import _scan, clustering, indexing, snapshot, writer
 from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore
-from stickystats.store.planner import compile_program
+from stickystats.store.planner import Planner
 from stickystats.store.snapshot import open_store
 from tests.support import strategies
 from tests.support.oracle import Oracle
@@ -152,18 +156,53 @@ def list_requests():
     return [shape | {"where": where, "rho": "1"} for where in FILTERS for shape in SHAPES]
 
 
+def create_planner(store):
+    with (store.directory / ROWS_NAME).open("rb") as file:
+        return Planner(store.manifest.schema, read_layout(file))
+
+
 def compile_requests(store):
     schema = store.manifest.schema
-    with (store.directory / ROWS_NAME).open("rb") as file:
-        layout = read_layout(file)
     statistics = [strategies.canonicalize_statistic(fields, schema) for fields in list_requests()]
-    return compile_program(schema, layout, statistics)
+    return create_planner(store).compile_program([statistics])
 
 
 def run_program(kernel_name, mapping, row_count, program):
     output = np.zeros(program.output_length, np.int64)
-    arguments = (mapping, row_count, program.instructions, program.aggregations, output)
-    return _scan.scan_rows(kernel_name, *arguments, np.zeros(1, np.int64))
+    operands = (tuple(program.instructions), tuple(program.aggregations))
+    return _scan.scan_rows(kernel_name, mapping, row_count, *operands, output, bytearray(8))
+
+
+@pytest.mark.parametrize("bound", [1, 6, 40, 250], ids=lambda bound: f"density {bound}/251")
+def test_few_cells_match_the_oracle_at_each_density(site, bound):
+    small, large = create_axis("small", -2, 9, 3), create_axis("large", 0, 900, 150)
+    wide = create_axis("wide", -400, 401, 200)
+    shapes = [
+        *({"kind": "histogram", "by": by} for by in ([large], [wide], [large, small, wide])),
+        {"kind": "mean", "column": "large", "lower": 3, "upper": 100, "by": [small]},
+        {"kind": "mean", "column": "wide", "lower": -90, "upper": 300, "by": [large]},
+        {"kind": "variance", "column": "large", "lower": 2, "upper": 60, "by": [wide]},
+        {"kind": "variance", "column": "wide", "lower": -90, "upper": 300, "by": [wide]},
+    ]
+    filters = [f"medium < {bound}", f"medium < {bound} AND wide BETWEEN -99 AND 200"]
+    requests = [shape | {"where": where, "rho": "1"} for where in filters for shape in shapes]
+    check_kernels(*site[:2], requests)
+
+
+def test_heavy_shapes_are_planned_as_more_work_than_counts(tmp_path):
+    write_site(tmp_path / "rows.parquet", 0, 5000, seed=1)
+    schema, traffic = load_schema(SCHEMA_PATH), Traffic(seed=1, analyst_count=1)
+    planner = create_planner(build_encoded_store(schema, tmp_path / "rows.parquet", "planes"))
+
+    def plan_work(shapes):
+        bodies = [request.body for request in traffic.generate_requests(20, shapes)]
+        releases = [canonicalize_request(decode_request(body), schema) for body in bodies]
+        works = [planner.compile_program([release]).max_work for release in releases]
+        assert planner.compile_program(releases).max_work == max(works)
+        return works
+
+    heavy_works = plan_work(["baseline_table", "code_list", "large_histogram"])
+    assert 0 < max(plan_work(["count"])) < min(heavy_works)
 
 
 def test_long_lists_and_large_histograms_match_the_oracle(site):
@@ -196,9 +235,9 @@ def test_program_that_exceeds_the_mapping_or_output_is_refused(site):
         (mapping, 100 * row_count, program),
         (mapping, -1, program),
         (mmap.mmap(-1, 4096), row_count, program),
-        (mapping, row_count, program._replace(output_length=program.output_length - 1)),
-        (mapping, row_count, program._replace(instructions=((_scan.UNITE, 0, 1),))),
-        (mapping, row_count, program._replace(aggregations=())),
+        (mapping, row_count, replace(program, output_length=program.output_length - 1)),
+        (mapping, row_count, replace(program, instructions=((_scan.UNITE, 0, 1),))),
+        (mapping, row_count, replace(program, aggregations=())),
     ]:
         with pytest.raises(ValueError, match="invalid scan program"):
             run_program("baseline", *arguments)

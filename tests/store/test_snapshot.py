@@ -148,6 +148,17 @@ def test_concurrent_evaluations_agree(site):
         assert list(results) == [expected] * 8
 
 
+def test_batch_equals_separate_evaluations(site):
+    store = site[0]
+    releases = [
+        create_statistics(SITE_SCHEMA, *[shape | {"where": where} for shape in SHAPES[index:]])
+        for index, where in enumerate(FILTERS)
+    ]
+    expected = [[values.tolist() for values in store.evaluate(release)] for release in releases]
+    actual = store.evaluate_batch([[], *releases])
+    assert [[values.tolist() for values in release] for release in actual] == [[], *expected]
+
+
 def test_zero_rows_give_zeros(tmp_path):
     source = write_csv(tmp_path, CLEAN_CSV.splitlines()[0])
     build_store(SCHEMA, [source], tmp_path / "store")

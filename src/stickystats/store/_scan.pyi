@@ -29,10 +29,10 @@ def scan_rows(
     instructions: tuple[object, ...],
     aggregations: tuple[object, ...],
     output: npt.NDArray[np.int64],
-    next_block: npt.NDArray[np.int64],
+    next_block: bytearray,
     /,
 ) -> bool:
     """Add a program's sums to `output`, without the GIL. Return False if `mapping` is damaged.
 
-    Calls that share `next_block`, which starts as [0], divide the rows between them.
+    Calls that share `next_block`, which starts as 8 zero bytes, divide the rows between them.
     """

@@ -15,10 +15,9 @@ import numpy.typing as npt
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic, check_statistic
 from stickystats.store import _scan
-from stickystats.store.cost import estimate_cost
-from stickystats.store.layout import ROWS_NAME, Layout, read_layout
+from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
-from stickystats.store.planner import compile_program
+from stickystats.store.planner import Planner
 from stickystats.store.splitting import ScanSplitter
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
@@ -32,7 +31,7 @@ class _MappedFile:
     """Unmapped when the last evaluation that uses it ends."""
 
     mapping: mmap.mmap
-    layout: Layout
+    planner: Planner
     version: int
     is_populated: bool = False
 
@@ -72,24 +71,24 @@ class Store:
     def evaluate_batch(
         self, releases: Sequence[Sequence[Statistic]], checked_schema: Schema | None = None
     ) -> list[list[npt.NDArray[np.int64]]]:
-        """As `evaluate`, for each release. Its statistics are known to fit `checked_schema`."""
+        """As `evaluate`, in one pass for `releases`, which are known to fit `checked_schema`."""
         if checked_schema is self._equal_schema or checked_schema == self.manifest.schema:
             self._equal_schema = checked_schema
         else:
             for statistic in chain.from_iterable(releases):
                 check_statistic(statistic, self.manifest.schema)
+        # A mapping was verified at its version, so one check after the scan covers the scan.
+        file = self._file or self._map_file(self._monitor.verify_files())
         while True:
-            version = self._monitor.verify_files()
             try:
-                file = self._map_file(version)
-                values = [self._scan_file(file, statistics) for statistics in releases]
+                values = self._scan_file(file, releases)
             except (DamagedStore, LookupError, ValueError):
-                if self._monitor.verify_files() == version:
+                if (version := self._monitor.verify_files()) == file.version:
                     raise
-                continue
-            # A file that changed during the scan may have been read in its changed state.
-            if self._monitor.verify_files() == version:
-                return values
+            else:
+                if (version := self._monitor.verify_files()) == file.version:
+                    return values
+            file = self._map_file(version)
 
     def close(self) -> None:
         """Unmap the file once running evaluations end. A later evaluation maps it again."""
@@ -97,21 +96,22 @@ class Store:
             self._file = None
 
     def _scan_file(
-        self, file: _MappedFile, statistics: Sequence[Statistic]
-    ) -> list[npt.NDArray[np.int64]]:
-        program = compile_program(self.manifest.schema, file.layout, statistics)
+        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]]
+    ) -> list[list[npt.NDArray[np.int64]]]:
+        program = file.planner.compile_program(releases)
         row_count = self.manifest.row_count
-        next_block = np.zeros(1, np.int64)
+        operands = (row_count, tuple(program.instructions), tuple(program.aggregations))
+        next_block = bytearray(8)
 
         def scan_rows() -> npt.NDArray[np.int64]:
             output = np.zeros(program.output_length, np.int64)
-            operands = (program.instructions, program.aggregations, output, next_block)
-            if not _scan.scan_rows(KERNEL_NAME, file.mapping, row_count, *operands):
+            if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block):
                 raise DamagedStore(f"cannot scan {self.directory / ROWS_NAME}: unreadable page")
             return output
 
-        output = self._splitter.sum_outputs(scan_rows, estimate_cost(statistics) * row_count)
-        return [output[output_slice] for output_slice in program.output_slices]
+        # Many light releases are a backlog, which more threads would not drain sooner.
+        output = self._splitter.sum_outputs(scan_rows, program.max_work * row_count)
+        return [[output[part] for part in slices] for slices in program.output_slices]
 
     def _map_file(self, version: int) -> _MappedFile:
         """Map the file again after any change, since it may have been replaced."""
@@ -126,7 +126,7 @@ class Store:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
                 _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
-                self._file = _MappedFile(mapping, layout, version)
+                self._file = _MappedFile(mapping, Planner(self.manifest.schema, layout), version)
             return self._file
 
 

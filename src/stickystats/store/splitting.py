@@ -10,7 +10,7 @@ import numpy as np
 import numpy.typing as npt
 
 MAX_THREADS = min(4, os.cpu_count() or 1)
-WORK_PER_THREAD = 400_000_000  # In estimate_cost units times rows: about 4 ms.
+WORK_PER_THREAD = 400_000_000  # The planner's work times rows: about 2 ms.
 # After a long scan, none is split for this many times its duration. So a backlog of long scans,
 # which more threads would not drain sooner, leaves the other cores to short ones.
 COOLDOWN_FACTOR = 4
