@@ -13,6 +13,8 @@ from benchmarks.usage import read_memory_mb
 _REJECTIONS = ("rate_limited", "unavailable")
 _REPEATS_PER_S = 50
 _BUSIEST_ANALYST_COUNT = 10
+_MAX_SUSTAINED_DRAIN_S = 30
+_MEMORY_INTERVAL_COUNT = 10
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -24,11 +26,19 @@ def run_scenario(session: Session) -> None:
     options, report, deployment = session.options, session.report, session.deployment
     drain_rate_per_s, duration_s = measure_drain_rate(session), options.overload_seconds
     rate_per_s = options.overload_factor * drain_rate_per_s
-    pids = deployment.get_pids_by_group()["coordinator"] if deployment.is_local else []
-    memory_mb: list[float] = []
+    sustained_rate_per_s = _measure_sustained_rate(session, drain_rate_per_s)
+    pids_by_group = deployment.get_pids_by_group() if deployment.is_local else {}
+    memory_mb: dict[str, list[str]] = {"coordinator_mb": [], "site_mb": []}
+
+    def sample_memory() -> None:
+        """Record the largest replica of the coordinator and of the first site."""
+        for samples, group in zip(memory_mb.values(), ("coordinator", "site-01"), strict=True):
+            size_mb = max(map(read_memory_mb, pids_by_group.get(group, ())), default=0)
+            samples.append(f"{size_mb:.0f}")
+
     events = [
-        (duration_s * fraction, lambda: memory_mb.append(max(map(read_memory_mb, pids), default=0)))
-        for fraction in (0, 0.5, 1)
+        (duration_s * index / _MEMORY_INTERVAL_COUNT, sample_memory)
+        for index in range(_MEMORY_INTERVAL_COUNT + 1)
     ]
     load, repeats = run_beside_repeats(
         session, "overload", rate_per_s, _REPEATS_PER_S, duration_s, events
@@ -38,9 +48,7 @@ def run_scenario(session: Session) -> None:
         report.add_line(f"overload.{name}", **summarize_latencies(elapsed_s))
     report.add_line("overload.repeats", **repeats.summarize())
     report.add_line("overload.fairness", **_get_rejected_percentages(load))
-    report.add_line(
-        "overload.memory", **dict(zip(("start_mb", "middle_mb", "end_mb"), memory_mb, strict=True))
-    )
+    report.add_line("overload.memory", **{key: ",".join(item) for key, item in memory_mb.items()})
     # Only what finished while requests kept arriving counts, not the backlog that drained later.
     published_count = sum(
         due_s + outcome.latency_s <= duration_s
@@ -51,12 +59,28 @@ def run_scenario(session: Session) -> None:
         "overload",
         rate_per_s=rate_per_s,
         goodput_ratio=published_count / duration_s / drain_rate_per_s,
+        sustained_ratio=published_count / duration_s / sustained_rate_per_s,
         **outcome_counts,
         **{
             f"{role}_cpu_ms": 1000 * seconds / max(outcome_counts[PUBLISHED], 1)
             for role, seconds in load.cpu_seconds.items()
         },
     )
+
+
+def _measure_sustained_rate(session: Session, drain_rate_per_s: float) -> float:
+    """A short drain ends before the checkpoints that it causes, so it overstates the capacity."""
+    duration_s = min(session.options.overload_seconds, _MAX_SUSTAINED_DRAIN_S)
+    requests = session.generate_requests(round(drain_rate_per_s * duration_s))
+    load = session.run_load(
+        "overload.sustained",
+        requests,
+        [0.0] * len(requests),
+        max_in_flight=session.options.drain_in_flight,
+    )
+    rate_per_s = load.get_goodput_per_s()
+    session.report.add_line("overload.sustained", rate_per_s=rate_per_s, **load.get_cpu_fields())
+    return rate_per_s
 
 
 def _get_rejected_percentages(load: Load) -> dict[str, float]:
