@@ -19,10 +19,13 @@ class Relay(socketserver.ThreadingTCPServer):
         self._target = parse_address(target_address)
         self._is_open = is_open
         self._streams = []
+        self.is_path_up = threading.Event()  # While clear, nothing passes and nothing is closed.
+        self.is_path_up.set()
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def close_relay(self):
         """Refuse new connections, and close the open ones."""
+        self.is_path_up.set()
         self.shutdown()
         self.server_close()
         _shut_down_streams(self._streams)
@@ -30,8 +33,9 @@ class Relay(socketserver.ThreadingTCPServer):
     def finish_request(self, request, client_address):
         with suppress(OSError), socket.create_connection(self._target) as target:
             self._streams.append(target)
-            threading.Thread(target=_forward_bytes, args=(request, target), daemon=True).start()
-            _forward_bytes(target, request, self._is_open.wait)
+            arguments = (request, target, [self.is_path_up])
+            threading.Thread(target=_forward_bytes, args=arguments, daemon=True).start()
+            _forward_bytes(target, request, [self.is_path_up, self._is_open])
 
 
 def route_through_relays(network, name, is_open, cleanup):
@@ -48,10 +52,11 @@ def route_through_relays(network, name, is_open, cleanup):
     return relays
 
 
-def _forward_bytes(source, destination, wait_until_open=lambda: None):
+def _forward_bytes(source, destination, required_events):
     with suppress(OSError):
         while chunk := source.recv(1 << 16):
-            wait_until_open()
+            for event in required_events:
+                event.wait()
             destination.sendall(chunk)
     _shut_down_streams([source, destination])
 

@@ -53,10 +53,9 @@ def test_damaged_record_is_repaired_with_no_server_error(create_network, tmp_pat
     assert network.get_release(response.json()["id"], node=name).body == response.body
 
 
-@pytest.mark.parametrize("isolated_group", ["site-01", "coordinator"])
-def test_leader_that_cannot_reach_the_other_group_hands_over(
-    create_network, tmp_path, isolated_group
-):
+@pytest.fixture
+def relayed_network(create_network, tmp_path):
+    """Yield a network of one site, and the relays between its replicas and the coordinator's."""
     network = start_ages_network(create_network, tmp_path, site_count=1)
     is_open = threading.Event()
     is_open.set()
@@ -67,12 +66,45 @@ def test_leader_that_cannot_reach_the_other_group_hands_over(
             for coordinator, relay in route_through_relays(network, name, is_open, cleanup).items()
         }
         network.start_all()
-        leader = network.get_leader(isolated_group)
-        for ends, relay in relays.items():
-            if leader in ends:
-                relay.close_relay()
-        assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
-        assert network.get_leader(isolated_group) != leader
+        yield network, relays
+
+
+@pytest.mark.parametrize("isolated_group", ["site-01", "coordinator"])
+def test_leader_that_cannot_reach_the_other_group_hands_over(relayed_network, isolated_group):
+    network, relays = relayed_network
+    leader = network.get_leader(isolated_group)
+    for ends, relay in relays.items():
+        if leader in ends:
+            relay.close_relay()
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+    assert network.get_leader(isolated_group) != leader
+
+
+@pytest.mark.parametrize(
+    "groups", [["site-01"], ["coordinator"], ["site-01", "coordinator"]], ids="+".join
+)
+def test_leader_hands_over_when_its_connections_are_open_but_silent(relayed_network, groups):
+    network, relays = relayed_network
+    ages.request_new_counts(network)
+    leaders = {group: network.get_leader(group) for group in ("site-01", "coordinator")}
+    for ends, relay in relays.items():
+        if all(leaders[group] in ends for group in groups):
+            relay.is_path_up.clear()
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+    assert [group for group in leaders if network.get_leader(group) != leaders[group]] == groups[:1]
+
+
+def test_no_leader_hands_over_when_every_path_is_silent(relayed_network):
+    network, relays = relayed_network
+    ages.request_new_counts(network)
+    for relay in relays.values():
+        relay.is_path_up.clear()
+    assert network.request_release([ages.create_new_count()], wait_s=4).status == 202
+    for relay in relays.values():
+        relay.is_path_up.set()
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+    lines = [line for name in network.nodes for line in network.read_log(name)]
+    assert not [line for line in lines if "which reaches" in line]
 
 
 def test_ephemeral_ports_are_excluded_if_that_leaves_room(tmp_path, monkeypatch):

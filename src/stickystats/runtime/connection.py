@@ -9,6 +9,7 @@ import base64
 import contextlib
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple, cast
@@ -31,6 +32,8 @@ MAX_JOIN_FRAME_BYTES = 16 * 2**10
 MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
 UNACKNOWLEDGED_TIMEOUT_MS = 5000
+# No MessagePack value starts with this byte.
+PING_FRAME, PONG_FRAME = b"\xc1ping 1", b"\xc1pong 1"
 
 _MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
 # Linux 6.15 and later; the `socket` module does not define these.
@@ -50,6 +53,7 @@ class Hello(msgspec.Struct):
     version: int
     channel: str
     error: str | None = None
+    accepts_pings: bool = False  # Version 0.1.0 does not.
 
 
 class Identity(NamedTuple):
@@ -78,6 +82,8 @@ class Connection(FrameReceiver):
         self.on_close: Callable[[], None] | None = None
         self.close_reason = "the remote end closed the connection"
         self.is_established = False
+        self.accepts_pings = False
+        self.open_time_s = time.monotonic()
         self._loop = asyncio.get_running_loop()
         self._settled = asyncio.Event()
         self._authorize = authorize
@@ -152,7 +158,7 @@ class Connection(FrameReceiver):
             raise HandshakeError(self.close_reason)
 
     def _send_hello(self, error: str | None = None) -> None:
-        self.send(msgspec.msgpack.encode(Hello(WIRE_VERSION, self.channel, error)))
+        self.send(msgspec.msgpack.encode(Hello(WIRE_VERSION, self.channel, error, True)))
         self.flush()
 
     def _receive_hello(self, frame: bytes) -> None:
@@ -167,6 +173,7 @@ class Connection(FrameReceiver):
                 )
             if not self._is_dialer:
                 self.channel = hello.channel
+            self.accepts_pings = hello.accepts_pings
             self._authorize(self)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, HandshakeError) as error:
             if not self._is_dialer:

@@ -107,7 +107,8 @@ class Host(Generic[A]):
             lambda: self.get_state() == "leader",
             partial(self.deliver_input, self._replica.transfer_leadership),
         )
-        self._monitors = (ReachabilityMonitor(*leadership), StealMonitor(*leadership))
+        self._reachability = ReachabilityMonitor(*leadership, lambda: self.group.leader_name)
+        self._monitors = (self._reachability, StealMonitor(*leadership))
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.on_failure = self._stop_with_error
@@ -179,6 +180,8 @@ class Host(Generic[A]):
 
     def on_peer_connection(self, peer: Peer, is_connected: bool) -> None:
         self.deliver_input(self.application.set_connected, peer, is_connected)
+        if not is_connected:
+            self._reachability.watch_peer(peer)
 
     def deliver_input(self, handle: Callable[..., None], *arguments: object) -> None:
         """Call `handle` as an input of the replica: a flush follows, and an exception is fatal."""
@@ -240,6 +243,8 @@ class Host(Generic[A]):
                 inline_job = job
         if output.replica_messages or output.peer_messages:
             self._transport.send_messages(output.replica_messages, output.peer_messages)
+            if self._is_coordinator:
+                self._reachability.record_calls(output.peer_messages)
         return inline_job
 
     def _submit_log_job(self, job: DiskJob) -> None:

@@ -2,25 +2,59 @@
 
 Only leaders exchange calls. So a partition that separates a site's leader from the coordinator's
 leader alone would stall every release, although both groups have a quorum and a working path.
+
+TCP takes seconds to give up on a path, so leaders test a link as soon as it is silent:
+
+1. The coordinator's leader pings a site's leader that leaves repeated messages unanswered.
+2. If that stays silent, it pings the whole site. The followers tell their leader.
+3. Each leader pings the other end, and asks its peers to do the same. A pong goes to every replica
+   of the sender's group, so one that only a peer receives proves that the path is at fault, and not
+   a busy or paused process. The leader then hands over to that peer.
+
+A *target* is a coordinator replica at a site, and a whole site at the coordinator. So where both
+groups could repair the path, only the site's leadership moves.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 
 import msgspec
 
+from stickystats.consensus.interface import Peer
+from stickystats.runtime.config import COORDINATOR_GROUP
+from stickystats.runtime.connection import PING_FRAME, PONG_FRAME
 from stickystats.runtime.rpc import RpcError
-from stickystats.runtime.transport import Transport
+from stickystats.runtime.transport import Transport, get_target
 
 logger = logging.getLogger(__name__)
 
-METHOD_NAME = "unreachable"
+UNREACHABLE_METHOD = "unreachable"
+PING_METHOD = "ping_target"
+CHECK_METHOD = "check_target"
 CHECK_INTERVAL_S = 1.0
 CALL_TIMEOUT_S = 1.0
 # After a restart of the other end, the replicas reconnect at slightly different times.
 CONFIRMATION_COUNT = 2
+MIN_CONNECTION_AGE_S = 2.0
+# Silence is counted in polls. A process that was stalled reads its sockets between any two.
+POLL_INTERVAL_S = 0.05
+PING_POLL_COUNT = 3
+PEER_PING_POLL_COUNT = 12
+GRACE_POLL_COUNT = 6
+MAX_CHECK_COUNT = 32  # A target past this bound is checked after the next resend.
+MAX_STATUS_GAP_S = 1.5  # A site's leader reports every second, also when it gets no calls.
+
+_decode_names = msgspec.msgpack.Decoder(set[str]).decode
+
+
+@dataclass(slots=True)
+class _Silence:
+    start_s: float
+    poll_count: int = 0
 
 
 class ReachabilityMonitor:
@@ -30,17 +64,160 @@ class ReachabilityMonitor:
         peer_names: Sequence[str],
         is_leader: Callable[[], bool],
         transfer_leadership: Callable[[str], None],
+        get_leader_name: Callable[[], str | None],
     ) -> None:
         self._transport = transport
         self._peer_names = peer_names
         self._is_leader = is_leader
         self._transfer_leadership = transfer_leadership
-        transport.register_method(METHOD_NAME, self._report_unreachable)
+        self._get_leader_name = get_leader_name
+        self._send_times_s: dict[Peer, float] = {}  # Of the first message since the last input.
+        self._silences: dict[Peer, _Silence] = {}
+        self._has_silences = asyncio.Event()
+        self._checks: dict[str, asyncio.Task[None]] = {}  # By target.
+        transport.on_ping = self._receive_ping
+        transport.register_method(UNREACHABLE_METHOD, self._report_unreachable)
+        transport.register_method(PING_METHOD, self._report_ping)
+        transport.register_method(CHECK_METHOD, self._receive_check_request)
 
     async def run(self) -> None:
+        try:
+            await asyncio.gather(self._compare_connections(), self._poll_silences())
+        finally:
+            for task in self._checks.values():
+                task.cancel()
+
+    def record_calls(self, messages: list[tuple[Peer, bytes]]) -> None:
+        """Note what a coordinator has just sent. A second message without input is a resend."""
+        now_s = time.monotonic()
+        for peer, _ in messages:
+            if self._send_times_s.get(peer, 0) > self._transport.get_input_time_s(peer):
+                self.watch_peer(peer)
+            else:
+                self._send_times_s[peer] = now_s
+
+    def watch_peer(self, peer: Peer) -> None:
+        """Check the path to `peer`, unless something arrives from it soon."""
+        silence = self._silences.get(peer)
+        if silence is None or self._transport.get_input_time_s(peer) > silence.start_s:
+            self._silences[peer] = _Silence(time.monotonic())
+            self._has_silences.set()
+
+    async def _poll_silences(self) -> None:
+        while await self._has_silences.wait():
+            await asyncio.sleep(POLL_INTERVAL_S)
+            for peer, silence in list(self._silences.items()):
+                silence.poll_count += 1
+                if (
+                    self._transport.get_input_time_s(peer) > silence.start_s
+                    or not self._is_leader()
+                ):
+                    del self._silences[peer]
+                elif silence.poll_count == PING_POLL_COUNT:
+                    self._transport.send_control_frame(peer, PING_FRAME)
+                elif silence.poll_count == 2 * PING_POLL_COUNT:
+                    del self._silences[peer]
+                    self._send_times_s.pop(peer, None)
+                    self._start_check(get_target(peer), self._check_target)
+            if not self._silences:
+                self._has_silences.clear()
+
+    def _start_check(self, target: str, run: Callable[[str], Coroutine[None, None, None]]) -> None:
+        if target not in self._checks and len(self._checks) < MAX_CHECK_COUNT:
+            task = self._checks[target] = asyncio.create_task(run(target))
+            task.add_done_callback(lambda _: self._checks.pop(target))
+
+    def _receive_ping(self, sender: Peer) -> None:
+        for peer in self._transport.get_connected_peers():
+            if peer.group == sender.group:
+                self._transport.send_control_frame(peer, PONG_FRAME)
+        if sender.group == COORDINATOR_GROUP and self._get_leader_name() in self._peer_names:
+            self._start_check(sender.replica, self._request_check)
+
+    async def _request_check(self, target: str) -> None:
+        with suppress(RpcError):
+            if (leader_name := self._get_leader_name()) and leader_name in self._peer_names:
+                await self._transport.call_replica(
+                    leader_name, CHECK_METHOD, target.encode(), CALL_TIMEOUT_S
+                )
+
+    async def _receive_check_request(self, target: bytes) -> bytes:
+        if self._is_leader():
+            self._start_check(target.decode(), self._check_target)
+        return b""
+
+    def _ping_target(self, target: str) -> float:
+        for peer in self._transport.get_target_connections(target):
+            self._transport.send_control_frame(peer, PING_FRAME)
+        return time.monotonic()
+
+    async def _wait_for_input(self, target: str, start_s: float, poll_count: int) -> bool:
+        for _ in range(poll_count):
+            await asyncio.sleep(POLL_INTERVAL_S)
+            connections = self._transport.get_target_connections(target).values()
+            if any(connection.input_time_s > start_s for connection in connections):
+                return True
+        return False
+
+    async def _check_target(self, target: str) -> None:
+        start_s = self._ping_target(target)
+        if await self._wait_for_input(target, start_s, PING_POLL_COUNT):
+            return
+        call_time_s = time.monotonic()
+        if (successor := await self._find_peer_with_path(target)) is None:
+            return
+        # As long again as the peer took, since a long or busy path varies more.
+        poll_count = GRACE_POLL_COUNT + int((time.monotonic() - call_time_s) / POLL_INTERVAL_S)
+        if not await self._wait_for_input(target, start_s, poll_count) and self._is_leader():
+            # Otherwise this replica would claim the path until TCP gives up.
+            for connection in self._transport.get_target_connections(target).values():
+                connection.close(f"no pong arrived, although {successor} received one")
+            logger.warning("handing leadership to %s, which reaches %s", successor, target)
+            self._transfer_leadership(successor)
+
+    async def _find_peer_with_path(self, target: str) -> str | None:
+        """Return a peer that hears from `target` and reaches all that this replica does."""
+
+        async def call_peer(name: str) -> str | None:
+            with suppress(RpcError):  # Version 0.1.0 lacks the method.
+                reply = await self._transport.call_replica(
+                    name, PING_METHOD, target.encode(), CALL_TIMEOUT_S
+                )
+                if _decode_names(reply) <= self._transport.get_unreachable_names() - {target}:
+                    return name
+            return None
+
+        tasks = [asyncio.create_task(call_peer(name)) for name in self._peer_names]
+        try:
+            for result in asyncio.as_completed(tasks):
+                if name := await result:
+                    return name
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _report_ping(self, payload: bytes) -> bytes:
+        target = payload.decode()
+        start_s = self._ping_target(target)
+        connections = self._transport.get_target_connections(target).values()
+        is_reachable = any(
+            start_s - connection.open_time_s >= MIN_CONNECTION_AGE_S for connection in connections
+        ) and await self._wait_for_input(target, start_s, PEER_PING_POLL_COUNT)
+        names = self._transport.get_unreachable_names()
+        return msgspec.msgpack.encode(names if is_reachable else names | {target})
+
+    async def _compare_connections(self) -> None:
+        """Also covers peers of version 0.1.0, and a leader that was elected without a path."""
         confirmation_count = 0
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
+            min_time_s = time.monotonic() - MAX_STATUS_GAP_S
+            for peer, time_s in list(self._send_times_s.items()):
+                if self._transport.get_input_time_s(peer) > time_s or not self._is_leader():
+                    del self._send_times_s[peer]
+                elif time_s < min_time_s:
+                    self.watch_peer(peer)
             successor = await self._find_successor() if self._is_leader() else None
             confirmation_count = 0 if successor is None else confirmation_count + 1
             if successor is not None and confirmation_count >= CONFIRMATION_COUNT:
@@ -51,9 +228,10 @@ class ReachabilityMonitor:
         """Return a peer that reaches strictly more, so that leadership cannot move in a cycle."""
         for name in self._peer_names if self._transport.get_unreachable_names() else ():
             with suppress(RpcError):
-                reply = await self._transport.call_replica(name, METHOD_NAME, b"", CALL_TIMEOUT_S)
-                unreachable_names = msgspec.msgpack.decode(reply, type=set[str])
-                if unreachable_names < self._transport.get_unreachable_names():
+                reply = await self._transport.call_replica(
+                    name, UNREACHABLE_METHOD, b"", CALL_TIMEOUT_S
+                )
+                if _decode_names(reply) < self._transport.get_unreachable_names():
                     return name
         return None
 

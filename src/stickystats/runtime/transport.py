@@ -20,6 +20,8 @@ from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP, ConfigError, NodeConfig
 from stickystats.runtime.connection import (
     ADMIN_NAME,
+    PING_FRAME,
+    PONG_FRAME,
     Channel,
     Connection,
     HandshakeError,
@@ -58,6 +60,11 @@ class Listener(Protocol):
     def on_peer_connection(self, peer: Peer, is_connected: bool) -> None: ...
 
 
+def get_target(peer: Peer) -> str:
+    """Return the name under which reachability is tracked: a site, or one coordinator replica."""
+    return peer.replica if peer.group == COORDINATOR_GROUP else peer.group
+
+
 class Transport:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -73,6 +80,7 @@ class Transport:
         self._invitation_authorities: set[bytes] = set()
         # Called if a task that dials or accepts ends with an exception; nothing restarts it.
         self.on_failure: Callable[[Exception], None] = partial(logger.error, "a task failed: %r")
+        self.on_ping: Callable[[Peer], None] = lambda peer: None
         self.join_server: JoinServer | None = None  # Set by a coordinator.
         self._revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
         self._revoked_serials: Mapping[str, Collection[int]] = self._revocations.get_all_serials()
@@ -150,6 +158,10 @@ class Transport:
         for connection in connections:
             connection.flush()
 
+    def send_control_frame(self, peer: Peer, frame: bytes) -> None:
+        if (connection := self._links.get(peer)) and connection.accepts_pings:
+            connection.send(frame)
+
     def _queue_message(
         self, peer: Peer, payload: bytes, connections: dict[Connection, None]
     ) -> None:
@@ -170,12 +182,19 @@ class Transport:
         """Return the connected replicas of other groups."""
         return [peer for peer in self._links if peer.group != self._config.group]
 
+    def get_target_connections(self, target: str) -> dict[Peer, Connection]:
+        peers = self.get_connected_peers()
+        return {peer: self._links[peer] for peer in peers if get_target(peer) == target}
+
+    def get_input_time_s(self, peer: Peer) -> float:
+        """Return the monotonic time at which bytes last arrived from `peer`, or 0 with no link."""
+        return connection.input_time_s if (connection := self._links.get(peer)) else 0
+
     def get_unreachable_names(self) -> set[str]:
         """Return the coordinator replicas, or on a coordinator the sites, with no connection."""
-        peers = self.get_connected_peers()
-        if self._config.role == "site":
-            return self._config.coordinators.keys() - {peer.replica for peer in peers}
-        return self._site_authorities.keys() - {peer.group for peer in peers}
+        is_site = self._config.role == "site"
+        targets = self._config.coordinators if is_site else self._site_authorities
+        return targets.keys() - map(get_target, self.get_connected_peers())
 
     def register_method(self, name: str, handler: Handler) -> None:
         self._rpc_server.handlers[name] = handler
@@ -416,7 +435,9 @@ class Transport:
         def receive_frame(frame: bytes) -> None:
             if frame.startswith(REVOCATION_FRAME_PREFIX):
                 self._receive_revocations(peer, frame)
-            else:
+            elif frame == PING_FRAME:
+                self.on_ping(peer)
+            elif frame != PONG_FRAME:  # Its arrival is all that counts.
                 deliver(frame)
 
         def add_link() -> None:
