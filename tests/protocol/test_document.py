@@ -165,7 +165,7 @@ def test_truncated_value_has_the_usual_reply_size_and_fails_its_signature(value)
 def test_tasks_and_threads_change_no_byte_and_skip_no_signature(monkeypatch, thread_count):
     job = create_assembly_job(STATISTICS, SITE_VALUES * 13)
     expected = expand_document(assemble_document(job))
-    monkeypatch.setattr("stickystats.protocol.document._COMPRESSION_JOB_BYTES", 1000)
+    monkeypatch.setattr("stickystats.protocol.document._MIN_STREAMED_VALUES", 1)
     monkeypatch.setattr(parallel, "VALUES_PER_TASK", 20)
     monkeypatch.setattr("stickystats.protocol.document._MIN_THREADED_VALUES", 1)
     assert expand_document(assemble_document(job, thread_count)) == expected

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 import zstandard
 
+from stickystats.protocol.compression import compress_fragments
 from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
 from stickystats.protocol.results import (
     AnyIntArray,
@@ -31,10 +32,7 @@ from stickystats.query.identity import get_network_snapshot_id, get_release_id, 
 from stickystats.query.statistic import Statistic, decode_statistic, decode_without_filter
 
 DOCUMENT_FORMAT = 1
-# Noisy digits have few useful matches: a small hash table halves the time for 3% more bytes.
-_COMPRESSION_LEVEL = 1
-_COMPRESSION_HASH_LOG = 10
-_COMPRESSION_JOB_BYTES = 512 * 2**10
+_MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
 # With fewer values per site, only the signature checks gain from threads.
 _MIN_THREADED_VALUES = 4096
 # Decryption and hashing take the GIL once per site, and more threads would queue for it.
@@ -125,7 +123,8 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     site_thread_count = _get_site_thread_count(value_count, thread_count)
     opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
     with _render_signed_document(release, statistics, *opened, thread_count) as fragments:
-        stored = _compress_document(fragments, thread_count)
+        is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
+        stored = compress_fragments(fragments, thread_count if is_large else 1)
     return stored
 
 
@@ -185,7 +184,7 @@ def _render_signed_document(
     signatures: Sequence[bytes],
     matrix: AnyIntArray,
     thread_count: int = 1,
-) -> Iterator[list[bytes]]:
+) -> Iterator[Iterator[bytes]]:
     """Yield the JSON in fragments, while other threads check the signatures of `matrix`'s rows.
 
     Entry or exit raises InvalidReply, so nothing made from the JSON may be used before the exit.
@@ -246,7 +245,7 @@ def _render_document(
     statistics: Sequence[Statistic],
     tables: Sequence[AnyIntArray],
     thread_count: int,
-) -> list[bytes]:
+) -> Iterator[bytes]:
     site_names = release.roster.site_names
     header = _Header(
         DOCUMENT_FORMAT,
@@ -257,32 +256,11 @@ def _render_document(
         list(map(_Site, site_names, release.snapshots, release.as_of, map(bytes.hex, signatures))),
     )
     site_keys = tuple(map(msgspec.json.encode, site_names))
-    fragments = [msgspec.json.encode(header).removesuffix(b"}"), b',"statistics":[']
+    yield msgspec.json.encode(header).removesuffix(b"}")
     for index, (definition, table) in enumerate(zip(release.definitions, tables, strict=True)):
-        if index:
-            fragments.append(b",")
-        fragments += render_result(definition, statistics[index], site_keys, table, thread_count)
-    fragments.append(b"]}")
-    return fragments
-
-
-def _compress_document(fragments: Sequence[bytes], thread_count: int) -> bytes:
-    """Return one frame that states its size, which is all that version 0.1.0 can read."""
-    size_bytes = sum(map(len, fragments))
-    job_count = -(-size_bytes // _COMPRESSION_JOB_BYTES)
-    thread_count = min(thread_count, job_count)
-    parameters = zstandard.ZstdCompressionParameters.from_level(
-        _COMPRESSION_LEVEL,
-        hash_log=_COMPRESSION_HASH_LOG,
-        write_checksum=1,
-        threads=0 if thread_count == 1 else thread_count,
-        job_size=_COMPRESSION_JOB_BYTES,
-    )
-    compressor = zstandard.ZstdCompressor(compression_params=parameters)
-    if thread_count == 1:
-        return compressor.compress(b"".join(fragments))
-    stream = compressor.compressobj(size_bytes)
-    return b"".join([*map(stream.compress, fragments), stream.flush()])
+        yield b"," if index else b',"statistics":['
+        yield from render_result(definition, statistics[index], site_keys, table, thread_count)
+    yield b"]}"
 
 
 def _reject_sites(roster: Roster, is_invalid: Sequence[bool], reason: str) -> None:

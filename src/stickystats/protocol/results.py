@@ -4,7 +4,7 @@ The bytes are frozen by golden vectors. Estimates are rounded to fixed point her
 `_numbers.c`, so they depend on no library's float formatting.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from stickystats.privacy import intervals
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol._numbers import format_objects, format_rows
-from stickystats.protocol.parallel import map_in_threads, split_sites
+from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
 from stickystats.query.description import get_axis_labels
 from stickystats.query.statistic import Measure, Statistic
 
@@ -80,25 +80,29 @@ def render_result(
     site_keys: tuple[bytes, ...],
     values: AnyIntArray,
     thread_count: int = 1,
-) -> list[bytes]:
-    """Return the JSON object in fragments.
+) -> Iterator[bytes]:
+    """Yield the JSON object in fragments.
 
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """
-    tasks = [partial(_render_pooled, statistic, values)] + [
-        partial(_render_sites, statistic, site_keys[sites], values[sites])
-        for sites in split_sites(*values.shape)
-    ]
-    pooled, *site_groups = map_in_threads(
-        lambda task: task(), tasks, thread_count if len(tasks) > 2 else 1
-    )
+    groups = split_sites(*values.shape)
+    is_threaded = thread_count > 1 and len(groups) > 1
+    get_pooled = start_task(partial(_render_pooled, statistic, values), is_background=is_threaded)
     axes = msgspec.json.encode(get_axis_labels(statistic))
-    fragments = [b'{"definition":', definition, b',"axes":', axes, b',"sites":{']
-    for site_group in site_groups:
-        fragments += (site_group, b",")
-    fragments[-1] = b'},"pooled":'
-    fragments += (pooled, b"}")
-    return fragments
+    yield b'{"definition":%b,"axes":%b,"sites":{' % (definition, axes)
+
+    def render_group(sites: slice) -> bytes:
+        return _render_sites(statistic, site_keys[sites], values[sites])
+
+    # One thread renders counts as fast as several compress them.
+    map_groups = partial(map_in_threads, thread_count=thread_count) if statistic.measure else map
+    for index, group in enumerate(map_groups(render_group, groups)):
+        if index:
+            yield b","
+        yield group
+    yield b'},"pooled":'
+    yield get_pooled()
+    yield b"}"
 
 
 def decode_integers(encoded: msgspec.Raw) -> IntArray:
