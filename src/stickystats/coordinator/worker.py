@@ -44,7 +44,6 @@ MAX_INLINE_STEPS = 2000
 HEAVY_BODY_BYTES = 16 << 10
 # A larger body can take seconds, for which it must not compete with the event loop for the GIL.
 MAX_LOCAL_JOB_BYTES = 64 << 10
-MAX_INLINE_ASSEMBLY_BYTES = 64 << 10
 HEAVY_ASSEMBLY_BYTES = 1 << 20
 # A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
 DEFINITION_BYTE_WEIGHT = 16
@@ -280,11 +279,6 @@ async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     is_heavy = weight > HEAVY_ASSEMBLY_BYTES
     # Threads shorten a job at some cost in CPU time, so a busy pool leaves them to heavy jobs.
     job_count = pool.get_job_count()
-    if not job_count and weight <= MAX_INLINE_ASSEMBLY_BYTES:
-        try:
-            return assemble_document(job, min(pool.core_count, MAX_THREAD_COUNT))
-        except InvalidReply as error:
-            raise WorkerError(str(error)) from None
     max_thread_count = MAX_THREAD_COUNT if is_heavy else MAX_THREAD_COUNT // (2 * job_count or 1)
     thread_count = max(min(pool.core_count - job_count, max_thread_count), 1)
     header = _Assemble(
