@@ -8,10 +8,13 @@ from dataclasses import dataclass, field
 from queue import SimpleQueue
 from typing import Generic, TypeVar
 
+from stickystats.store.timeslice import request_long_timeslice
+
 MAX_LIGHT_BATCH_SIZE = 16
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
+_Inbox = SimpleQueue[list[Task] | None]
 
 
 @dataclass(slots=True)
@@ -19,6 +22,8 @@ class _Lane(Generic[Task]):
     free_slot_count: int
     max_batch_size: int
     queues: dict[str, deque[Task]] = field(default_factory=dict)  # By analyst, next turn first.
+    # A stack: the last thread to finish has warm caches.
+    idle_inboxes: list[_Inbox[Task]] = field(default_factory=list)
 
     def take_batch(self) -> list[Task]:
         tasks: list[Task] = []
@@ -31,11 +36,8 @@ class _Lane(Generic[Task]):
         return tasks
 
 
-_Inbox = SimpleQueue[tuple[_Lane[Task], list[Task]] | None]
-
-
 class Scheduler(Generic[Task, Result]):
-    """Light and heavy tasks have separate slots, so that neither kind waits for the other.
+    """Light and heavy tasks have separate threads, so that neither kind waits for the other.
 
     A thread calls `run_batch`, which returns one result per task. Then the loop calls
     `complete_task` with each result, or with the batch's exception. Light tasks that wait together
@@ -56,8 +58,6 @@ class Scheduler(Generic[Task, Result]):
         self._light_lane: _Lane[Task] = _Lane(light_slot_count, MAX_LIGHT_BATCH_SIZE)
         self._heavy_lane: _Lane[Task] = _Lane(heavy_slot_count, 1)
         self._inboxes: list[_Inbox[Task]] = []
-        # A stack: the last thread to finish has warm caches.
-        self._idle_inboxes: list[_Inbox[Task]] = []
         self._is_dispatch_scheduled = False
         self._is_closed = False
 
@@ -83,24 +83,26 @@ class Scheduler(Generic[Task, Result]):
         for lane in (self._light_lane, self._heavy_lane):
             while lane.queues and lane.free_slot_count and not self._is_closed:
                 lane.free_slot_count -= 1
-                inbox = self._idle_inboxes.pop() if self._idle_inboxes else self._start_thread()
-                inbox.put((lane, lane.take_batch()))
+                inbox = lane.idle_inboxes.pop() if lane.idle_inboxes else self._start_thread(lane)
+                inbox.put(lane.take_batch())
 
-    def _start_thread(self) -> _Inbox[Task]:
+    def _start_thread(self, lane: _Lane[Task]) -> _Inbox[Task]:
         inbox: _Inbox[Task] = SimpleQueue()
         self._inboxes.append(inbox)
-        threading.Thread(target=self._run_batches, args=(inbox,), name="draw").start()
+        threading.Thread(target=self._run_batches, args=(inbox, lane), name="draw").start()
         return inbox
 
-    def _run_batches(self, inbox: _Inbox[Task]) -> None:
-        while batch := inbox.get():
+    def _run_batches(self, inbox: _Inbox[Task], lane: _Lane[Task]) -> None:
+        if lane is self._heavy_lane:
+            request_long_timeslice()
+        while tasks := inbox.get():
             try:
-                results = self._run_batch(batch[1])
+                results = self._run_batch(tasks)
             except Exception as error:
-                results = [error] * len(batch[1])
+                results = [error] * len(tasks)
             if not self._is_closed:
-                self._loop.call_soon_threadsafe(self._complete_batch, inbox, *batch, results)
-            del batch, results
+                self._loop.call_soon_threadsafe(self._complete_batch, inbox, lane, tasks, results)
+            del tasks, results
 
     def _complete_batch(
         self,
@@ -112,7 +114,7 @@ class Scheduler(Generic[Task, Result]):
         if self._is_closed:
             return
         lane.free_slot_count += 1
-        self._idle_inboxes.append(inbox)
+        lane.idle_inboxes.append(inbox)
         for task, result in zip(tasks, results, strict=True):
             self._complete_task(task, result)
         if lane.queues:

@@ -9,6 +9,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 import numpy.typing as npt
 
+from stickystats.store.timeslice import request_long_timeslice
+
 MAX_THREADS = min(4, os.cpu_count() or 1)
 WORK_PER_THREAD = 400_000_000  # The planner's work times rows: about 2 ms.
 # After a long scan, none is split for this many times its duration. So a backlog of long scans,
@@ -17,7 +19,7 @@ COOLDOWN_FACTOR = 4
 
 Output = npt.NDArray[np.int64]
 
-_executor = ThreadPoolExecutor(max(1, MAX_THREADS - 1), thread_name_prefix="scan")
+_executor = ThreadPoolExecutor(max(1, MAX_THREADS - 1), "scan", request_long_timeslice)
 
 
 class ScanSplitter:
