@@ -262,7 +262,7 @@ async def test_leadership_is_handed_over_on_request_and_on_shutdown(group):
 def stolen_cpu_time(monkeypatch):
     counter = itertools.count(step=100)
     monkeypatch.setattr(steal, "CHECK_INTERVAL_S", 0.01)
-    monkeypatch.setattr(steal, "read_cpu_ticks", lambda: steal.CpuTicks(*[next(counter)] * 2))
+    monkeypatch.setattr(steal, "read_cpu_ticks", lambda: steal.CpuTicks(*[next(counter)] * 3))
 
 
 @pytest.mark.usefixtures("stolen_cpu_time")
@@ -273,7 +273,7 @@ async def test_leadership_moves_to_the_only_replica_without_steal_time(group):
     counter = itertools.count()
 
     async def report_ticks(_):
-        return msgspec.msgpack.encode((steal.CpuTicks(next(counter), 0), []))
+        return msgspec.msgpack.encode((steal.CpuTicks(0, 0, next(counter)), []))
 
     group.hosts[name]._transport.register_method(steal.METHOD_NAME, report_ticks)
     await wait_until(lambda: group.hosts[name].get_state() == "leader")

@@ -26,6 +26,8 @@ CALL_TIMEOUT_S = 1.0
 MIN_STEAL_FRACTION = 0.12
 MIN_STOLEN_TICKS = 25  # Per check. A fraction of fewer ticks is mostly rounding.
 MIN_IMPROVEMENT_FACTOR = 3
+# Without this, the leaders that leave one machine would saturate another.
+MIN_IDLE_FRACTION = 0.4
 CONFIRMATION_COUNT = 2
 
 
@@ -34,21 +36,26 @@ class CpuTicks(NamedTuple):
 
     busy: int
     stolen: int
+    idle: int
 
     def get_steal_fraction(self, earlier: "CpuTicks") -> float:
         """Return the part of the CPU time requested since `earlier` that was withheld."""
         stolen = self.stolen - earlier.stolen
         return stolen / max(stolen + self.busy - earlier.busy, 1)
 
+    def get_idle_fraction(self, earlier: "CpuTicks") -> float:
+        return (self.idle - earlier.idle) / max(sum(self) - sum(earlier), 1)
+
 
 def read_cpu_ticks() -> CpuTicks:
     """Return zeros where the counters are unavailable, as under systemd's `ProcSubset=pid`."""
     try:
         with STATISTICS_PATH.open("rb") as file:
-            user, nice, system, _, _, irq, softirq, steal = map(int, file.readline().split()[1:9])
+            fields = file.readline().split()[1:9]
+        user, nice, system, idle, iowait, irq, softirq, steal = map(int, fields)
     except (OSError, ValueError):
-        return CpuTicks(0, 0)
-    return CpuTicks(user + nice + system + irq + softirq, steal)
+        return CpuTicks(0, 0, 0)
+    return CpuTicks(user + nice + system + irq + softirq, steal, idle + iowait)
 
 
 class StealPolicy:
@@ -69,17 +76,20 @@ class StealPolicy:
     def select_successor(self, peer_ticks: dict[str, CpuTicks]) -> str | None:
         """Call this after every `add_own_ticks`. A peer that is absent starts its count again."""
         previous, self._peers = self._peers, {}
-        fractions = {}
+        idle_fractions = {}
         for name, ticks in peer_ticks.items():
             earlier, count = previous.get(name, (ticks, 0))
-            fraction = ticks.get_steal_fraction(earlier)
-            is_measured = ticks.busy > earlier.busy
-            is_better = is_measured and fraction * MIN_IMPROVEMENT_FACTOR < self._steal_fraction
+            idle_fraction = ticks.get_idle_fraction(earlier)
+            is_better = (
+                idle_fraction >= MIN_IDLE_FRACTION
+                and ticks.get_steal_fraction(earlier) * MIN_IMPROVEMENT_FACTOR
+                < self._steal_fraction
+            )
             count = count + 1 if is_better else 0
             self._peers[name] = (ticks, count)
             if count >= CONFIRMATION_COUNT:
-                fractions[name] = fraction
-        return min(fractions, key=fractions.__getitem__, default=None)
+                idle_fractions[name] = idle_fraction
+        return max(idle_fractions, key=idle_fractions.__getitem__, default=None)
 
 
 class StealMonitor:
