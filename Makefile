@@ -44,7 +44,7 @@ $(VENV)/.installed-dev: $(BUILD_INPUTS) | $(BIN)/pip
 	@$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
 	@touch $@ $(VENV)/.installed
 
-# Runs the scan's tests with AddressSanitizer and UndefinedBehaviorSanitizer (needs GCC's runtimes).
+# Runs the native code's tests with AddressSanitizer and UndefinedBehaviorSanitizer (needs GCC).
 SANITIZE := -fsanitize=address,undefined -fno-sanitize-recover=all
 sanitize: $(VENV)/.installed-dev
 	rm -rf build/sanitize
@@ -52,4 +52,4 @@ sanitize: $(VENV)/.installed-dev
 		--build-lib build/sanitize/lib
 	PYTHONPATH=build/sanitize/lib PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
 		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
-		$(BIN)/pytest tests/store/test_scan.py tests/store/test_snapshot.py $(ARGS)
+		$(BIN)/pytest tests/store/test_scan.py tests/store/test_snapshot.py tests/protocol $(ARGS)

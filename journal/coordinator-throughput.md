@@ -106,11 +106,8 @@ ms instead of 2.2. Waking a thread took 100 to 500 µs on this virtual machine, 
 must take the GIL again. Threads pay only for large documents and large rosters, and they cost 10 to
 60% more CPU time, so a light job gets them only in an idle pool.
 
-Not built:
+Native threads and 32-bit replies came later: see [assembly.md](assembly.md). Not built here:
 
-- 32-bit values for counts would halve the bytes of a large reply. A site would need the width at
-  commit time. If the coordinator chose it, a site's reply would no longer be a function of the
-  release alone, which the simulator checks; otherwise each stored draw must record it.
 - Tables of multiples of each site's public key might make a check 3 times faster (estimate), but
   would be our own curve arithmetic.
 - Assembly on followers. The replies would cross the leader's loop a second time, and the loop is

@@ -79,9 +79,8 @@ checked no answers.
 - **Smaller shares were rejected on paper.** One key for all sites would be linear, but one site
   could then open every reply for the coordinator.
 
-Not tried, in order of expected gain: 32-bit counts in a sealed reply (half of the large histogram's
-bytes), sending a stored document with `Content-Encoding: zstd`, a shorter batch interval now that
-the leader has room, and inferring a lost call from a later batch's answer.
+32-bit counts in a sealed reply and `Content-Encoding: zstd` came later: see [assembly.md](assembly.md).
+Not tried here: a shorter batch interval, and inferring a lost call from a later batch's answer.
 
 ## CPU time by site count
 

@@ -46,7 +46,7 @@ two different replies to one release would reuse a keystream.
 | 200 | 20,000 | | 450 µs | 61 ms |
 
 Opening a small release costs 7 µs a site, mostly key derivation and cipher set-up. Verifying a
-signature takes over 100 µs, so that is the step to optimize next.
+signature took over 100 µs; [assembly.md](assembly.md) has what followed, and the 32-bit format.
 
 ## Limits
 
