@@ -1,14 +1,6 @@
-"""Compares sites' noisy values with their true values, on this machine or on others.
+"""Compares sites' noisy values with their true values, through files that can be sent elsewhere."""
 
-    python -m benchmarks.checks.values DIRECTORY
-
-DIRECTORY has `requests.msgpack` and any of the `.values` files of `benchmarks.network
---export-values`. The exit status is 1 if any check fails.
-"""
-
-import argparse
 import math
-import sys
 from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -157,19 +149,3 @@ def _check_noise(checks: list[ValueCheck], report: Report) -> list[str]:
             )
     report.add_line("check.noise_variance_ratio", values=sample_count, **ratios)
     return failures
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser("python -m benchmarks.checks.values", description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("--workers", type=int, default=CORE_COUNT, help="processes")
-    options = parser.parse_args()
-    failures = check_values(options.directory, options.workers, Report())
-    print(
-        *(f"FAILED: {failure}" for failure in failures), f"check_failures={len(failures)}", sep="\n"
-    )
-    return 1 if failures else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())
