@@ -1,7 +1,7 @@
-"""Logs a large document in parts, one at a time, so that other entries pass between them."""
+"""Logs a large document in parts, a few at a time, so that other entries pass between them."""
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -9,6 +9,8 @@ from stickystats.coordinator.commands import AnyEntry, Publish, SaveDocumentPart
 
 PART_BYTES = 2**20
 MAX_PUBLISHED_BYTES = 2 * 2**20  # The rest of the document, in the `Publish` entry itself.
+# A round trip per part took longer than its bytes; see journal/assembly.md.
+MAX_PENDING_PARTS = 4
 
 
 class Publisher:
@@ -17,37 +19,41 @@ class Publisher:
     def __init__(self, term: int, propose: Callable[[AnyEntry], None]) -> None:
         self._term = term
         self._propose = propose
-        self._documents: deque[Iterator[SaveDocumentPart]] = deque()  # Bounded by the scheduler.
-        self._pending_key: bytes | None = None
+        self._documents: deque[Publish] = deque()  # Bounded by the scheduler.
+        # The parts of the first document that are proposed, and those that are not yet applied.
+        self._keys: list[bytes] = []
+        self._pending_keys: set[bytes] = set()
 
     def publish(self, entry: Publish) -> None:
         if len(entry.document) <= MAX_PUBLISHED_BYTES:
             return self._propose(entry)
-        self._documents.append(self._split_document(entry))
-        if self._pending_key is None:
-            self._propose_next_part()
+        self._documents.append(entry)
+        self._propose_entries()
 
     def on_part_applied(self, part: SaveDocumentPart) -> None:
-        if part.key == self._pending_key:
-            self._propose_next_part()
+        if part.key in self._pending_keys:
+            self._pending_keys.remove(part.key)
+            self._propose_entries()
 
-    def _propose_next_part(self) -> None:
-        self._pending_key = None
-        while self._documents:
-            if (part := next(self._documents[0], None)) is not None:
-                self._pending_key = part.key
-                return self._propose(part)
-            self._documents.popleft()
+    def _propose_entries(self) -> None:
+        while self._documents and len(self._pending_keys) < MAX_PENDING_PARTS:
+            entry, offset = self._documents[0], len(self._keys) * PART_BYTES
+            if len(entry.document) - offset > MAX_PUBLISHED_BYTES:
+                self._propose_part(entry, offset)
+            elif self._pending_keys:
+                # A deposed leader forwards its last proposals to the new one. A `Publish` could so
+                # reach the log after its parts were truncated, and save an incomplete document.
+                return
+            else:
+                keys, self._keys = tuple(self._keys), []
+                self._documents.popleft()
+                self._propose(replace(entry, document=entry.document[offset:], part_keys=keys))
 
-    def _split_document(self, entry: Publish) -> Iterator[SaveDocumentPart]:
-        """Yield the parts, and propose the `Publish` once the last of them is applied."""
-        keys, offset = [], 0
-        while len(entry.document) - offset > MAX_PUBLISHED_BYTES:
-            # Another leader may compress the same document differently, and its parts can still
-            # reach the log. The term in the key keeps the two apart.
-            key = b"".join(number.to_bytes(8) for number in (entry.attempt, self._term, offset))
-            keys.append(key)
-            content = entry.document[offset : offset + PART_BYTES]
-            yield SaveDocumentPart(entry.release_id, entry.attempt, key, content)
-            offset += len(content)
-        self._propose(replace(entry, document=entry.document[offset:], part_keys=tuple(keys)))
+    def _propose_part(self, entry: Publish, offset: int) -> None:
+        # Another leader may compress the same document differently, and its parts can still reach
+        # the log. The term in the key keeps the two apart.
+        key = b"".join(number.to_bytes(8) for number in (entry.attempt, self._term, offset))
+        self._keys.append(key)
+        self._pending_keys.add(key)
+        content = entry.document[offset : offset + PART_BYTES]
+        self._propose(SaveDocumentPart(entry.release_id, entry.attempt, key, content))
