@@ -117,7 +117,18 @@ Independent frames per thread were rejected too: 0.1.0 reads the first frame and
 ## Replication
 
 A document of 630 KB takes 8 ms from assembly to its entry being applied (busy): 3.4 to encode,
-encrypt and deliver it, 1.3 to decode it, and 2.2 to write and sync it. At 200 sites, 4.5 MB to each
-of two followers took 116 ms in four steps, of which the streams' bandwidth explains 40 to 70.
-Pipelining the parts was not built. The `Publish` entry must still wait for all of them: a deposed
-leader can forward it after its parts were truncated.
+encrypt and deliver it, 1.3 to decode it, and 2.2 to write and sync it.
+
+Wrong guess: that bandwidth bounds a larger one, so that pipelining its parts would not help. At 200
+sites on separate machines and 100 releases a second, a 4.2 MB document took 120 to 190 ms, and a
+small one 24 to 32: each of its 4 or 5 steps waited for busy event loops. Now 4 parts are in flight.
+The `Publish` entry still waits for all of them, since a deposed leader can forward it after its parts
+were truncated. On an otherwise idle network no gain was shown: 6 MB took 40 and 62 ms before, and 45
+and 40 after (busy). The gain under load was not measured alone.
+
+## What remains at 200 sites
+
+In those runs, before the parts were pipelined and compression overlapped rendering, the large
+histogram took 730 to 860 ms, against an aim of 400. The two site rounds and their batch intervals
+took about 250 ms, as for a count. From the last reply until the leader had the document took 180 to
+230 ms, with 4 MB over one stream and a follower that assembles 50 other documents a second.

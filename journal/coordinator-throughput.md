@@ -116,7 +116,7 @@ Native threads and 32-bit replies came later: see [assembly.md](assembly.md). No
 ## Large log entries
 
 A document of 20,000 cells is 5.8 MB at 200 sites, compressed, and one entry holds up everything
-behind it. Above 2 MiB the leader now logs parts of 1 MiB, each after the previous one is applied,
+behind it. Above 2 MiB the leader now logs parts of 1 MiB, at most 4 at a time ([assembly.md](assembly.md)),
 and the `Publish` entry lists them. Parts are keyed by term, since a deposed leader's parts can still
 reach the log; those that no `Publish` lists are erased when the request closes. The effect on other
 releases' latency was not measured.
