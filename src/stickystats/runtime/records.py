@@ -117,7 +117,8 @@ class RecordDatabase:
         self._path.touch(mode=0o600)
         with self._detect_damage():
             # A cached statement keeps a copy of its last parameters, which can be many megabytes.
-            writer = self._writer = self._connect(cached_statements=0)
+            # With one, consecutive inserts share it, and the next statement evicts it.
+            writer = self._writer = self._connect(cached_statements=1)
             # Checked first, so that a newer database is neither modified nor set aside.
             (version,) = writer.execute("PRAGMA user_version").fetchone()
             check_format_version(str(self._path), version or DATABASE_VERSION, DATABASE_VERSION)
