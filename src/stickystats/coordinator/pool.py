@@ -7,6 +7,9 @@ standard error, and it exits when that socket closes.
 
 An idle pool has no process. Until one has started, which takes far longer than a release, jobs run
 on a thread of this process. See journal/memory.md.
+
+Between an installation and its restart, a replica starts workers of the newer version. So a worker
+must accept the frames and the jobs of the previous release.
 """
 
 import asyncio
@@ -16,6 +19,7 @@ import math
 import os
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -25,7 +29,7 @@ from dataclasses import dataclass
 from operator import attrgetter
 from typing import cast
 
-from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
+from stickystats.runtime.framing import FrameReceiver
 from stickystats.runtime.memory import retain_freed_memory
 
 logger = logging.getLogger(__name__)
@@ -44,6 +48,7 @@ MAX_RETAINED_BYTES = 128 << 20
 _STREAM_BUFFER_BYTES = 4 << 20
 _WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
 _get_max_job_bytes = attrgetter("max_job_bytes")
+_LENGTH = struct.Struct("<Q")
 _MAX_FRAME_BYTES = 2**32 - 1
 
 
@@ -220,6 +225,8 @@ class WorkerPool:
 class _Worker(FrameReceiver):
     """The parent's end of one worker process. Its first frame says that it is ready."""
 
+    length_format = _LENGTH
+
     def __init__(
         self,
         on_frame: Callable[["_Worker", bytes], None],
@@ -263,7 +270,7 @@ class _Worker(FrameReceiver):
         self.job, self.max_job_bytes = job, max(self.max_job_bytes, size_bytes)
         self._timer = self._start_timer()
         if not self._transport.is_closing():  # Otherwise `connection_lost` follows.
-            self._transport.writelines([FRAME_LENGTH.pack(size_bytes), *job.buffers])
+            self._transport.writelines([_LENGTH.pack(size_bytes), *job.buffers])
 
     def close(self, reason: str) -> None:
         """Kill the process. Idempotent."""
@@ -296,11 +303,11 @@ def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
         reply = b""  # The first frame tells the parent that the imports have finished.
         try:
             while True:
-                connection.sendall(FRAME_LENGTH.pack(len(reply)) + reply)
-                header = file.read(FRAME_LENGTH.size)
-                if len(header) < FRAME_LENGTH.size:
+                connection.sendall(_LENGTH.pack(len(reply)) + reply)
+                header = file.read(_LENGTH.size)
+                if len(header) < _LENGTH.size:
                     return
-                (size_bytes,) = FRAME_LENGTH.unpack(header)
+                (size_bytes,) = _LENGTH.unpack(header)
                 payload = file.read(size_bytes)
                 if len(payload) < size_bytes:
                     return

@@ -104,10 +104,11 @@ class _Summaries(msgspec.Struct, tag=True):
 
 
 class _Assemble(msgspec.Struct, tag=True):
-    roster: bytes  # Encoded separately, so that both processes cache it.
-    job: AssemblyJob  # Without its roster, and without its replies, which are the attachments.
+    job: AssemblyJob  # Without its replies, which are the attachments.
     reply_sizes: list[int]
     thread_count: int
+    # Encoded separately, so that both processes cache it. Version 0.1.0 leaves it in `job`.
+    roster: bytes = b""
 
 
 class _Document(msgspec.Struct, tag=True):
@@ -162,8 +163,8 @@ def _forecast_request(request: CanonicalRequest, site_count: int) -> list[Foreca
 def _assemble_job(job: _Assemble, attachments: memoryview) -> bytes:
     offsets = accumulate(job.reply_sizes, initial=0)
     replies = [attachments[start:end] for start, end in pairwise(offsets)]
-    complete_job = replace(job.job, roster=_decode_roster(job.roster), replies=replies)
-    return assemble_document(complete_job, job.thread_count)
+    roster = _decode_roster(job.roster) if job.roster else job.job.roster
+    return assemble_document(replace(job.job, roster=roster, replies=replies), job.thread_count)
 
 
 def _handle_job(payload: bytes) -> bytes:
@@ -281,12 +282,8 @@ async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
     job_count = pool.get_job_count()
     max_thread_count = MAX_THREAD_COUNT if is_heavy else MAX_THREAD_COUNT // (2 * job_count or 1)
     thread_count = max(min(pool.core_count - job_count, max_thread_count), 1)
-    header = _Assemble(
-        _encode_roster(job.roster),
-        replace(job, roster=_NO_ROSTER, replies=[]),
-        reply_sizes,
-        thread_count,
-    )
+    bare_job = replace(job, roster=_NO_ROSTER, replies=[])
+    header = _Assemble(bare_job, reply_sizes, thread_count, _encode_roster(job.roster))
     result = await _run_job(pool, header, is_heavy, *job.replies)
     assert isinstance(result, _Document)
     return result.stored

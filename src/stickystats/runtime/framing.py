@@ -11,6 +11,8 @@ FRAME_LENGTH = struct.Struct("<I")
 class FrameReceiver(asyncio.Protocol):
     """Calls `on_frame` with each frame. A subclass implements `close`, which sets `is_closed`."""
 
+    length_format = FRAME_LENGTH
+
     def __init__(self, on_frame: Callable[[bytes], None], max_frame_bytes: int) -> None:
         self.on_frame = on_frame
         self.is_closed = False
@@ -32,11 +34,11 @@ class FrameReceiver(asyncio.Protocol):
                 return
             data = b"".join(self._input_chunks)
             self._input_chunks.clear()
-        offset, size = 0, len(data)
+        offset, size, length_format = 0, len(data), self.length_format
         while offset < size and not self.is_closed:
-            end = start = offset + FRAME_LENGTH.size
+            end = start = offset + length_format.size
             if start <= size:
-                (frame_bytes,) = FRAME_LENGTH.unpack_from(data, offset)
+                (frame_bytes,) = length_format.unpack_from(data, offset)
                 if frame_bytes > self._max_frame_bytes:
                     self.close(f"frame of {frame_bytes} bytes exceeds {self._max_frame_bytes}")
                     return
