@@ -13,7 +13,7 @@ from functools import partial
 from math import inf
 from typing import Any
 
-from stickystats.consensus.disk import Database, DiskJob, get_first_revision
+from stickystats.consensus.disk import Disk, DiskJob, get_first_revision
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Row
 from stickystats.consensus.overlay import Overlay
@@ -33,11 +33,12 @@ class Download:
 
 
 class Checkpoints:
-    def __init__(self, raft: Raft, machine: Machine, overlay: Overlay, database: Database) -> None:
+    def __init__(self, raft: Raft, machine: Machine, overlay: Overlay, disk: Disk) -> None:
         self._raft = raft
         self._machine = machine
         self._overlay = overlay
-        self._database = database
+        self._database = disk.database
+        self._segments = disk.segments
         self.index = machine.applied_index
         self._measured_index = 0  # the applied index at the last check of the size bound
         self._is_installing = False
@@ -47,6 +48,7 @@ class Checkpoints:
         self._download: Download | None = None
         self._request_count = 0
         self._requests: dict[str, ChunkRequest] = {}
+        self.obsolete_segment_numbers: list[int] = []
 
     def get_deadline_ms(self) -> float:
         if self._is_job_running:
@@ -76,6 +78,9 @@ class Checkpoints:
     def take_job(self) -> DiskJob | None:
         if self._is_job_running:
             return None
+        if self.obsolete_segment_numbers:
+            numbers, self.obsolete_segment_numbers = self.obsolete_segment_numbers, []
+            return self._create_job(partial(self._delete_segments, numbers), lambda _: None)
         raft = self._raft
         if raft.follower and raft.follower.needs_state_transfer:
             return self._continue_download(raft.follower.leader_name)
@@ -100,6 +105,11 @@ class Checkpoints:
 
         self._is_job_running = True
         return DiskJob("database", run, complete_job)
+
+    def _delete_segments(self, numbers: list[int]) -> None:
+        """Runs on the database queue, because a deletion takes several times as long as a sync."""
+        for number in numbers:
+            self._segments.delete(number)
 
     def _is_checkpoint_due(self) -> bool:
         raft, applied_index = self._raft, self._machine.applied_index

@@ -46,7 +46,8 @@ class Segments(Protocol):
 
     def truncate(self, number: int, size_bytes: int) -> None: ...
 
-    def delete(self, number: int) -> None: ...
+    def delete(self, number: int) -> None:
+        """May run during a `write` to a later segment."""
 
     def save_copy(self, number: int) -> None:
         """Keep a copy of a segment's bytes for the operator."""

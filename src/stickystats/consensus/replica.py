@@ -81,7 +81,7 @@ class Replica(Generic[A]):
             self.application.restore(None)
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
-        self.checkpoints = Checkpoints(self.raft, self.machine, self._overlay, disk.database)
+        self.checkpoints = Checkpoints(self.raft, self.machine, self._overlay, disk)
         self._compacted_index = 0
 
     @property
@@ -244,20 +244,14 @@ class Replica(Generic[A]):
             self.application.set_leadership(True)
 
     def _create_log_job(self, batch: Batch) -> DiskJob:
-        obsolete_numbers = []
-        if self._compacted_index < self.checkpoints.index:
-            self._compacted_index = self.checkpoints.index
-            obsolete_numbers = self._writer.take_obsolete_numbers(self._compacted_index)
-        return DiskJob(
-            "log",
-            partial(self._write_batch, batch, obsolete_numbers),
-            partial(self._complete_batch, batch),
-        )
-
-    def _write_batch(self, batch: Batch, obsolete_numbers: list[int]) -> None:
-        self._writer.write_batch(batch)
-        for number in obsolete_numbers:
-            self._disk.segments.delete(number)
+        checkpoints = self.checkpoints
+        if self._compacted_index < checkpoints.index:
+            # No batch is in flight, so every segment that the writer knows of is durable.
+            self._compacted_index = checkpoints.index
+            numbers = self._writer.take_obsolete_numbers(checkpoints.index)
+            checkpoints.obsolete_segment_numbers += numbers
+        write_batch = partial(self._writer.write_batch, batch)
+        return DiskJob("log", write_batch, partial(self._complete_batch, batch))
 
     def _complete_batch(self, batch: Batch, _: object) -> None:
         self.write_witness(batch, self.raft.is_trusted)
