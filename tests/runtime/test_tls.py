@@ -50,7 +50,7 @@ def run_session(tmp_path):
 
 @pytest.mark.parametrize("chunk_bytes", [1, 7, 16_406, 10**6])
 def test_records_survive_any_split_of_the_stream(run_session, chunk_bytes):
-    payloads = [b"a", os.urandom(tls.MAX_RECORD_BYTES), b"bc", os.urandom(20_000), b"d"]
+    payloads = [b"a", os.urandom(tls.MAX_RECORD_BYTES), b"bc", os.urandom(70_000), b"d"]
 
     async def deliver_records(session):
         session.start_handshake()
@@ -67,7 +67,7 @@ def test_write_larger_than_one_part_arrives_whole(run_session):
     async def write_payload(session):
         session.start_handshake()
         session.server.data_received(session.outgoing.read())
-        payload, received = os.urandom(3 * tls.MAX_WRITE_BYTES + 1), b""
+        payload, received = os.urandom(3 * tls.MAX_PART_BYTES + 1), b""
         session.server.write(payload)
         while session.incoming.pending:
             received += session.client.read(tls.MAX_RECORD_BYTES)

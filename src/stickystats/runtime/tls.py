@@ -14,8 +14,8 @@ from typing import cast
 HANDSHAKE_TIMEOUT_S = 15.0
 LISTEN_BACKLOG = 4096
 MAX_RECORD_BYTES = 16 * 2**10  # Of plaintext, so one read always consumes a whole record.
-# A memory BIO never shrinks, so a large write passes through it in parts.
-MAX_WRITE_BYTES = 64 * 2**10
+# A memory BIO never shrinks, so much data passes through it in parts.
+MAX_PART_BYTES = 64 * 2**10
 
 
 class TlsTransport(asyncio.Protocol, asyncio.Transport):
@@ -51,6 +51,11 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._continue_handshake()
 
     def data_received(self, data: bytes) -> None:
+        for start in range(0, len(data), MAX_PART_BYTES):
+            if self._error is None:
+                self._receive_part(data[start : start + MAX_PART_BYTES])
+
+    def _receive_part(self, data: bytes) -> None:
         incoming = self._incoming
         incoming.write(data)
         if not (self._is_established or self._continue_handshake()):
@@ -87,7 +92,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         remaining = memoryview(data)
         try:
             while remaining and not self._tcp.is_closing():
-                remaining = remaining[self._tls.write(remaining[:MAX_WRITE_BYTES]) :]
+                remaining = remaining[self._tls.write(remaining[:MAX_PART_BYTES]) :]
                 self._tcp.write(self._outgoing.read())
         except ssl.SSLError as error:
             self._abort_with_error(error)
