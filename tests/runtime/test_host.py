@@ -203,41 +203,60 @@ async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
     assert all(host.application.command_count == len(group.commands) for host in hosts)
 
 
-@use_group
-async def test_slow_sync_moves_syncs_to_the_log_thread_for_a_period(group):
+async def get_sync_threads(group, command):
+    """Commit `command`, and return the names of the threads that synced it, one per sync."""
     thread_names, sync_file = [], os.fdatasync
 
     def record_sync(descriptor):
         thread_names.append(threading.current_thread().name)
         sync_file(descriptor)
 
-    async def get_sync_threads(command):
-        thread_names.clear()
-        await group.commit([command])
-        await wait_until(lambda: all(map(is_durable, group.hosts.values())))
-        return set(thread_names)
-
     def is_durable(host):
         return host.get_status()["durable_index"] == host.get_status()["last_index"]
 
-    def end_threaded_period():
-        for host in group.hosts.values():
-            host._inline_sync_start_ms = 0
-
-    loop_thread = threading.current_thread().name
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(os, "fdatasync", record_sync)
+        await group.commit([command])
+        await wait_until(lambda: all(map(is_durable, group.hosts.values())))
+    return thread_names
+
+
+def end_threaded_period(group):
+    for host in group.hosts.values():
+        host._inline_sync_start_ms = 0
+
+
+@use_group
+async def test_slow_sync_moves_syncs_to_the_log_thread_for_a_period(group):
+    loop_thread = threading.current_thread().name
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(host_module, "MAX_INLINE_SYNC_MS", math.inf)
         patch.setattr(host_module, "THREADED_SYNC_DURATION_MS", 3_600_000)
-        await get_sync_threads(b"ends the syncs of the setup")
-        end_threaded_period()
-        assert await get_sync_threads(b"fast") == {loop_thread}
+        await get_sync_threads(group, b"ends the syncs of the setup")
+        end_threaded_period(group)
+        assert set(await get_sync_threads(group, b"fast")) == {loop_thread}
         patch.setattr(host_module, "MAX_INLINE_SYNC_MS", -1)
-        assert loop_thread in await get_sync_threads(b"slow")
+        assert loop_thread in await get_sync_threads(group, b"slow")
         patch.setattr(host_module, "MAX_INLINE_SYNC_MS", math.inf)
-        assert await get_sync_threads(b"fast, within the period") == {"log"}
-        end_threaded_period()
-        assert await get_sync_threads(b"fast, after the period") == {loop_thread}
+        assert set(await get_sync_threads(group, b"fast, within the period")) == {"log"}
+        end_threaded_period(group)
+        assert set(await get_sync_threads(group, b"fast, after the period")) == {loop_thread}
+
+
+@use_group
+async def test_coordinator_syncs_on_the_loop_only_as_a_follower_within_its_share(group):
+    await get_sync_threads(group, b"ends the syncs of the setup")
+    for host in group.hosts.values():
+        host._is_coordinator = True
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(host_module, "MAX_INLINE_SYNC_MS", math.inf)
+        patch.setattr(host_module, "COORDINATOR_SYNC_SHARE", 1e-12)
+        end_threaded_period(group)
+        assert set(await get_sync_threads(group, b"idle")) == {
+            "log",
+            threading.current_thread().name,
+        }
+        assert set(await get_sync_threads(group, b"past the share")) == {"log"}
 
 
 @use_group
