@@ -158,3 +158,32 @@ TOKENS = [
 def test_arbitrary_text_raises_only_invalid_request(text):
     with suppress(InvalidRequest):
         assert isinstance(parse_text(text), Predicate)
+
+
+TERMS = ["smoker", "age > 5", "age BETWEEN 1 AND 9", "NOT smoker", "(smoker OR age = 3)", "(age)"]
+TERMS += ["has_code(diagnoses, 'E1*')", "last_visit < DATE '2024-01-01'", "age IN (1, 2)"]
+CONTINUATIONS = [" AND ", " or ", " AND NOT ", " IS TRUE AND ", " IS NULL OR ", " = ", " ", "("]
+
+
+@given(st.lists(st.tuples(st.sampled_from(TERMS), st.sampled_from(CONTINUATIONS)), max_size=5))
+def test_shared_terms_change_no_predicate_and_no_error(parts):
+    def parse_or_describe(text, parsed_terms):
+        try:
+            return parse_where(tokenize_where(text), Simplifier(PATIENTS), parsed_terms)
+        except InvalidRequest as error:
+            return str(error)
+
+    parsed_terms = {}
+    for count in range(len(parts) + 1):
+        for term in TERMS:
+            text = "".join(map("".join, parts[:count])) + term
+            assert parse_or_describe(text, parsed_terms) == parse_or_describe(text, None)
+
+
+def test_cohort_is_parsed_once_for_the_expressions_that_extend_it():
+    parsed_terms, cohort = {}, "age > 5 AND has_code(diagnoses, 'E1*')"
+    parse_where(tokenize_where(cohort), Simplifier(PATIENTS), parsed_terms)
+    cohort_terms = dict(parsed_terms)
+    parse_where(tokenize_where(f"{cohort} AND smoker"), Simplifier(PATIENTS), parsed_terms)
+    assert len(parsed_terms) == 3
+    assert all(parsed_terms[index] is term for index, term in cohort_terms.items())

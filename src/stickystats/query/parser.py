@@ -13,7 +13,7 @@ the result is two-valued with no negation left.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -48,6 +48,7 @@ _TOKEN = re.compile(
 _INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
 _NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
 _END = ""
+_TERM_ENDS = ("AND", "OR", _END)  # No rule tells these apart when it looks past a whole term.
 _TRUTH_VALUES = {"TRUE": True, "FALSE": False}
 _HINTS = {
     "'": "this string has no closing quote",
@@ -62,6 +63,9 @@ _HINTS = {
 # Costs of parsing, in the steps of limits.MAX_CANONICALIZATION_STEPS.
 _STEPS_PER_COMPARISON = 12
 _STEPS_PER_LIST_VALUE = 4
+
+# The tokens and the result of the last outermost `negation` that started at each token index.
+ParsedTerms = dict[int, tuple[list[str], Condition]]
 
 
 class Expression(NamedTuple):
@@ -93,13 +97,17 @@ def tokenize_where(text: str) -> Expression:
     return Expression(text, size_bytes, tokens, keywords)
 
 
-def parse_where(expression: Expression, simplifier: Simplifier) -> Predicate:
+def parse_where(
+    expression: Expression, simplifier: Simplifier, parsed_terms: ParsedTerms | None = None
+) -> Predicate:
     """Return the simplified predicate for the rows where `expression` is true.
 
-    Category leaves still hold indexes: see Simplifier.name_categories.
+    Category leaves still hold indexes: see Simplifier.name_categories. Expressions of one schema
+    may share `parsed_terms`, so that those which extend one cohort parse its terms once.
     """
     simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * expression.size_bytes)
-    predicate = _Parser(expression, simplifier).parse_expression().when_true
+    parser = _Parser(expression, simplifier, {} if parsed_terms is None else parsed_terms)
+    predicate = parser.parse_expression().when_true
     _check_depth(predicate)
     return simplifier.simplify_predicate(predicate)
 
@@ -127,24 +135,40 @@ def _check_parentheses(keywords: list[str]) -> None:
 
 
 class _Parser:
-    def __init__(self, expression: Expression, simplifier: Simplifier) -> None:
+    def __init__(
+        self, expression: Expression, simplifier: Simplifier, parsed_terms: ParsedTerms
+    ) -> None:
+        self._parsed_terms = parsed_terms
         self._text, _, self._tokens, self._keywords = expression
         self._simplifier = simplifier
         self._index = 0
         self._operands: dict[str, Operand] = {}  # Literals and columns, by token.
 
     def parse_expression(self) -> Condition:
-        condition = self._parse_disjunction()
+        condition = self._parse_disjunction(self._parse_outermost_term)
         if self._peek_token() != _END:
             raise self._build_syntax_error("AND, OR or the end of the expression")
         return condition
 
-    def _parse_disjunction(self) -> Condition:
+    def _parse_outermost_term(self) -> Condition:
+        start = self._index
+        if start in self._parsed_terms:
+            tokens, condition = self._parsed_terms[start]
+            end = start + len(tokens)
+            if self._tokens[start:end] == tokens and self._keywords[end] in _TERM_ENDS:
+                self._index = end
+                return condition
+        condition = self._parse_negation()
+        if self._peek_token() in _TERM_ENDS:
+            self._parsed_terms[start] = (self._tokens[start : self._index], condition)
+        return condition
+
+    def _parse_disjunction(self, parse_term: Callable[[], Condition]) -> Condition:
         alternatives = []
         while True:
-            terms = [self._parse_negation()]
+            terms = [parse_term()]
             while self._accept_token("AND"):
-                terms.append(self._parse_negation())
+                terms.append(parse_term())
             alternatives.append(_conjoin_conditions(terms))
             if not self._accept_token("OR"):
                 return _disjoin_conditions(alternatives)
@@ -156,7 +180,7 @@ class _Parser:
         keyword = self._keywords[self._index]
         if keyword == "(" and self._peek_token(2) != ")":
             self._index += 1
-            condition = self._parse_disjunction()
+            condition = self._parse_disjunction(self._parse_negation)
             self._expect_token(")", "AND, OR or ')'")
             condition = self._parse_truth_test(condition)
         elif keyword == "HAS_CODE" and self._peek_token(1) == "(":

@@ -30,7 +30,13 @@ from stickystats.query.limits import (
     MAX_STATISTICS,
 )
 from stickystats.query.margins import resolve_cost
-from stickystats.query.parser import Expression, check_where_size, parse_where, tokenize_where
+from stickystats.query.parser import (
+    Expression,
+    ParsedTerms,
+    check_where_size,
+    parse_where,
+    tokenize_where,
+)
 from stickystats.query.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.schema import Column, Schema
 from stickystats.query.simplify import Simplifier
@@ -164,6 +170,7 @@ class _Canonicalizer:
         self._expressions_by_text: dict[str, Expression] = {}
         # A baseline table repeats one cohort in every statistic.
         self._predicates_by_text: dict[str, Predicate] = {}
+        self._parsed_terms: ParsedTerms = {}
 
     def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")
@@ -217,7 +224,8 @@ class _Canonicalizer:
     def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)
         if predicate is None:
-            predicate = parse_where(self._expressions_by_text.pop(text), self._simplifier)
+            expression = self._expressions_by_text.pop(text)
+            predicate = parse_where(expression, self._simplifier, self._parsed_terms)
             self._predicates_by_text[text] = predicate
         if measure is not None:
             column = self._schema.get_column(measure.column)
