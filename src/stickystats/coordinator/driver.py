@@ -172,6 +172,7 @@ class Driver:
             self._may_start = False
             for dataset, scheduler in self._schedulers.items():
                 self._start_queued(dataset, scheduler)
+        self.outbox.active_attempt_count = len(self._active)
         return self.outbox.take_messages(self.now_ms)
 
     def on_link_up(self, link: Link) -> None:

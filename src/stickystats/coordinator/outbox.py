@@ -21,6 +21,10 @@ RATE_WINDOW_MS = 250.0
 MAX_UNBATCHED_CALLS_PER_S = 4000
 CALLS_PER_S_PER_INTERVAL_MS = 300
 MAX_BATCH_INTERVAL_MS = 60
+# A network with few sites or cores saturates below that rate, which shows as many active attempts.
+# They wait anyway, so batches cost them little. See journal/overload.md.
+MAX_UNBATCHED_ATTEMPTS = 64
+ATTEMPTS_PER_INTERVAL_MS = 5
 # Of one batch over all sites. Compression is paid once, and saves bytes on every connection.
 MIN_COMPRESSED_BYTES = 256 * 2**10
 
@@ -35,6 +39,7 @@ class Outbox:
         self._timer_numbers = itertools.count()
         self._calls_per_s = 0.0
         self._rate_updated_ms = 0.0
+        self.active_attempt_count = 0
         self.interval_ms = 0
         self.next_batch_ms = -math.inf
         self.call_count = self.resend_count = 0
@@ -109,9 +114,11 @@ class Outbox:
         self._calls_per_s = self._calls_per_s * decay + call_count * 1000 / RATE_WINDOW_MS
         self._rate_updated_ms = now_ms
         excess_per_s = max(self._calls_per_s - MAX_UNBATCHED_CALLS_PER_S, 0)
-        self.interval_ms = min(
-            int(excess_per_s / CALLS_PER_S_PER_INTERVAL_MS), MAX_BATCH_INTERVAL_MS
+        excess_count = self.active_attempt_count - MAX_UNBATCHED_ATTEMPTS
+        interval_ms = max(
+            excess_per_s / CALLS_PER_S_PER_INTERVAL_MS, excess_count / ATTEMPTS_PER_INTERVAL_MS
         )
+        self.interval_ms = min(int(interval_ms), MAX_BATCH_INTERVAL_MS)
 
     def _send_rounds(self, rounds: list[Round], now_ms: float) -> list[tuple[Peer, bytes]]:
         links = rounds[0].links
