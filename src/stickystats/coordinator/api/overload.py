@@ -28,8 +28,8 @@ OPEN_CAPACITY = MAX_OPEN_REQUESTS * 3 // 4
 MIN_COUNTED_BACKLOG = RUNNING_CAPACITY // 4
 RECOUNT_INTERVAL_S = 0.05
 # Only its canonical form shows that a reworded or an old body is a repeat. At about 0.5 µs a byte,
-# overhead included, bodies that would otherwise be rejected take about 3% of the event loop.
-PROBE_BYTES_PER_S = 60_000
+# overhead included, bodies that would otherwise be rejected take about 1% of the event loop.
+PROBE_BYTES_PER_S = 25_000
 PROBE_BURST_BYTES = 60_000
 PROBE_OVERHEAD_BYTES = 1000
 LEADER_PROBE_WEIGHT = 5  # The leader's event loop can be what limits goodput.
