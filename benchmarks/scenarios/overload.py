@@ -14,6 +14,7 @@ _REJECTIONS = ("rate_limited", "unavailable")
 _REPEATS_PER_S = 50
 _BUSIEST_ANALYST_COUNT = 10
 _MAX_SUSTAINED_DRAIN_S = 30
+_RAMP_FRACTION = 0.25
 _MEMORY_INTERVAL_COUNT = 10
 
 
@@ -50,16 +51,20 @@ def run_scenario(session: Session) -> None:
     report.add_line("overload.fairness", **_get_rejected_percentages(load))
     report.add_line("overload.memory", **{key: ",".join(item) for key, item in memory_mb.items()})
     # Only what finished while requests kept arriving counts, not the backlog that drained later.
-    published_count = sum(
-        due_s + outcome.latency_s <= duration_s
+    finish_times_s = [
+        finish_s
         for due_s, outcome in zip(load.due_times_s, load.outcomes, strict=True)
-    )
+        if (finish_s := due_s + outcome.latency_s) <= duration_s
+    ]
+    # The first seconds fill the pipeline, with work that is published only after the last second.
+    ramp_s = duration_s * _RAMP_FRACTION
+    steady_rate_per_s = sum(item > ramp_s for item in finish_times_s) / (duration_s - ramp_s)
     outcome_counts = Counter(outcome.status for outcome in load.outcomes)
     report.add_line(
         "overload",
         rate_per_s=rate_per_s,
-        goodput_ratio=published_count / duration_s / drain_rate_per_s,
-        sustained_ratio=published_count / duration_s / sustained_rate_per_s,
+        goodput_ratio=len(finish_times_s) / duration_s / drain_rate_per_s,
+        steady_ratio=steady_rate_per_s / sustained_rate_per_s,
         **outcome_counts,
         **{
             f"{role}_cpu_ms": 1000 * seconds / max(outcome_counts[PUBLISHED], 1)
