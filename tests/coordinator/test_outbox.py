@@ -190,3 +190,19 @@ def test_only_a_site_that_announced_compression_gets_compressed_calls():
     assert len(payloads["new"]) < 1000 < 200_000 < len(payloads["old"])
     for payload in payloads.values():
         assert messages.decode_coordinator_message(payload).calls == [call]
+
+
+def test_many_active_attempts_are_batched_at_a_low_call_rate(monkeypatch):
+    monkeypatch.setattr(outbox, "MAX_UNBATCHED_ATTEMPTS", 4)
+    monkeypatch.setattr(outbox, "ATTEMPTS_PER_INTERVAL_MS", 1)
+    network = TimedNetwork([1, 1, 1], scan_ms=20)
+    network.time_release()
+    call_outbox = network.coordinator.application.driver.outbox
+    for _ in range(10):
+        network.submit_request()
+    while network.counts[messages.Prepare] <= 3:
+        network.step()
+    assert call_outbox.interval_ms == 6
+    network.wait_until_published()
+    network.time_release()
+    assert call_outbox.interval_ms == 0
