@@ -23,7 +23,7 @@ METHOD_NAME = "cpu_ticks"
 STATISTICS_PATH = Path("/proc/stat")
 CHECK_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 1.0
-MIN_STEAL_FRACTION = 0.12
+MIN_STEAL_FRACTION = 0.25
 MIN_STOLEN_TICKS = 25  # Per check. A fraction of fewer ticks is mostly rounding.
 MIN_IMPROVEMENT_FACTOR = 3
 # Without this, the leaders that leave one machine would saturate another.
