@@ -22,7 +22,7 @@ from benchmarks.sources import Source, select_sample_sources
 from benchmarks.workers import create_pool
 
 # Rows times releases that one worker checks by default. It takes about 1 ns for each.
-_ROWS_PER_WORKER = 200 * 10**9
+_ROWS_PER_WORKER = 160 * 10**9
 _RELEASE_OVERHEAD_ROWS = 300_000
 
 
