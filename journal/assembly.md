@@ -44,8 +44,16 @@ values are now mostly small, as in real histograms, and both versions got the sa
 | Baseline table, 200 | 21 to 29 | 11.7 to 12.5 | 28 to 39 | 20 to 30 |
 | 20,000 cells, 200 | 128 to 141 | 52 to 55 | 202 to 215 | 110 to 138 |
 
-The aims of 1.5 ms for a count and 10 ms for 20,000 cells at 40 sites are missed. A count's CPU time
-did not fall: it is mostly libsodium's.
+A later quiet comparison, of `1196bd5` at 40 sites, gave 2.2 to 2.4, 3.5 to 4.1 and 15.3 to 17.7 ms.
+So compression during rendering, which it includes, showed no gain beyond the noise there.
+
+End to end, with 40 sites of 3 replicas and 3,000 rows, and only large histograms (quiet; 15 requests
+a run), p50 fell from 101, 94 and 96 ms to 78, 80 and 85. That includes the period's changes to sites
+and Raft, and the client's decompression. The maximum stayed near 190 ms. The likely cause is this
+traffic: round trips are timed on small calls only, so a lost call waits for the initial 100 ms timeout.
+
+The aims at 40 sites are missed: 1.5 ms for a count, and for 20,000 cells 10 ms, or 60 ms end to end.
+A count's CPU time did not fall: it is mostly libsodium's.
 
 ## Each change alone (busy)
 
