@@ -97,10 +97,11 @@ def test_single_replica_refuses_to_drop_an_acknowledged_last_record():
 
 
 def test_newer_log_format_is_refused(monkeypatch):
+    newer_version = segments.LOG_VERSION + 1
     with monkeypatch.context() as patch:
-        patch.setattr(segments, "LOG_VERSION", 99)
+        patch.setattr(segments, "LOG_VERSION", newer_version)
         cluster = start_loaded_group()
-    with pytest.raises(UnsupportedFormat, match="format version 99"):
+    with pytest.raises(UnsupportedFormat, match=f"format version {newer_version}"):
         cluster.restart("a")
 
 

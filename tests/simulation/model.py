@@ -16,6 +16,7 @@ import numpy as np
 from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.protocol.seal import NARROW_SEAL_FORMAT, SEAL_FORMAT
 from tests.simulation.attacks import decrypt_reply, has_plaintext_values, open_partial_release
 from tests.simulation.fixtures import QUERIES, get_expected_values
 from tests.simulation.scheduler import require
@@ -132,6 +133,7 @@ class Model:
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release id -> site -> sealed reply.
         self._replies_by_format = defaultdict(dict)  # By release id and site.
+        self._requested_formats = defaultdict(set)  # By attempt number.
         self._latest_replies = {}
 
     def add_roster(self, roster):
@@ -179,6 +181,8 @@ class Model:
             require(
                 attempt.is_unanimous(), f"P6: commit of attempt {call.attempt} without every yes"
             )
+            seal_format = NARROW_SEAL_FORMAT if call.is_narrow else SEAL_FORMAT
+            self._requested_formats[call.attempt].add(seal_format)
         elif not isinstance(call, messages.Probe):
             require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
 
@@ -268,6 +272,11 @@ class Model:
         release_id, site_names = attempt.call.release_id, list(attempt.snapshots)
         replies = self._replies[release_id]
         # A cheating or older coordinator can ask for the other width. Each has one reply.
+        number = attempt.call.attempt
+        require(
+            sealed[0] in self._requested_formats[number] or number in self.conflicted_numbers,
+            f"P3: {site} sent seal format {sealed[0]}, which attempt {number} did not request",
+        )
         by_format = self._replies_by_format[release_id, site]
         if sealed[0] in by_format:
             is_same = by_format[sealed[0]] == sealed

@@ -87,6 +87,10 @@ def ignore_release_id(release_id, key):
     return blake2s(b"", key=key)
 
 
+def select_width_by_values(self, values, is_narrow, encrypt=seal.PreparedSeal.encrypt_values):
+    return encrypt(self, values, is_narrow=values[0] % 2 == 0)
+
+
 PLANTED_BUGS = {
     # The safety rules of the commit protocol.
     "budget_freed_before_abort": PlantedBug(
@@ -175,6 +179,9 @@ PLANTED_BUGS = {
     "seal_key_without_shares": PlantedBug("protocol", "P1", seal, "_create_cipher", ignore_shares),
     "shares_reused_across_releases": PlantedBug(
         "protocol", "P1", seal, "blake2s", ignore_release_id
+    ),
+    "reply_width_depends_on_values": PlantedBug(
+        "protocol", "P3", seal.PreparedSeal, "encrypt_values", select_width_by_values
     ),
     "noise_keyed_by_attempt": PlantedBug(
         "protocol", "P3", groups, "compute_noisy_values", sample_noise_per_attempt
