@@ -30,3 +30,4 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
 | [transport.md](transport.md) | Certificate authorities, framing and reconnection |
+| [upgrades.md](upgrades.md) | Rolling upgrades from 0.1.0, and what differs while a group has two versions |

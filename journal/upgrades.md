@@ -1,0 +1,46 @@
+# Rolling upgrades
+
+**Problem.** Hospitals upgrade on their own dates, and a group upgrades one replica at a time. After 0.1.0,
+the wire gained optional fields, compressed calls, 32-bit replies and pings, and the log gained two
+commands. Each was designed to be compatible, but no test ran two versions together:
+`tests/compatibility` opens only a stopped cluster.
+
+**Method.** `python -m tests.faults.upgrade` runs the recorder of [fault-tests.md](fault-tests.md) on three
+sites and a coordinator of three replicas each, all of version 0.1.0, with heavy requests ten times as
+frequent. Each replica imports the package through its own symbolic link. The link is replaced while the old
+process runs, and the replica is restarted 1.5 s later. After the first and the second upgrade in a group,
+its leader is killed twice; from run C on, the second also loses its disk. At the end every promise is
+checked, and the records and checkpoint state of each group's replicas are compared byte for byte.
+
+Runs C and D forced the paths of a large network on in both versions: relays, assembly on followers, batches,
+compressed calls, 32-bit replies, document parts, and state transfers after 1 KB of log.
+
+| | Commit | Order | Calls | Documents | Result |
+|---|---|---|---|---|---|
+| A | c2201b5 | Sites first | | | Replicas equal. The promises were not checked: the link was replaced while a worker was importing, and its logged traceback ended the run. The pool started another. The test now waits before it installs. |
+| B | c2201b5 | Coordinator first | 1,344 | 558 | Held; replicas equal |
+| C | e188da2 | Sites first | 1,635 | 716 | Held; replicas equal |
+| D | e188da2 | Coordinator first | 1,584 | 665 | Held; replicas equal |
+
+The recorder's calls are not retried, so some get no response from a killed replica. A separate script therefore
+followed the runbook, in both orders, while a Python client of each version requested the same counts and
+histograms of 20,000 cells. None of the 1,374 requests failed, the slowest took 0.27 s, both versions got the same bytes,
+and the ledgers agreed. Both versions also gave the same canonical form or the same error for 56,598 random and
+mutated requests.
+
+## The fault that these runs missed
+
+Found by reading. Between `pip install` and its restart, a replica starts its worker processes from the new
+code. The workers' frame header had shrunk from 8 to 4 bytes, and the assembly job had a new required field. A
+0.1.0 follower that had no worker yet then waited for ever for the first frame. Its requests timed out, and after a failover
+every release stayed pending. Under load every replica has its workers already, which is why runs A and B
+did not show it. Workers accept 0.1.0's encoding again; `tests/compatibility/test_worker.py` checks that.
+
+## What differs while a group is mixed
+
+| Case | Effect | Why it stays |
+|---|---|---|
+| A 0.1.0 follower assembles 32-bit replies (64 sites or more) | It fails, the leader assembles the document, and the follower is excluded for 5 s. Seen in run C. | It costs one more commit round, and only if a new replica leads. |
+| A 0.1.0 site replica applies a prepare with a network snapshot | It omits that record, which is the one difference that the comparison ignores. As leader, it records the snapshot at its next use. | Only `reconcile --repair` reads it. A state transfer restarts with each term, so it never mixes two replicas' revisions. |
+| A 0.1.0 coordinator replica applies `Readmit` or `RecordNetworks` | It exits. In a trial with `RecordNetworks`, the group kept serving, and the replica had equal records after its upgrade. | Both follow only a restore or a cheating site, and need a new replica to lead. |
+| The coordinator lacks the schema version of a site's snapshot | The versions admit different requests, so their replicas diverge. By reading; not run. | It follows only a restore to before a schema extension, when 0.1.0 already returns wrong counts. The changelog says to repeat the extension first. |
