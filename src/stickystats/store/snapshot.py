@@ -18,7 +18,7 @@ from stickystats.store import _scan
 from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
 from stickystats.store.planner import Planner
-from stickystats.store.splitting import ScanSplitter
+from stickystats.store.splitting import Output, ScanSplitter
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
 _MADV_HUGEPAGE = 14
@@ -103,7 +103,7 @@ class Store:
         operands = (row_count, tuple(program.instructions), tuple(program.aggregations))
         next_block = bytearray(8)
 
-        def scan_rows() -> npt.NDArray[np.int64]:
+        def scan_rows() -> Output:  # An alias, since this annotation is evaluated per scan.
             output = np.zeros(program.output_length, np.int64)
             if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block):
                 raise DamagedStore(f"cannot scan {self.directory / ROWS_NAME}: unreadable page")
