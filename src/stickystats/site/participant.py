@@ -88,6 +88,8 @@ class Participant:
         self._coordinators: dict[Peer, None] = {}
         self._calls: dict[CallKey, tuple[messages.AnyCall, Peer | None]] = {}
         self._outbox = ReplyOutbox()
+        # Kept until it is applied, so that its vote does not wait for decompression.
+        self._last_proposal: tuple[bytes, commands.PrepareAttempt] | None = None
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
         self._history_queries: list[bytes] = []
@@ -104,7 +106,11 @@ class Participant:
         return encode_state(self.machine.state)
 
     def apply(self, command: bytes) -> None:
-        entry = commands.decode_entry(command)
+        entry: commands.AnyEntry
+        if self._last_proposal is not None and self._last_proposal[0] == command:
+            entry, self._last_proposal = self._last_proposal[1], None
+        else:
+            entry = commands.decode_entry(command)
         error = self.machine.apply(entry)
         if self.reporter is None:
             return
@@ -115,9 +121,9 @@ class Participant:
                 self._send_answer(peer, call, self._get_answer(call))
                 # Only at low load, where it shortens the commit round: it costs one more flush.
                 if isinstance(call, messages.Prepare) and not self._outbox.interval_ms:
-                    dataset = self.machine.state.datasets[call.dataset]
-                    if attempt := dataset.attempts.get(call.attempt):
-                        self._sealer.scheduled.append((dataset, attempt))
+                    self._sealer.schedule_seal(
+                        self.machine.state.datasets[call.dataset], call.attempt
+                    )
             return
         self.reporter.request_status()
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
@@ -127,6 +133,7 @@ class Participant:
         self.reporter = Reporter(self._group.term) if is_leader else None
         self._calls.clear()
         self._sealer.clear()
+        self._last_proposal = None
         self._proposed_position = None
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
@@ -246,7 +253,7 @@ class Participant:
 
     def _can_prepare_seal(self) -> bool:
         """A seal waits until the flush after its vote, so that it delays no reply."""
-        return bool(self._sealer.scheduled) and not self._outbox.has_replies()
+        return self._sealer.has_scheduled_seals() and not self._outbox.has_replies()
 
     def _check_position(self, position: messages.Position | None) -> bool:
         if position is None or not self.machine.audit.is_missing(position):
@@ -407,4 +414,7 @@ class Participant:
             self._outbox.add_reply(peer, reply, self._now_ms)
 
     def _propose(self, entry: commands.AnyEntry) -> None:
-        self._group.propose(commands.encode_entry(entry))
+        command = commands.encode_entry(entry)
+        if isinstance(entry, commands.PrepareAttempt):
+            self._last_proposal = (command, entry)
+        self._group.propose(command)

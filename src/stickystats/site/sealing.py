@@ -26,16 +26,24 @@ class ReplySealer:
         self._get_sealer = lru_cache(maxsize=16)(
             lambda roster_id: Sealer(get_roster(roster_id), site_name, keys)
         )
-        self.scheduled: deque[tuple[Dataset, Attempt]] = deque(maxlen=MAX_SCHEDULED_ATTEMPTS)
+        self._scheduled: deque[tuple[Dataset, Attempt]] = deque(maxlen=MAX_SCHEDULED_ATTEMPTS)
         # By release id, which determines the roster, the snapshot and the draws, and by `as_of`.
         self._seals: OrderedDict[tuple[bytes, str | None], PreparedSeal] = OrderedDict()
 
     def clear(self) -> None:
-        self.scheduled.clear()
+        self._scheduled.clear()
         self._seals.clear()
 
+    def schedule_seal(self, dataset: Dataset, number: int) -> None:
+        attempt = dataset.attempts.get(number)
+        if attempt is not None and attempt.state == "prepared":
+            self._scheduled.append((dataset, attempt))
+
+    def has_scheduled_seals(self) -> bool:
+        return bool(self._scheduled)
+
     def prepare_next_seal(self, ledger: Ledger) -> None:
-        dataset, attempt = self.scheduled.popleft()
+        dataset, attempt = self._scheduled.popleft()
         if attempt.state == "prepared":
             as_of = dataset.snapshots[attempt.snapshot].as_of
             values = ledger.read_values(attempt.draw_ids, requires_charge=False)
