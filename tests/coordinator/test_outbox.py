@@ -103,6 +103,15 @@ def test_silent_loss_costs_a_fraction_of_a_long_scan(lost_type, is_large, monkey
         assert network.counts[messages.Probe]
 
 
+def test_large_calls_alone_shorten_the_initial_timeout(monkeypatch):
+    monkeypatch.setattr(driver, "MAX_RESENT_VALUES", -1)
+    network = TimedNetwork([1, 1, 1], scan_ms=4)
+    usual_ms = network.time_release()
+    network.lost_types = [messages.Committed]
+    assert network.time_release() <= usual_ms + 5
+    assert not network.lost_types
+
+
 def test_statuses_of_idle_sites_arrive_together():
     network = TimedNetwork([1, 1, 1], scan_ms=0)
     for index, site in enumerate(network.sites.values()):

@@ -124,13 +124,13 @@ class Outbox:
         links = rounds[0].links
         timeouts_ms: dict[type, float] = {}
         batches: dict[type, list[Round]] = {}
-        timed_types: set[type] = set()
+        timed_kinds: set[tuple[type, bool]] = set()
         for call_round in rounds:
             call_type = type(call_round.call)
             if call_type not in timeouts_ms:
                 timeouts_ms[call_type] = min(map(call_round.get_timeout_ms, links))
-            if not call_round.is_large and call_type not in timed_types:
-                timed_types.add(call_type)
+            if (kind := (call_type, call_round.is_large)) not in timed_kinds:
+                timed_kinds.add(kind)
                 call_round.is_timed = True
             call_round.batch = batches.setdefault(call_type, [])
             call_round.batch.append(call_round)

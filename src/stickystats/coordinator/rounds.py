@@ -37,7 +37,7 @@ class Round:
         self.sent_ms = math.inf  # Set when its batch leaves.
         self.batch: list[Round] = []  # The rounds of this call type that left with it.
         self.deadline_ms = math.inf
-        self.is_timed = False  # One small call of each type in a batch is.
+        self.is_timed = False  # In a batch, one small and one large call of each type are.
         self.response_ms = math.inf  # Of the latest response that left only stragglers.
         self.receipts_ms: dict[Link, float] = {}  # Of unanswered sites.
         self.resends: dict[Link, Resend] = {}
@@ -60,7 +60,9 @@ class Round:
             if link in self.resends:
                 # It may answer either call, so it may only raise the estimate by a step.
                 elapsed_ms = min(elapsed_ms, 2 * estimate.timeout_ms)
-            estimate.add_sample(elapsed_ms)
+            # A large call gives only an upper bound, which serves until small ones are timed.
+            if not (self.is_large and 0 < estimate.mean_ms < elapsed_ms):
+                estimate.add_sample(elapsed_ms)
         if not is_receipt:
             del self.unanswered[link]
             self.receipts_ms.pop(link, None)
