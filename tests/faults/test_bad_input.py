@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from benchmarks.usage import read_cpu_seconds
+from benchmarks.usage import read_cpu_seconds, read_memory_mb
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.connection import WIRE_VERSION, Hello, create_tls_context
 from tests.support.api import build_count, check_problem, create_analyst
@@ -231,6 +231,19 @@ def test_oversized_and_compressed_bodies_are_refused_unread(network):
     )
     for headers in (["X: " + "x" * MIB], [f"X-{index}: x" for index in range(10_000)]):
         assert send_raw_request(network, encode_post(token, b"", *headers)) in (400, None)
+
+
+def test_idle_connections_keep_no_request_body(network):
+    body = encode_counts(["smoker"]).ljust(MIB)
+    pid = network.get_pid(COORDINATOR)
+    with ExitStack() as cleanup:
+        sizes_mb = []
+        for _ in range(128):
+            stream = cleanup.enter_context(connect_to_api(network))
+            stream.sendall(encode_post(network.token, body, path="/v1/releases"))
+            assert stream.recv(12)[9:] == b"200"
+            sizes_mb.append(read_memory_mb(pid))
+    assert sizes_mb[-1] - sizes_mb[8] < 40
 
 
 def test_work_out_of_proportion_to_the_size_is_refused_early(network):
