@@ -185,7 +185,11 @@ decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode
 def encode_entry(entry: AnyEntry) -> bytes:
     """Return a MessagePack array, or a Zstandard frame that holds one."""
     encoded = encode(entry)
-    return encoded if len(encoded) < MIN_COMPRESSED_ENTRY_BYTES else zstandard.compress(encoded, 1)
+    if len(encoded) < MIN_COMPRESSED_ENTRY_BYTES:
+        return encoded
+    # A copy, since the compressor's result keeps an allocation of its input's size, which the
+    # log would retain without counting it.
+    return bytes(memoryview(zstandard.compress(encoded, 1)))
 
 
 def decode_entry(encoded: bytes) -> AnyEntry:
