@@ -25,6 +25,7 @@ from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
 from stickystats.runtime.connection import create_tls_context
 from stickystats.runtime.logs import configure_logging
+from stickystats.runtime.memory import use_single_arena
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -73,6 +74,8 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     os.umask(0o077)
     lock_descriptor = _acquire_lock(config_path.resolve(), config.name)
     raise_open_file_limit()
+    if config.role == "coordinator":
+        use_single_arena()
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 TRIM_INTERVAL_S = 10.0
 MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
 
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
@@ -19,6 +19,12 @@ def trim_heap() -> None:
     """Do nothing with a C library that has no `malloc_trim`."""
     if _malloc_trim is not None:
         _malloc_trim(ctypes.c_size_t(0))
+
+
+def use_single_arena() -> None:
+    """Call before any thread starts. `trim_heap` leaves up to 64 MB in each thread's own arena."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_ARENA_MAX, 1)
 
 
 def release_memory() -> None:
