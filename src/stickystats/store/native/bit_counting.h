@@ -118,10 +118,11 @@ static void compare_chunk(const Chunk *chunk, size_t column, size_t first_line) 
     uint64_t *bounds[GROUP_LINES];
     memcpy(planes, chunk->planes[column] + first_line, sizeof planes);
     memcpy(bounds, chunk->bounds[column] + first_line, sizeof bounds);
-    for (size_t interval = 1; interval < axis->interval_count; interval++) {
+    const Axis copy = *axis; /* Cannot alias `bounds`. */
+    size_t plane_words = chunk->plane_words;
+    for (size_t interval = 1; interval < copy.interval_count; interval++) {
         Vector at_least[GROUP_VECTORS];
-        compare_group(planes, axis->plane_count, chunk->plane_words, axis->starts[interval],
-                      at_least);
+        compare_group(planes, copy.plane_count, plane_words, copy.starts[interval], at_least);
         FOR_EACH_MEMBER(member)
             VECTOR_AT(bounds[member / LINE_VECTORS] + interval * LINE_WORDS +
                       member % LINE_VECTORS * VECTOR_WORDS) = at_least[member];

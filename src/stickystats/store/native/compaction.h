@@ -26,7 +26,8 @@ static Bitmap *compact_bitmap(Block *block, const Bitmap *mask) {
     uint8_t *output = (uint8_t *)compaction->mask.words;
     for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
         const Compression *compression = &compaction->compressions[index];
-        compress_bytes(compression, mask->words + mask->lines[index] * LINE_WORDS, 1, output, 0);
+        compress_bytes(compression, mask->words + mask->lines[index] * LINE_WORDS, 1, output, 0,
+                       NULL);
         output += compression->count;
     }
     memset(output, 0, LINE_BYTES);
@@ -52,10 +53,11 @@ static Planes compact_planes(const Block *block, const Axis *axis, const Bitmap 
     uint8_t *output = (uint8_t *)column->compacted_planes;
     prefetch_lines(block, axis, mask, 0, distance);
     for (size_t index = 0, stop = mask->line_count; index < stop; index++, compression++) {
-        prefetch_planes(planes.words, mask->lines[index + distance] * planes.line_words,
-                        plane_count);
+        uintptr_t later_bytes = mask->lines[index + distance] * planes.line_words * 8;
+        const void *later_line = (const void *)((uintptr_t)planes.words + later_bytes);
+        if (!later_line) __builtin_unreachable();
         compress_bytes(compression, planes.words + mask->lines[index] * planes.line_words,
-                       plane_count, output, 8 * COMPACTED_PLANE_WORDS);
+                       plane_count, output, 8 * COMPACTED_PLANE_WORDS, later_line);
         output += compression->count;
     }
     column->compacted_version = mask->version;

@@ -13,8 +13,12 @@ INLINE const uint64_t *get_planes(const Block *block, const Axis *axis, size_t l
 }
 
 INLINE void prefetch_planes(const uint64_t *planes, size_t first_word, size_t plane_count) {
-    for (size_t plane = 0; plane < plane_count; plane++)
+    size_t plane = 0;
+    for (; plane + 2 <= plane_count; plane += 2) {
         prefetch(planes, first_word * 8 + plane * LINE_BYTES);
+        prefetch(planes, first_word * 8 + (plane + 1) * LINE_BYTES);
+    }
+    if (plane < plane_count) prefetch(planes, first_word * 8 + plane * LINE_BYTES);
 }
 
 /* Returns how many of a bitmap's lines the prefetches run ahead, if each has `plane_count`. */
@@ -26,8 +30,9 @@ INLINE size_t get_prefetch_distance(size_t plane_count) {
 INLINE void prefetch_lines(const Block *block, const Axis *axis, const Bitmap *mask, size_t start,
                            size_t stop) {
     const uint64_t *planes = get_planes(block, axis, 0);
+    size_t line_words = get_line_words(axis), plane_count = axis->plane_count;
     for (size_t index = start; index < stop; index++)
-        prefetch_planes(planes, mask->lines[index] * get_line_words(axis), axis->plane_count);
+        prefetch_planes(planes, mask->lines[index] * line_words, plane_count);
 }
 
 /* A column's planes in one block, in the store or compacted. */
@@ -47,14 +52,17 @@ INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, size
                           uint64_t start, Vector *at_least) {
     FOR_EACH_MEMBER(member) at_least[member] = ~(Vector){0};
     /* From the lowest plane up: at least `start` in the planes so far. */
-    for (size_t plane = __builtin_ctzll(start | UINT64_C(1) << 63); plane < plane_count; plane++) {
-#define BITS(member)                                               \
-    VECTOR_AT(lines[member / LINE_VECTORS] + plane * plane_words + \
-              member % LINE_VECTORS * VECTOR_WORDS)
-        if (start >> plane & 1) {
+    size_t first_plane = (size_t)__builtin_ctzll(start | UINT64_C(1) << 63);
+    start >>= first_plane;
+    for (size_t word = first_plane * plane_words; word < plane_count * plane_words;
+         word += plane_words, start >>= 1) {
+#define BITS(member) \
+    VECTOR_AT(lines[member / LINE_VECTORS] + word + member % LINE_VECTORS * VECTOR_WORDS)
+        if (start & 1) {
             FOR_EACH_MEMBER(member) at_least[member] &= BITS(member);
-            __asm__(""); /* Keeps the compiler from computing both branches. */
         } else {
+            /* Keeps the loads in the branches, where they are operands and need no register. */
+            __asm__ volatile("" : "+r"(word));
             FOR_EACH_MEMBER(member) at_least[member] |= BITS(member);
         }
 #undef BITS

@@ -82,7 +82,7 @@ static void decode_chunk(const Decoder *decoder, const Axis *axis, const Planes 
             for (size_t word = 0; !is_full && word < LINE_WORDS; word++) {
                 const Compression *compression =
                     &decoder->compressions[index - decoder->first][word];
-                compress_bytes(compression, line_bytes + 64 * word, 1, output, 0);
+                compress_bytes(compression, line_bytes + 64 * word, 1, output, 0, NULL);
                 output += compression->count;
             }
         }

@@ -20,22 +20,28 @@ static void select_runs(Block *block, size_t run_count, const Bitmap *mask, Bitm
 
 /* The axis's intervals alternate with NO_CELL, so each start flips the result. */
 static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, Bitmap *output) {
+    /* Copies cannot alias `output`. */
+    const Planes stored = get_stored_planes(block, axis);
+    const uint64_t *starts = axis->starts;
+    size_t plane_count = axis->plane_count, interval_count = axis->interval_count;
+    size_t distance = get_prefetch_distance(plane_count), line_count = mask->line_count;
     uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
-    size_t distance = get_prefetch_distance(axis->plane_count);
     prefetch_lines(block, axis, mask, 0, distance);
-    for (size_t first = 0; first < mask->line_count; first += GROUP_LINES) {
+    for (size_t first = 0; first < line_count; first += GROUP_LINES) {
         const uint64_t *planes[GROUP_LINES];
         uint64_t *words[GROUP_LINES];
         Vector result[GROUP_VECTORS], at_least[GROUP_VECTORS];
-        prefetch_lines(block, axis, mask, first + distance, first + distance + GROUP_LINES);
+#pragma GCC unroll 4
         for (size_t index = 0; index < GROUP_LINES; index++) {
-            size_t line = mask->lines[MIN(first + index, mask->line_count - 1)];
-            planes[index] = get_planes(block, axis, line);
+            size_t later_line = mask->lines[first + index + distance];
+            prefetch_planes(stored.words, later_line * stored.line_words, plane_count);
+            size_t line = mask->lines[MIN(first + index, line_count - 1)];
+            planes[index] = stored.words + line * stored.line_words;
             words[index] = output->words + line * LINE_WORDS;
         }
         FOR_EACH_MEMBER(member) result[member] = (Vector){0} + includes_zero;
-        for (size_t interval = 1; interval < axis->interval_count; interval++) {
-            compare_group(planes, axis->plane_count, LINE_WORDS, axis->starts[interval], at_least);
+        for (size_t interval = 1; interval < interval_count; interval++) {
+            compare_group(planes, plane_count, LINE_WORDS, starts[interval], at_least);
             FOR_EACH_MEMBER(member) result[member] ^= at_least[member];
         }
         FOR_EACH_MEMBER(member)

@@ -161,21 +161,26 @@ INLINE void prepare_compression(uint64_t selection, Compression *compression) {
 }
 
 /* Copies the selected bytes of each of `line_count` adjacent lines to outputs that are
- * `stride_bytes` apart. May overwrite up to a line of each output. */
+ * `stride_bytes` apart. May overwrite up to a line of each output. Unless `prefetched_lines` is
+ * NULL, prefetches as many lines from there. */
 INLINE void compress_bytes(const Compression *compression, const void *lines, size_t line_count,
-                           uint8_t *output, size_t stride_bytes) {
+                           uint8_t *output, size_t stride_bytes, const void *prefetched_lines) {
+    size_t distance_bytes = (uintptr_t)prefetched_lines - (uintptr_t)lines;
     const uint8_t *line = lines, *stop = line + line_count * LINE_BYTES;
 #if VECTOR_BYTES == 64
     uint64_t selection = compression->selection;
-    for (; line < stop; line += LINE_BYTES, output += stride_bytes)
-        _mm512_storeu_si512(output,
-                            _mm512_maskz_compress_epi8(selection, (__m512i)VECTOR_AT(line)));
+    for (; line < stop; line += LINE_BYTES, output += stride_bytes) {
+        if (prefetched_lines) prefetch(line, distance_bytes);
+        __m512i bytes = _mm512_maskz_compress_epi8(selection, (__m512i)VECTOR_AT(line));
+        _mm512_storeu_si512(output, bytes);
+    }
 #elif VECTOR_BYTES == 32
     __m256i low_order = _mm256_loadu_si256((const void *)compression->order);
     __m256i high_order = _mm256_loadu_si256((const void *)(compression->order + 32));
     size_t second = compression->offsets[1], third = compression->offsets[2];
     size_t fourth = compression->offsets[3];
     for (; line < stop; line += LINE_BYTES, output += stride_bytes) {
+        if (prefetched_lines) prefetch(line, distance_bytes);
         __m256i low = _mm256_shuffle_epi8((__m256i)VECTOR_AT(line), low_order);
         __m256i high = _mm256_shuffle_epi8((__m256i)VECTOR_AT(line + 32), high_order);
         _mm_storeu_si128((void *)output, _mm256_castsi256_si128(low));
@@ -184,6 +189,7 @@ INLINE void compress_bytes(const Compression *compression, const void *lines, si
         _mm_storeu_si128((void *)(output + fourth), _mm256_extracti128_si256(high, 1));
     }
 #else
+    for (; prefetched_lines && line < stop; line += LINE_BYTES) prefetch(line, distance_bytes);
     for (size_t first = 0; first < compression->count; first += 8) {
         uint8_t order[8], *bytes = output + first;
         memcpy(order, compression->order + first, 8);
