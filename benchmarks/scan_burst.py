@@ -13,6 +13,7 @@ import argparse
 import multiprocessing
 import resource
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -25,12 +26,18 @@ from stickystats.store.snapshot import open_store
 
 THREAD_LIMITS = (1, splitting.MAX_THREADS)
 BURST_COUNT = 100
+START_DELAY_S = 0.015
 BATCH_LENGTHS = (1, 4, 16)
 SATURATION_COUNT = 480
 LIGHT_SHAPES = [shape for shape in SHAPE_PERCENTAGES if shape not in HEAVY_SHAPES]
 
 
-def run_site(directory, requests, barrier, results) -> None:
+def schedule_start(start_time_s) -> None:
+    """A barrier wakes its processes one by one, which takes long once the first are scanning."""
+    start_time_s.value = time.monotonic() + START_DELAY_S
+
+
+def run_site(directory, requests, barrier, start_time_s, results) -> None:
     """Report (start, end, CPU time, page faults) for each burst, then for each batch length."""
     store = open_store(directory)
     store.load()
@@ -40,6 +47,7 @@ def run_site(directory, requests, barrier, results) -> None:
 
     def measure_batches(batches) -> None:
         barrier.wait()
+        time.sleep(max(0, start_time_s.value - time.monotonic()))
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         started_s, started_cpu_s = time.monotonic(), time.process_time()
         for batch in batches:
@@ -47,7 +55,6 @@ def run_site(directory, requests, barrier, results) -> None:
         ended_s, cpu_s = time.monotonic(), time.process_time() - started_cpu_s
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt - fault_count
         measurements.append((started_s, ended_s, cpu_s, fault_count))
-        barrier.wait()
 
     splitting.COOLDOWN_FACTOR = 0
     for splitting.MAX_THREADS in THREAD_LIMITS:
@@ -97,9 +104,11 @@ def main() -> None:
     requests = traffic.generate_requests(BURST_COUNT, HEAVY_SHAPES)
     shapes = [request.shape for request in requests]
     requests += traffic.generate_requests(SATURATION_COUNT, LIGHT_SHAPES)
-    barrier, results = multiprocessing.Barrier(len(stores)), multiprocessing.Queue()
+    start_time_s, results = multiprocessing.Value("d", lock=False), multiprocessing.Queue()
+    barrier = multiprocessing.Barrier(len(stores), partial(schedule_start, start_time_s))
     for store in stores:
-        multiprocessing.Process(target=run_site, args=(store, requests, barrier, results)).start()
+        site_arguments = (store, requests, barrier, start_time_s, results)
+        multiprocessing.Process(target=run_site, args=site_arguments).start()
     measurements = np.array([results.get(timeout=600) for _ in stores])
     for index, limit in enumerate(THREAD_LIMITS):
         bursts = measurements[:, index * BURST_COUNT : (index + 1) * BURST_COUNT]
