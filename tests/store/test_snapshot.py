@@ -123,6 +123,18 @@ def test_32_bit_domain_across_row_groups_matches_direct_sql(tmp_path):
     check_against_oracle(open_store(tmp_path / "store"), oracle, statistics)
 
 
+def test_segments_longer_than_a_block_are_selected_whole(tmp_path):
+    values = np.arange(5 * _scan.BLOCK_ROWS + 9) % 2
+    source = write_parquet(tmp_path, {"id": np.arange(len(values)), "x": values})
+    build_store(create_schema('type = "integer", min = 0, max = 1'), [source], tmp_path / "store")
+    results = evaluate_statistics(
+        open_store(tmp_path / "store"),
+        {"kind": "count", "where": "x = 1"},
+        {"kind": "histogram", "by": [{"cases": ["x = 0"]}]},
+    )
+    assert results == [[values.sum()], np.bincount(values).tolist()]
+
+
 def test_domain_wider_than_32_bits_is_exact(tmp_path):
     limit = 10**18
     declaration = f'type = "integer", min = {-limit}, max = {limit}, nullable = true'
