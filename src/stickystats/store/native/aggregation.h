@@ -50,8 +50,8 @@ static uint64_t estimate_bit_counting(const Reduction *reduction, uint64_t line_
 static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t line_count,
                                       uint64_t row_count) {
     uint64_t row_cost = reduction->aggregation->measure_source == MEASURE_NONE ? 8 : 30;
-    uint64_t word_count = line_count * LINE_WORDS,
-             cost = estimate_preparation(row_count, word_count);
+    uint64_t word_count = line_count * LINE_WORDS;
+    uint64_t cost = estimate_preparation(row_count, word_count);
     for (size_t column = 0; column < count_columns(reduction); column++) {
         const Axis *axis = reduction->axes[column];
         cost += (axis->plane_count + 7) / 8 *
@@ -59,7 +59,7 @@ static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t line_
         if (column == reduction->axis_count) row_cost += 1;
         else row_cost += axis->table ? 3 : 2 + 5 * get_bit_length(axis->interval_count);
     }
-    if (has_single_table(reduction)) row_cost = 7;
+    if (has_single_table(reduction)) row_cost = 4;
     return cost + row_cost * row_count + 60 * reduction->run_count;
 }
 

@@ -34,24 +34,30 @@ static void tally_values(Tally *restrict tally, const Values *values, size_t pla
     const uint8_t *low = values->bytes[0] + start, *high = values->bytes[1] + start;
     for (size_t index = 0; index < count; index++)
         wide[index] = (uint16_t)(plane_count > 8 ? low[index] | high[index] << 8 : low[index]);
-#pragma GCC unroll 2
     for (; row + TALLY_COPIES <= count; row += TALLY_COPIES) {
-        uint64_t group;
-        memcpy(&group, wide + row, sizeof group);
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++)
-            tally->counts[copy][(uint16_t)(group >> 16 * copy)]++;
+        size_t group[TALLY_COPIES];
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++) {
+            group[copy] = wide[row + copy];
+            __asm__("" : "+r"(group[copy])); /* As in apply_groups. */
+        }
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++) tally->counts[copy][group[copy]]++;
     }
     for (; row < count; row++) tally->counts[0][wide[row]]++;
 }
 
 static void flush_tally(const Aggregation *aggregation, const Axis *axis, const Tally *tally,
                         size_t cell) {
-    for (size_t value = 0; value < (size_t)1 << axis->plane_count; value++) {
-        uint64_t count = 0;
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++) count += tally->counts[copy][value];
-        if (count)
-            aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] += count;
+    uint32_t counts[TALLY_VALUES];
+    size_t value_count = (size_t)1 << axis->plane_count;
+    for (size_t value = 0; value < value_count; value++) {
+        counts[value] = 0;
+        for (size_t copy = 0; copy < TALLY_COPIES; copy++)
+            counts[value] += tally->counts[copy][value];
     }
+    for (size_t value = 0; value < value_count; value++)
+        if (axis->table[value] != NO_CELL)
+            aggregation->output[MIN(cell + axis->table[value], aggregation->cell_count)] +=
+                counts[value];
 }
 
 /* Whether a cell needs no more than one table lookup. */
