@@ -30,3 +30,13 @@ def test_only_the_calling_thread_changes_and_it_keeps_its_nice_value():
     with ThreadPoolExecutor(1) as executor:
         assert executor.submit(request_on_thread).result() == (LONG_TIMESLICE_NS, 0)
     assert read_timeslice_ns() < LONG_TIMESLICE_NS
+
+
+@pytest.mark.parametrize("function_name", ["sched_getscheduler", "getpriority"])
+def test_refused_system_call_leaves_the_executor_usable(monkeypatch, function_name):
+    def refuse_call(*arguments):
+        raise PermissionError
+
+    monkeypatch.setattr(os, function_name, refuse_call)
+    with ThreadPoolExecutor(1, initializer=request_long_timeslice) as executor:
+        assert executor.submit(sum, [1, 2]).result() == 3
