@@ -43,7 +43,7 @@ def test_a_peer_that_is_busy_or_has_no_counters_is_not_selected(busy_ticks, idle
 
 
 def test_ticks_are_grouped_by_kind_and_are_zero_without_the_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(steal, "STATISTICS_PATH", tmp_path / "stat")
+    monkeypatch.setattr(steal, "PROC_STAT_PATH", tmp_path / "stat")
     assert read_cpu_ticks() == (0, 0, 0)
     (tmp_path / "stat").write_text("cpu  1 2 4 8 16 32 64 128 0 0\ncpu0 1 2 4 8 16 32 64 128 0 0\n")
     assert read_cpu_ticks() == CpuTicks(busy=103, stolen=128, idle=24)

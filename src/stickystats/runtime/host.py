@@ -20,6 +20,7 @@ from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.leadership import LeadershipControl
 from stickystats.runtime.reachability import ReachabilityMonitor
 from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.rpc import NotLeader, RpcError
@@ -101,14 +102,9 @@ class Host(Generic[A]):
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
             self._resources.callback(Scrubber(self._disk.database, self._report_error).close)
-        leadership = (
-            transport,
-            self._replica.raft.peer_names,
-            lambda: self.get_state() == "leader",
-            partial(self.deliver_input, self._replica.transfer_leadership),
-        )
-        self._reachability = ReachabilityMonitor(*leadership, lambda: self.group.leader_name)
-        self._monitors = (self._reachability, StealMonitor(*leadership))
+        control = self._create_leadership_control()
+        self._reachability = ReachabilityMonitor(transport, control)
+        self._monitors = (self._reachability, StealMonitor(transport, control))
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.on_failure = self._stop_with_error
@@ -209,6 +205,14 @@ class Host(Generic[A]):
 
     def _report_result(self, job: DiskJob, result: object) -> None:
         self._loop.call_soon_threadsafe(self.deliver_input, job.complete, result)
+
+    def _create_leadership_control(self) -> LeadershipControl:
+        return LeadershipControl(
+            self._replica.raft.peer_names,
+            lambda: self.get_state() == "leader",
+            lambda: self.group.leader_name,
+            partial(self.deliver_input, self._replica.transfer_leadership),
+        )
 
     def _flush(self) -> None:
         replica, raft = self._replica, self._replica.raft

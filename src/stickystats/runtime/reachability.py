@@ -3,7 +3,7 @@
 Only leaders exchange calls. So a partition that separates a site's leader from the coordinator's
 leader alone would stall every release, although both groups have a quorum and a working path.
 
-TCP takes seconds to give up on a path, so leaders test a link as soon as it is silent:
+TCP takes seconds to time out, so leaders test a link as soon as it is silent:
 
 1. The coordinator's leader pings a site's leader that leaves repeated messages unanswered.
 2. If that stays silent, it pings the whole site. The followers tell their leader.
@@ -18,7 +18,7 @@ groups could repair the path, only the site's leadership moves.
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -27,6 +27,7 @@ import msgspec
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.connection import PING_FRAME, PONG_FRAME
+from stickystats.runtime.leadership import LeadershipControl
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport, get_target
 
@@ -58,19 +59,9 @@ class _Silence:
 
 
 class ReachabilityMonitor:
-    def __init__(
-        self,
-        transport: Transport,
-        peer_names: Sequence[str],
-        is_leader: Callable[[], bool],
-        transfer_leadership: Callable[[str], None],
-        get_leader_name: Callable[[], str | None],
-    ) -> None:
+    def __init__(self, transport: Transport, control: LeadershipControl) -> None:
         self._transport = transport
-        self._peer_names = peer_names
-        self._is_leader = is_leader
-        self._transfer_leadership = transfer_leadership
-        self._get_leader_name = get_leader_name
+        self._control = control
         self._send_times_s: dict[Peer, float] = {}  # Of the first message since the last input.
         self._silences: dict[Peer, _Silence] = {}
         self._has_silences = asyncio.Event()
@@ -88,7 +79,7 @@ class ReachabilityMonitor:
                 task.cancel()
 
     def record_calls(self, messages: list[tuple[Peer, bytes]]) -> None:
-        """Note what a coordinator has just sent. A second message without input is a resend."""
+        """Record a coordinator's sent messages. A second message without input is a resend."""
         now_s = time.monotonic()
         for peer, _ in messages:
             if self._send_times_s.get(peer, 0) > self._transport.get_input_time_s(peer):
@@ -110,7 +101,7 @@ class ReachabilityMonitor:
                 silence.poll_count += 1
                 if (
                     self._transport.get_input_time_s(peer) > silence.start_s
-                    or not self._is_leader()
+                    or not self._control.is_leader()
                 ):
                     del self._silences[peer]
                 elif silence.poll_count == PING_POLL_COUNT:
@@ -131,18 +122,20 @@ class ReachabilityMonitor:
         for peer in self._transport.get_connected_peers():
             if peer.group == sender.group:
                 self._transport.send_control_frame(peer, PONG_FRAME)
-        if sender.group == COORDINATOR_GROUP and self._get_leader_name() in self._peer_names:
+        has_other_leader = self._control.get_leader_name() in self._control.peer_names
+        if sender.group == COORDINATOR_GROUP and has_other_leader:
             self._start_check(sender.replica, self._request_check)
 
     async def _request_check(self, target: str) -> None:
         with suppress(RpcError):
-            if (leader_name := self._get_leader_name()) and leader_name in self._peer_names:
+            leader_name = self._control.get_leader_name()
+            if leader_name and leader_name in self._control.peer_names:
                 await self._transport.call_replica(
                     leader_name, CHECK_METHOD, target.encode(), CALL_TIMEOUT_S
                 )
 
     async def _receive_check_request(self, target: bytes) -> bytes:
-        if self._is_leader():
+        if self._control.is_leader():
             self._start_check(target.decode(), self._check_target)
         return b""
 
@@ -166,17 +159,18 @@ class ReachabilityMonitor:
         call_time_s = time.monotonic()
         if (successor := await self._find_peer_with_path(target)) is None:
             return
-        # As long again as the peer took, since a long or busy path varies more.
+        # Add the peer's response time, since a long or busy path has more jitter.
         poll_count = GRACE_POLL_COUNT + int((time.monotonic() - call_time_s) / POLL_INTERVAL_S)
-        if not await self._wait_for_input(target, start_s, poll_count) and self._is_leader():
-            # Otherwise this replica would claim the path until TCP gives up.
+        has_input = await self._wait_for_input(target, start_s, poll_count)
+        if not has_input and self._control.is_leader():
+            # Otherwise this replica would claim the path until TCP times out.
             for connection in self._transport.get_target_connections(target).values():
                 connection.close(f"no pong arrived, although {successor} received one")
             logger.warning("handing leadership to %s, which reaches %s", successor, target)
-            self._transfer_leadership(successor)
+            self._control.transfer_leadership(successor)
 
     async def _find_peer_with_path(self, target: str) -> str | None:
-        """Return a peer that hears from `target` and reaches all that this replica does."""
+        """Return a peer that receives from `target` and reaches all that this replica does."""
 
         async def call_peer(name: str) -> str | None:
             with suppress(RpcError):  # Version 0.1.0 lacks the method.
@@ -187,7 +181,7 @@ class ReachabilityMonitor:
                     return name
             return None
 
-        tasks = [asyncio.create_task(call_peer(name)) for name in self._peer_names]
+        tasks = [asyncio.create_task(call_peer(name)) for name in self._control.peer_names]
         try:
             for result in asyncio.as_completed(tasks):
                 if name := await result:
@@ -214,19 +208,19 @@ class ReachabilityMonitor:
             await asyncio.sleep(CHECK_INTERVAL_S)
             min_time_s = time.monotonic() - MAX_STATUS_GAP_S
             for peer, time_s in list(self._send_times_s.items()):
-                if self._transport.get_input_time_s(peer) > time_s or not self._is_leader():
+                if self._transport.get_input_time_s(peer) > time_s or not self._control.is_leader():
                     del self._send_times_s[peer]
                 elif time_s < min_time_s:
                     self.watch_peer(peer)
-            successor = await self._find_successor() if self._is_leader() else None
+            successor = await self._find_successor() if self._control.is_leader() else None
             confirmation_count = 0 if successor is None else confirmation_count + 1
             if successor is not None and confirmation_count >= CONFIRMATION_COUNT:
                 logger.warning("handing leadership to %s, which has more connections", successor)
-                self._transfer_leadership(successor)
+                self._control.transfer_leadership(successor)
 
     async def _find_successor(self) -> str | None:
         """Return a peer that reaches strictly more, so that leadership cannot move in a cycle."""
-        for name in self._peer_names if self._transport.get_unreachable_names() else ():
+        for name in self._control.peer_names if self._transport.get_unreachable_names() else ():
             with suppress(RpcError):
                 reply = await self._transport.call_replica(
                     name, UNREACHABLE_METHOD, b"", CALL_TIMEOUT_S

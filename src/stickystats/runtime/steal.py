@@ -7,20 +7,20 @@ journal/scale.md.
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from stickystats.runtime.leadership import LeadershipControl
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport
 
 logger = logging.getLogger(__name__)
 
 METHOD_NAME = "cpu_ticks"
-STATISTICS_PATH = Path("/proc/stat")
+PROC_STAT_PATH = Path("/proc/stat")
 CHECK_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 1.0
 MIN_STEAL_FRACTION = 0.25
@@ -50,7 +50,7 @@ class CpuTicks(NamedTuple):
 def read_cpu_ticks() -> CpuTicks:
     """Return zeros where the counters are unavailable, as under systemd's `ProcSubset=pid`."""
     try:
-        with STATISTICS_PATH.open("rb") as file:
+        with PROC_STAT_PATH.open("rb") as file:
             fields = file.readline().split()[1:9]
         user, nice, system, idle, iowait, irq, softirq, steal = map(int, fields)
     except (OSError, ValueError):
@@ -74,7 +74,7 @@ class StealPolicy:
         return is_significant and self._steal_fraction >= MIN_STEAL_FRACTION
 
     def select_successor(self, peer_ticks: dict[str, CpuTicks]) -> str | None:
-        """Call this after every `add_own_ticks`. A peer that is absent starts its count again."""
+        """Call this after every `add_own_ticks`. An absent peer's count is reset."""
         previous, self._peers = self._peers, {}
         idle_fractions = {}
         for name, ticks in peer_ticks.items():
@@ -93,38 +93,29 @@ class StealPolicy:
 
 
 class StealMonitor:
-    def __init__(
-        self,
-        transport: Transport,
-        peer_names: Sequence[str],
-        is_leader: Callable[[], bool],
-        transfer_leadership: Callable[[str], None],
-    ) -> None:
+    def __init__(self, transport: Transport, control: LeadershipControl) -> None:
         self._transport = transport
-        self._peer_names = peer_names
-        self._is_leader = is_leader
-        self._transfer_leadership = transfer_leadership
+        self._control = control
         transport.register_method(METHOD_NAME, self._report_ticks)
 
     async def run(self) -> None:
         policy = StealPolicy()
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
-            if not self._is_leader():
+            if not self._control.is_leader():
                 policy = StealPolicy()
                 continue
             is_starved = policy.add_own_ticks(read_cpu_ticks())
-            if successor := policy.select_successor(
-                await self._fetch_ticks() if is_starved else {}
-            ):
+            peer_ticks = await self._fetch_ticks() if is_starved else {}
+            if successor := policy.select_successor(peer_ticks):
                 logger.warning("handing leadership to %s, which has less steal time", successor)
-                self._transfer_leadership(successor)
+                self._control.transfer_leadership(successor)
                 policy = StealPolicy()
 
     async def _fetch_ticks(self) -> dict[str, CpuTicks]:
         """Omit a peer with fewer connections, because it would hand leadership back."""
         peer_ticks = {}
-        for name in self._peer_names:
+        for name in self._control.peer_names:
             with suppress(RpcError):  # Version 0.1.0 lacks the method.
                 reply = await self._transport.call_replica(name, METHOD_NAME, b"", CALL_TIMEOUT_S)
                 ticks, unreachable = msgspec.msgpack.decode(reply, type=tuple[CpuTicks, set[str]])
