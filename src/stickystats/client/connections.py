@@ -16,9 +16,10 @@ from stickystats.client.errors import ApiError, ConfigurationError, Unavailable,
 from stickystats.runtime.config import is_loopback
 
 # A paused coordinator accepts connections and never responds, which looks like a long-poll. So an
-# idempotent request goes to a second coordinator as well after this long, and the first one wins.
+# idempotent request goes to a second coordinator as well after this delay.
 HEDGE_DELAY_S = 0.75
-MAX_DISCARDED_BODY_BYTES = 64 << 10  # The loser reads a body up to this, to keep its connection.
+# The slower request reads a body up to this size, so that its connection can be reused.
+MAX_DISCARDED_BODY_BYTES = 64 << 10
 # The allowance beyond the requested wait. It doubles after each timeout, so a slow one succeeds.
 INITIAL_RESPONSE_TIMEOUT_S = 2.0
 MAX_RESPONSE_TIMEOUT_S = 60.0
@@ -144,7 +145,7 @@ class _Failover:
         try:
             result = self._results.get(timeout=HEDGE_DELAY_S)
         except queue.Empty:
-            # A slow download is no sign of a pause, and a second one would slow it further.
+            # A slow download does not indicate a pause, and a second one would slow it further.
             if self._running_count == 1 and self.untried_endpoints and not self._has_document:
                 self._start_request(timeout_s)
             result = self._results.get()

@@ -170,12 +170,12 @@ class WorkerPool:
                 await worker.start(self._module_name)
             except OSError as error:
                 worker.close(repr(error))
-            while not worker.closure.done():
-                await asyncio.wait([worker.closure], timeout=POOL_IDLE_TIMEOUT_S / 4)
+            while not worker.close_reason.done():
+                await asyncio.wait([worker.close_reason], timeout=POOL_IDLE_TIMEOUT_S / 4)
                 if worker in self._idle_workers and self._is_surplus(worker):
                     worker.close("")
             if not worker.is_ready:
-                logger.error("a worker process failed to start: %s", worker.closure.result())
+                logger.error("a worker process failed to start: %s", worker.close_reason.result())
                 await asyncio.sleep(RESTART_DELAY_S)
         finally:
             worker.close("")
@@ -223,7 +223,7 @@ class WorkerPool:
 
 
 class _Worker(FrameReceiver):
-    """The parent's end of one worker process. Its first frame says that it is ready."""
+    """The parent's end of one worker process. Its first frame signals readiness."""
 
     length_format = _LENGTH
 
@@ -234,7 +234,7 @@ class _Worker(FrameReceiver):
     ) -> None:
         super().__init__(self._receive_frame, _MAX_FRAME_BYTES)
         self._loop = asyncio.get_running_loop()
-        self.closure: asyncio.Future[str] = self._loop.create_future()  # Its result is the reason.
+        self.close_reason: asyncio.Future[str] = self._loop.create_future()
         self.is_ready = False
         self.job: _Job | None = None
         self.idle_since_s = math.inf
@@ -283,11 +283,13 @@ class _Worker(FrameReceiver):
         if self._process is not None:
             self._process.kill()
             self._process.wait()
-        self.closure.set_result(reason)
+        self.close_reason.set_result(reason)
         self._on_close(self, reason)
 
     def _start_timer(self) -> asyncio.TimerHandle:
-        return self._loop.call_later(JOB_TIMEOUT_S, self.close, "no reply within JOB_TIMEOUT_S")
+        return self._loop.call_later(
+            JOB_TIMEOUT_S, self.close, f"no reply within {JOB_TIMEOUT_S:g} s"
+        )
 
     def _receive_frame(self, frame: bytes) -> None:
         self._timer.cancel()

@@ -41,8 +41,8 @@ class Publisher:
             if len(entry.document) - offset > MAX_PUBLISHED_BYTES:
                 self._propose_part(entry, offset)
             elif self._pending_keys:
-                # A deposed leader forwards its last proposals to the new one. A `Publish` could so
-                # reach the log after its parts were truncated, and save an incomplete document.
+                # A deposed leader forwards its last proposals to the new one. An earlier `Publish`
+                # could reach the log after its parts were truncated, and save a partial document.
                 return
             else:
                 keys, self._keys = tuple(self._keys), []

@@ -37,7 +37,7 @@ class Round:
         self.sent_ms = math.inf  # Set when its batch leaves.
         self.batch: list[Round] = []  # The rounds of this call type that left with it.
         self.deadline_ms = math.inf
-        self.is_timed = False  # In a batch, one small and one large call of each type are.
+        self.is_timed = False  # True for one small and one large call per type and batch.
         self.response_ms = math.inf  # Of the latest response that left only stragglers.
         self.receipts_ms: dict[Link, float] = {}  # Of unanswered sites.
         self.resends: dict[Link, Resend] = {}

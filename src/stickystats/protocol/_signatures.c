@@ -17,8 +17,8 @@ typedef int (*OpenFunction)(unsigned char *message, unsigned long long *message_
                             const unsigned char *signed_message, unsigned long long signed_size,
                             const unsigned char *public_key);
 
-/* Helper threads are detached, so that one which the scheduler starts late delays nothing. The
- * batch is therefore a copy of its input, and its last owner frees it. */
+/* The extra threads are detached, so that one which the scheduler starts late delays nothing.
+ * The batch is therefore a copy of its input, and its last owner frees it. */
 typedef struct {
     OpenFunction open_signed_message;
     atomic_size_t owner_count, next_index, finished_count;
@@ -53,22 +53,22 @@ static void check_remaining_items(Batch *batch) {
     }
 }
 
-static void *run_helper(void *batch) {
+static void *run_thread(void *batch) {
     check_remaining_items(batch);
     release_batch(batch);
     return NULL;
 }
 
 /* If a thread cannot be created, `finish_batch` does its share. */
-static void start_helpers(Batch *batch, int helper_count) {
+static void start_threads(Batch *batch, int thread_count) {
     pthread_attr_t attributes;
-    if (helper_count <= 0 || pthread_attr_init(&attributes) != 0) return;
+    if (thread_count <= 0 || pthread_attr_init(&attributes) != 0) return;
     pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
     pthread_attr_setstacksize(&attributes, STACK_SIZE_BYTES);
-    for (int index = 0; index < helper_count; index++) {
+    for (int index = 0; index < thread_count; index++) {
         pthread_t thread;
         atomic_fetch_add(&batch->owner_count, 1);
-        if (pthread_create(&thread, &attributes, run_helper, batch) != 0) {
+        if (pthread_create(&thread, &attributes, run_thread, batch) != 0) {
             atomic_fetch_sub(&batch->owner_count, 1);
             break;
         }
@@ -84,8 +84,8 @@ static PyObject *start_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
     unsigned long long address;
     const char *items;
     Py_ssize_t size_bytes;
-    int helper_count;
-    if (!PyArg_ParseTuple(arguments, "Ky#i", &address, &items, &size_bytes, &helper_count)) {
+    int thread_count;
+    if (!PyArg_ParseTuple(arguments, "Ky#i", &address, &items, &size_bytes, &thread_count)) {
         return NULL;
     }
     if (size_bytes % ITEM_SIZE_BYTES) {
@@ -106,7 +106,7 @@ static PyObject *start_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (capsule == NULL) {
         release_batch(batch);
     } else {
-        start_helpers(batch, helper_count);
+        start_threads(batch, thread_count);
     }
     return capsule;
 }

@@ -112,9 +112,10 @@ class Sealer:
     ) -> PreparedSeal:
         # The first half of a pair's PRF output goes from the lower roster index to the higher.
         prf_outputs = b"".join([blake2s(release_id, key=key).digest() for key in self._pair_keys])
-        shares, own = self._split_shares(prf_outputs), 2 * self._site_index
-        combined = reduce(xor, map(int.from_bytes, shares[0:own:2] + shares[own + 1 :: 2]), 0)
-        outgoing_shares = b"".join((*shares[1:own:2], bytes(SHARE_SIZE_BYTES), *shares[own::2]))
+        shares, offset = self._split_shares(prf_outputs), 2 * self._site_index
+        lower, higher = shares[:offset], shares[offset:]
+        combined = reduce(xor, map(int.from_bytes, lower[::2] + higher[1::2]), 0)
+        outgoing_shares = b"".join((*lower[1::2], bytes(SHARE_SIZE_BYTES), *higher[::2]))
         cipher = _create_cipher(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
         return PreparedSeal(outgoing_shares, cipher, self._signing_key.sign(message))

@@ -30,8 +30,8 @@ class SignatureBatch:
                 for item, is_well_formed in zip(items, self._is_well_formed, strict=True)
             ]
         )
-        helper_count = min(thread_count, len(items) // MIN_SIGNATURES_PER_THREAD) - 1
-        self._batch = start_batch(_OPEN_ADDRESS, encoded, helper_count)
+        extra_thread_count = min(thread_count, len(items) // MIN_SIGNATURES_PER_THREAD) - 1
+        self._batch = start_batch(_OPEN_ADDRESS, encoded, extra_thread_count)
 
     def wait_for_results(self) -> list[bool]:
         """Return whether each item is valid."""

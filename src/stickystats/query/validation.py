@@ -54,7 +54,7 @@ _decode_conjunction = msgspec.json.Decoder(_Conjunction).decode
 
 
 class _PartCache(dict[bytes, Value], Generic[Value]):
-    """Computes a missing value, and starts again when the keys exceed `MAX_CACHE_KEY_BYTES`."""
+    """Computes a missing value, and is cleared when the keys exceed `MAX_CACHE_KEY_BYTES`."""
 
     def __init__(self, compute_value: Callable[[bytes], Value]) -> None:
         self._compute_value = compute_value

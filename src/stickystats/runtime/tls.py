@@ -14,7 +14,7 @@ from typing import cast
 HANDSHAKE_TIMEOUT_S = 15.0
 LISTEN_BACKLOG = 4096
 MAX_RECORD_BYTES = 16 * 2**10  # Of plaintext, so one read always consumes a whole record.
-# A memory BIO never shrinks, so much data passes through it in parts.
+# A memory BIO never shrinks, so large inputs pass through it in parts.
 MAX_PART_BYTES = 64 * 2**10
 
 
@@ -168,4 +168,4 @@ async def start_tls_client(
             transport.abort()
             raise
     finally:
-        handshake.cancel()  # After a cancellation, nobody would retrieve its exception.
+        handshake.cancel()  # After a cancellation, its exception would never be retrieved.

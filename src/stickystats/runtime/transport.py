@@ -437,7 +437,7 @@ class Transport:
                 self._receive_revocations(peer, frame)
             elif frame == PING_FRAME:
                 self.on_ping(peer)
-            elif frame != PONG_FRAME:  # Its arrival is all that counts.
+            elif frame != PONG_FRAME:  # A pong only updates `input_time_s`.
                 deliver(frame)
 
         def add_link() -> None:

@@ -1,4 +1,4 @@
-"""Remembers which request bodies reached the log lately, through any replica.
+"""Records which request bodies recently reached the log, through any replica.
 
 Under overload, a replica parses only bodies that may be repeats. This table tells it which those
 are, at no cost per first-time body. It is a hint: it is not checkpointed, and both of its errors

@@ -66,7 +66,7 @@ class SizedCache(Generic[KeyT, ValueT]):
             self._size_bytes -= self._entries.popitem(last=False)[1][1]
 
     def clear_if_unused(self) -> bool:
-        """Drop every entry if no lookup came since the last call. Return whether there was any."""
+        """Drop every entry unless `get` ran since the last call. Return True if any is dropped."""
         is_cleared = bool(self._entries) and not self._is_used
         if is_cleared:
             self._entries, self._size_bytes = OrderedDict(), 0
