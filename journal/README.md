@@ -26,6 +26,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
+| [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |

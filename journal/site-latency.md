@@ -75,7 +75,8 @@ shorten the slowest release and cost some latency at saturation.
   context switches, since the device needs a flush either way. It needs alignment and a fallback.
 - **libsodium for signing.** It saves 19 µs of 2,800. Not built.
 - **A lower priority for heavy scans.** Not built. Each replica is its own session, so under Linux's
-  autogroups a nice value ranks only its own threads, and a starved thread may hold the GIL.
+  autogroups a nice value ranks only its own threads, and a starved thread may hold the GIL. A long
+  timeslice has neither problem: see [site-cpu.md](site-cpu.md).
 - **A batching delay at the site.** Not built. The blocking sync already batches what arrives
   meanwhile, and the coordinator paces its calls.
 - **Garbage collector thresholds.** The collector is not among the profile's top 30 symbols.
@@ -118,9 +119,9 @@ sent to the paused coordinator itself waits until that resumes.
 ## What remains
 
 The aims of a whole release under 20 ms and of 1 ms of CPU per site were missed. A saturated site
-uses 2.8 ms when calls arrive one by one, and about 2 ms behind the batching coordinator (busy). No
-single step is left to remove, so the next gain needs the per-entry path in native code, or fewer
-replicas per core.
+uses 2.8 ms when calls arrive one by one, and about 2 ms behind the batching coordinator (busy). The
+guess that no step was left to remove was wrong: [site-cpu.md](site-cpu.md) took a quarter off the
+application's part.
 
 ## At full size
 
