@@ -21,6 +21,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [noise.md](noise.md) | Exact samplers, intervals and document rendering |
 | [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
+| [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
 | [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
@@ -30,5 +31,5 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
-| [transport.md](transport.md) | Certificate authorities, framing and reconnection |
+| [transport.md](transport.md) | Certificate authorities, TLS, framing, reconnection and partial partitions |
 | [upgrades.md](upgrades.md) | Rolling upgrades from 0.1.0, and what differs while a group has two versions |

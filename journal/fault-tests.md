@@ -22,7 +22,7 @@ None gave a wrong value, lost a saved release or charged twice.
 | A coordinator that met a damaged record answered 500, which clients do not retry. | Runs A and B | 503 |
 | A coordinator answered 500 between closing its database and closing its API, after damage or a full disk. | Run B, twice | 503 |
 | A damaged record stayed unnoticed until someone read it, in run A some 30 s later, so damage could accumulate on every replica. | Run A's log | `runtime/scrub.py` reads every record at start and daily. |
-| When only a leader was cut off from the other group, almost nothing was published for the whole partition or longer (18 s and 10 s), although a follower had a path. | Run D's timeline | `runtime/reachability.py`. In run F, under 16 s partitions, the stalls were 8 to 10 s, of which 5 s is the TCP timeout. |
+| When only a leader was cut off from the other group, almost nothing was published for the whole partition or longer (18 s and 10 s), although a follower had a path. | Run D's timeline | `runtime/reachability.py`. In run F, under 16 s partitions, the stalls were 8 to 10 s, of which 5 s is the TCP timeout. [transport.md](transport.md) takes that to about 1 s. |
 | A replica could not restart, because an outgoing connection had its port: that machine's ephemeral range began at 16384. | Run B | Allocation excludes the machine's ephemeral range. |
 | `cluster status` failed if a publication deleted its temporary directory during the listing. | Run H | Hidden directories are not listed. |
 | A deeply nested hello raised `RecursionError` in the event loop. It closed only that connection. | Fuzzed frames | Refused like any other invalid hello |

@@ -52,8 +52,8 @@ A site's checkpoints of 1,000 releases of the traffic mix, alone in a process:
 
 A random key dirties one page in each of two indexes, and each page is written to the WAL and then to
 the database: 16 KB a key once the indexes are much larger than a checkpoint. That is a ceiling, not
-a slope, and a million releases is already near it: about 7 MB a second at 100 releases a second. It
-is off the event loop, and it is **not fixed**.
+a slope, and a million releases is already near it: about 7 MB a second at 100 releases a second.
+That is harmless on a replica's own disk, and at first it was left alone.
 
 | Option | Result |
 |---|---|
@@ -64,6 +64,36 @@ is off the event loop, and it is **not fixed**.
 
 The checkpoint thread used to checksum every row before its first statement, holding the GIL
 throughout. It now encodes 128 rows at a time. That change was not timed alone.
+
+### Deferred indexing
+
+With 120 replicas on one disk at 250 releases a second, it is 0.8 to 1 GB a second after only 30,000
+releases, and log syncs queue behind it. Up to 50,000 keys now wait in memory, in buckets by their
+first two bytes, and the fullest buckets enter the B-trees, so their keys share pages. Unlike the
+small index above, this costs a lookup nothing. Each checkpoint stores its new keys as one
+checksummed row. The newest row has the sum of all pending revisions, so a hidden row is noticed.
+
+`python -m benchmarks.checkpoints --seconds 6`, alternating on a quiet 32-core machine:
+
+| | Every key at once | Deferred |
+|---|---|---|
+| Written per release and replica, KB | 25.8, 25.8, 25.8 | 4.5, 4.5, 4.5 |
+| A log sync on the same disk: p90, ms | 3.4, 4.4, 3.6 | 0.41, 0.53, 0.45 |
+| Its p99, ms | 8.5, 11.2, 8.6 | 4.4, 4.0, 2.2 |
+| CPU per release and replica, µs | 95, 105, 96 | 57, 76, 65 |
+
+Most of the CPU gain is a separate change: the insert statement was parsed again for every 128 rows,
+and a cache of one statement took a small database's checkpoint from 70 to 46 µs a release (busy).
+Deferring alone took 106 to 100 µs, and a simpler statement took an absent key from 11 to 7 µs.
+
+The price is about 8 MB of memory, estimated, and up to 50 ms at boot. The gain shrinks as the
+B-trees outgrow the buffer: by arithmetic it is 2x at a million releases and nothing at ten million.
+
+| Option | Result |
+|---|---|
+| Sorted runs with Bloom filters (not built) | No ceiling, but filters of 90 MB at ten million releases, and merges in the code that guards against a double charge |
+| Binding `bytearray`, which skips the driver's search for an adapter | Slower: 53 to 57 µs against 42 to 50 |
+| A read transaction held between checkpoints | 3 µs a lookup against 6; it would hide damage until the next checkpoint, for no measurable gain in a network |
 
 ## Bytes
 
@@ -106,7 +136,7 @@ analyst's rate limit is the only bound.
 
 After checkpoints of 1 to 2 MB values, a process that began at 10 MB stayed at 61. Wrong guess: that
 the allocator held all of it. `malloc_trim` left 37 MB; the rest was SQLite's prepared statements,
-each of which keeps a copy of its last parameters. With no statement cache on the writer, 54 MB
+each of which keeps a copy of its last parameters. With no statement cache on the writer (now one), 54 MB
 remain, and 16 after a trim. A replica trims once a disk thread has been idle for 20 s.
 
 ## An emptied replica

@@ -35,6 +35,24 @@ The guess was that uvloop's 256 KiB allocation per read dominates. It was wrong:
 nothing. The cost is per write, so coalescing ten messages is what helps, by a factor of 5.6. The
 expected 14 µs per message was not reached with hundreds of connections in rotation.
 
+## The TLS layer
+
+`runtime/tls.py` drives `ssl.SSLObject` over a plain TCP transport. CPU time of a process that echoes
+600 bytes every 30 ms, so with cold caches, on a busy machine:
+
+| Option | µs |
+|---|---|
+| uvloop's `SSLProtocol` | 353 |
+| **`SSLObject` over uvloop's TCP transport** | 238 |
+| `SSLObject` over a socket, with `add_reader` | 233 |
+| `SSLSocket` with `add_reader`, which reads one record per wake-up | 217 |
+| No TLS | 154 |
+
+The last two with TLS would also need their own write buffer and listener. In a running site the gain
+is only 1% ([replicated-write.md](replicated-write.md)), and at a coordinator with 120 connections 27
+and 36 µs a message against 32 and 37. It stays for its memory: a memory BIO never shrinks, and after
+messages of 400 KB a connection keeps 194 KiB, against 1,010.
+
 ## Reconnection
 
 A refused TCP connection is cheap and a refused handshake is not, so their backoffs are capped at
@@ -42,8 +60,35 @@ A refused TCP connection is cheap and a refused handshake is not, so their backo
 listens only once the coordinator knows the sites' authorities; otherwise every restart would push
 the sites into the slower backoff.
 
-Dead paths are left to the kernel (keepalive and a 5 s `TCP_USER_TIMEOUT`), which costs the process
-nothing while idle. Recovery from a real partition was not measured here.
+Dead paths are closed by the kernel (keepalive and a 5 s `TCP_USER_TIMEOUT`), which costs the process
+nothing while idle.
+
+## A leader that is cut off from the other group alone
+
+Waiting for that timeout, and then for two comparisons of connection lists, stalled releases for 8 to
+10 s ([fault-tests.md](fault-tests.md)). The limit for a cut-off leader is 1.5 s, with no needless
+election under load.
+
+| Option | Result |
+|---|---|
+| A shorter TCP timeout, or `TCP_INFO` | Not built. It sees only as far as a proxy or a relay, and would close lossy long paths. |
+| Regular pings | Not built. Four a second from 40 sites would take about 1% of an idle coordinator's core. |
+| A timeout on calls | Not built. It cannot tell a saturated leader from a cut-off one. |
+| **Pings after an unanswered resend, compared with a peer's** | Chosen; `runtime/reachability.py` has the steps. |
+
+A pong goes to every replica of the pinging group, and any received byte counts as an answer. So a
+busy or paused process is silent to all alike, and a link that is full of a large message is not
+silent. Through relays that held back all bytes, or closed the connections, one site, busy machine:
+
+| Cut off | Wait of the next request: held back; closed, s |
+|---|---|
+| The site's leader from every coordinator | 1.16; 1.03 |
+| The coordinator's leader from the site | 1.13; 1.04 |
+| The two leaders from each other | 1.44; 1.03 |
+
+Each is one run, with three stages of 200 ms that are now 150 ms. A request 2.5 s after the cut
+waited 1.1 s, or 0.03 s if the connections had closed. Where either end runs version 0.1.0, only the
+slow comparison applies.
 
 ## Frame limit between groups
 
