@@ -8,7 +8,6 @@ EXTENSION_NAMES = [
     "stickystats.privacy._sampler",
     "stickystats.protocol._numbers",
     "stickystats.protocol._signatures",
-    "stickystats.runtime._sockets",
 ]
 COMPILE_ARGUMENTS = ["-std=gnu11", "-O3", "-Wall", "-Wextra"]
 

@@ -14,8 +14,7 @@ from stickystats.cluster import groups
 from stickystats.cluster.ports import allocate_ports
 from stickystats.consensus.interface import Peer
 from stickystats.runtime import connection as connection_module
-from stickystats.runtime import site_port, tls
-from stickystats.runtime import transport as transport_module
+from stickystats.runtime import site_port
 from stickystats.runtime.certificates import create_authority, get_serial, issue_certificate
 from stickystats.runtime.config import (
     ConfigError,
@@ -161,25 +160,6 @@ async def test_replicas_exchange_ordered_frames_of_any_size(deployment):
     send_to_replica(second, "site-01-r1", b"reply")
     await second_listener.expect_events(*(("site-01-r1", payload) for payload in payloads))
     await first_listener.expect_events(("site-01-r2", b"reply"))
-
-
-@pytest.mark.usefixtures("site_port_modes")
-@run_in_loop
-async def test_parallel_writes_keep_their_order_past_a_full_socket(deployment, monkeypatch):
-    monkeypatch.setattr(transport_module, "MIN_PARALLEL_WRITE_COUNT", 1)
-    monkeypatch.setattr(tls, "WRITE_THREAD_COUNT", 3)
-    coordinator, listener = await deployment.start_coordinator()
-    sites = {}
-    for peer in (SITE, Peer("site-02", "site-02-r1")):
-        _, sites[peer] = await deployment.start_node(peer.replica)
-        await sites[peer].expect_events((COORDINATOR, True))
-        await listener.expect_events((peer, True))
-    # The sites share this loop, so they read nothing until all 12 MB are sent or buffered.
-    payloads = [bytes([index]) * (70_000 if index == 3 else 60_000) for index in range(200)]
-    for payload in payloads:
-        coordinator.send_messages([], [(peer, payload) for peer in sites])
-    for site_listener in sites.values():
-        await site_listener.expect_events(*((COORDINATOR, payload) for payload in payloads))
 
 
 @run_in_loop

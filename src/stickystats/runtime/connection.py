@@ -10,7 +10,7 @@ import contextlib
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple, cast
 from urllib.parse import unquote, urlsplit
@@ -19,7 +19,7 @@ import msgspec
 
 from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.framing import FRAME_LENGTH, FrameReceiver
-from stickystats.runtime.tls import HANDSHAKE_TIMEOUT_S, TlsTransport, start_tls_client
+from stickystats.runtime.tls import HANDSHAKE_TIMEOUT_S, start_tls_client
 
 WIRE_VERSION = 1
 ADMIN_NAME = "admin"
@@ -132,25 +132,10 @@ class Connection(FrameReceiver):
         return True
 
     def flush(self) -> None:
-        if (data := self._take_output()) and self._transport:
-            self._transport.write(data)
-
-    @staticmethod
-    def flush_in_parallel(connections: Iterable["Connection"]) -> None:
-        writes = []
-        for connection in connections:
-            if not isinstance(connection._transport, TlsTransport):
-                connection.flush()
-            elif data := connection._take_output():
-                writes.append((connection._transport, data))
-        if writes:
-            TlsTransport.write_in_parallel(writes)
-
-    def _take_output(self) -> bytes:
-        data = b"" if self.is_closed else b"".join(self._output_chunks)
+        if self._output_chunks and self._transport and not self.is_closed:
+            self._transport.write(b"".join(self._output_chunks))
         self._output_chunks.clear()
         self._output_bytes = 0
-        return data
 
     def close(self, reason: str) -> None:
         """Abort the connection and call `on_close` at once. Idempotent."""

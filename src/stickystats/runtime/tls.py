@@ -6,22 +6,16 @@ to a small message. See journal/transport.md.
 """
 
 import asyncio
-import os
 import socket
 import ssl
 from collections.abc import Callable
-from functools import cached_property
 from typing import cast
-
-from stickystats.runtime import _sockets
 
 HANDSHAKE_TIMEOUT_S = 15.0
 LISTEN_BACKLOG = 4096
 MAX_RECORD_BYTES = 16 * 2**10  # Of plaintext, so one read always consumes a whole record.
 # A memory BIO never shrinks, so large inputs pass through it in parts.
 MAX_PART_BYTES = 64 * 2**10
-# Beside the loop's own thread, for one write to each of many sockets.
-WRITE_THREAD_COUNT = min(len(os.sched_getaffinity(0)) // 4, 3)
 
 
 class TlsTransport(asyncio.Protocol, asyncio.Transport):
@@ -102,31 +96,6 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
                 self._tcp.write(self._outgoing.read())
         except ssl.SSLError as error:
             self._abort_with_error(error)
-
-    @staticmethod
-    def write_in_parallel(writes: list[tuple["TlsTransport", bytes]]) -> None:
-        """Like `write` on each of the distinct transports, with concurrent system calls."""
-        transports, buffers = [], []
-        for transport, data in writes:
-            tcp = transport._tcp
-            if len(data) > MAX_PART_BYTES or tcp.is_closing() or tcp.get_write_buffer_size():
-                transport.write(data)
-                continue
-            try:
-                transport._tls.write(data)
-            except ssl.SSLError as error:
-                transport._abort_with_error(error)
-            else:
-                transports.append(tcp)
-                buffers.append((transport._descriptor, transport._outgoing.read()))
-        results = _sockets.send_buffers(tuple(buffers), WRITE_THREAD_COUNT)
-        for tcp, (_, records), sent_bytes in zip(transports, buffers, results, strict=True):
-            if sent_bytes < len(records):
-                tcp.write(records[sent_bytes:])  # It buffers the rest, or meets the same error.
-
-    @cached_property
-    def _descriptor(self) -> int:
-        return int(self._tcp.get_extra_info("socket").fileno())
 
     def get_write_buffer_size(self) -> int:
         return self._tcp.get_write_buffer_size()

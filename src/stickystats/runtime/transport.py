@@ -40,7 +40,6 @@ from stickystats.runtime.rpc import Handler, RpcClient, RpcError, RpcServer, che
 from stickystats.runtime.site_port import SitePort
 from stickystats.runtime.tls import create_tls_server
 
-MIN_PARALLEL_WRITE_COUNT = 24  # Above a group of statuses, whose answers are not urgent.
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
 MAX_HANDSHAKE_RETRY_S = 2.0
@@ -156,8 +155,6 @@ class Transport:
             self._queue_message(self._replica_peers[name], payload, connections)
         for peer, payload in peer_messages:
             self._queue_message(peer, payload, connections)
-        if len(connections) >= MIN_PARALLEL_WRITE_COUNT:
-            return Connection.flush_in_parallel(connections)
         for connection in connections:
             connection.flush()
 
