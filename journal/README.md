@@ -22,6 +22,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
 | [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
+| [release-latency.md](release-latency.md) | The timeline of one release, receipts, fast resends and the client's hedge |
 | [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |

@@ -64,7 +64,8 @@ The first version resent every call after the commit round trip plus at least 10
 It could not tell a lost prepare from a long scan, so it resent whole prepares to every site that
 was still scanning, and a late loss waited for a timeout that had grown meanwhile.
 
-Now a site acknowledges a prepare at once, so a lost request shows within a round trip. A lost vote
+[release-latency.md](release-latency.md) has the current rules, with delayed receipts. In the second
+version a site acknowledged a prepare at once, so a lost request showed within a round trip. A lost vote
 delays nothing until the other sites have voted, so only the last 2 + sites/32 are polled at short
 intervals. If the call or its reply is large, a probe goes first; the connection is ordered, so the
 answer "not in progress" proves that nothing is still on its way.

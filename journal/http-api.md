@@ -65,9 +65,9 @@ and then from a sample taken once a second.
 
 ## A paused coordinator
 
-Its kernel still accepts connections, so to a client it looks like a long-poll. The client uses
-short polls (1 s, then 5 s) plus an allowance of 2 s that doubles after each timeout. The
-alternative, probing `/healthz` on a second connection during each wait, was not built.
+Its kernel still accepts connections, so to a client it looks like a long-poll. The first client used
+short polls (1 s, then 5 s) plus an allowance of 2 s that doubles after each timeout, so a pause cost
+3 to 7 s. It now also [sends a second request](release-latency.md#a-paused-coordinator).
 
 ## Large documents
 
