@@ -323,7 +323,7 @@ def encode_frame(payload):
 
 
 def encode_hello(channel):
-    return encode_frame(msgspec.msgpack.encode(Hello(WIRE_VERSION, channel)))
+    return encode_frame(msgspec.msgpack.encode(Hello(WIRE_VERSION, channel, accepts_pings=True)))
 
 
 def generate_value(source, depth=3):
