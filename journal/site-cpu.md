@@ -86,9 +86,21 @@ another session keeps busy (Linux 7.3 with autogroups, 400 wake-ups per run):
 Priorities rank threads within one session only, and each replica is its own session. The timeslice is
 compared across sessions. Heavy scans now ask for the long one (`0a66af1`).
 
-On 15 sites of 6 million rows, confined to 12 cores of a busy machine, with the timeslice switched
-every 5 s, the p99 of counts beside 20 heavy releases a second was 81, 404 and 157 ms with it and 165,
-240 and 309 ms without. Other load decided those runs.
+Alternating runs on a quiet 32-core machine, on 40 sites of 2 to 7 million rows, with a fault rate of
+0.005 and without the answer checks. One analyst sends 20 counts a second: 100 alone, then 180 beside
+20 heavy releases a second. Both versions have the single rule, which was not timed by itself.
+
+| ms | Default timeslice (`53266e7`) | Long timeslice |
+|---|---|---|
+| Counts alone, p99 | 43, 64, 53 | 48, 54, 54 |
+| Counts in the flood, p50 | 52, 64, 55 | 57, 51, 57 |
+| Counts in the flood, p99 | 120, 116, 134 | 100, 100, 104 |
+| Ratio of the p99s | 2.8, 1.8, 2.5 | 2.1, 1.9, 1.9 |
+| Heavy releases, p99, which is mostly their queue | 608, 1,067, 915 | 996, 885, 1,259 |
+
+So the tail is 17% shorter and sits at the target of 2, the median is unchanged, and a backlog of heavy
+releases may drain more slowly. Preemption does not help with the cores and the memory bandwidth that
+the scans use. Three earlier comparisons on a busy machine contradicted each other.
 
 ## What failed
 
