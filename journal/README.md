@@ -18,6 +18,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [http-api.md](http-api.md) | Worker processes, repeats and long-polls beside one event loop |
 | [ingest.md](ingest.md) | Parsing values, the fingerprint, and the first store, in DuckDB |
 | [joining.md](joining.md) | Invitations, approvals, erasure and audit |
+| [memory.md](memory.md) | What held memory, idle replicas, and the plateau under load |
 | [noise.md](noise.md) | Exact samplers, intervals and document rendering |
 | [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |

@@ -22,8 +22,8 @@ seen waiting for a down site count only against a larger capacity, also after th
 otherwise the drain would reject the busiest analysts' new requests.
 
 Rejecting before canonicalization conflicts with serving repeats, since only the canonical form
-identifies one. Cached bodies are always served. Others are parsed within an allowance of bytes, and
-rejected if that is spent or takes over 25 ms. So up to 2.5% of repeats got 429 in the 40-site runs.
+identifies one. Cached bodies are always served, and so are [recently admitted ones](#where-goodput-goes).
+Others are parsed within an allowance of bytes, and rejected if that is spent or takes over 25 ms.
 
 ## Three times the drain rate, 40 sites
 
@@ -42,8 +42,8 @@ rejected if that is spent or takes over 25 ms. So up to 2.5% of repeats got 429 
   first 3 s, mostly from the busiest analysts, and waited until the overload ended. Now every fourth
   start goes to the oldest attempt that has waited 3 s.
 - The 10 busiest of 300 analysts had 90% of their requests rejected, the others 55%.
-- A coordinator replica's memory went from 148 MB to 214 MB at 15 s and 236 MB at 30 s. Every queue
-  and cache has a bound, but no run was long enough to show the plateau.
+- A coordinator replica's memory went from 148 MB to 214 MB at 15 s and 236 MB at 30 s. The
+  plateau is in [memory.md](memory.md).
 - The last two goodput ratios miss the target of 0.8. At 40 sites the network needs most of the
   cores, and other work took a varying share between the drain and the overload, so these runs
   cannot tell that from a real loss.
@@ -57,11 +57,57 @@ With 3 sites the leader's event loop is the limit, and the network leaves cores 
 | **A fifth** (one run; not run at 40 sites) | 415 | 0.98 | 11 ms; 89 ms | 4.0 s | 14% |
 
 So part of the loss was real: the leader spent its time looking for repeats. The price of the smaller
-allowance is that a repeat which the leader has not cached often gets 429 and needs a retry. Carrying
-each body's digest in its log entry would let every replica recognize recent repeats for nothing.
+allowance is that a repeat which the leader has not cached often gets 429 and needs a retry.
 
 The second run's ledger check failed, because the next run had been started on the same network while
 the check was reading it. The last run compared the same ledgers, and they agreed.
+
+## Where goodput goes
+
+Two full-size runs gave exactly 80% of the drain rate. Three things make up the rest.
+
+| Cause | Size |
+|---|---|
+| The window. The 256 attempts in progress at its end have used CPU, and are not counted. | About 200 of 2,400 releases in 20 s, at 40 sites and 120 a second |
+| The reference. A drain of a few seconds ends before its checkpoints. | 0 to 20% above a drain of 20 s, at 10 and 40 sites; no consistent difference at 4 |
+| Rejections, and the repeats that the phase sends and does not count | 1 to 3 ms of coordinator CPU per published release, whatever the site count |
+
+The first two are properties of the measurement, so the phase now also prints `steady_ratio`: the last
+three quarters of the run, over a drain of the same length. `goodput_ratio` is unchanged.
+
+The third matters in proportion to how cheap a release is. 4 sites of 3 replicas on 6 cores, in
+alternating runs of 15 s on a quiet 32-core machine; the driver shares those cores in the first pair:
+
+| Change | Sustained drain, per s | Goodput, per s | Over the short drain | Repeats rejected |
+|---|---|---|---|---|
+| Before tags | | 304, 345, 327 | 0.72, 0.85, 0.77 | 13 to 14% |
+| **A tag of each admitted body in its log entry** | | 293, 329, 310 | 0.71, 0.76, 0.74 | 0 |
+| Before batching | 423, 513, 491 | 366, 410, 418 | 0.90, 0.72, 1.06 | 0 |
+| **Batching by active attempts** | 572, 593, 607 | 434, 427, 474 | 0.72, 0.74, 0.85 | 0 |
+
+- **Tags** let every replica recognize a recent repeat without parsing, so the allowance for other
+  bodies fell from 100 to 60 and then 25 KB a second. **Wrong guess:** that this would raise goodput.
+  One busy run at 2 sites said so (0.66 to 0.82); the quiet runs show only that no repeat is rejected.
+  A direct-mapped table lost 2% of recent tags to collisions, so it has buckets of 8.
+- **Batching** began at 4,000 site calls a second, which 4 sites on 6 cores never reach. The interval
+  is now also 1 ms per 5 active attempts above 64. Capacity and goodput rose, but their ratio fell, to
+  0.72 to 0.78 of the sustained drain, because three times a higher rate is more rejections.
+- **Sleeping 8 ms of every 12 while rejecting**, to handle requests in batches, gave a higher CPU time
+  per release in one busy run, and was dropped.
+
+With every change, on a busy machine (load average 60 to 80) and with the driver on other cores:
+
+| Network, at 3x the short drain | `goodput_ratio` | `steady_ratio` | CPU per release, ms: sustained drain; overload |
+|---|---|---|---|
+| 10 sites of 3 replicas on 6 cores, 20 s | 0.59, 0.59, 0.76 | 0.74, 0.75, 0.82 | 21.8; 25.9, 22.8; 26.7, 23.9; 27.2 |
+| 40 sites of one replica on 8 cores, 30 s | 0.71 | 0.85 | 59.7; 65.0 |
+| The same on 7 cores, at 2x for 10 minutes | 0.87 | 0.84 | 59.2; 66.7 |
+
+**So there is no clear margin over 80%**, and a network whose releases are cheap misses it.
+
+A rejection costs 0.3 to 0.6 ms on saturated cores, mostly in aiohttp and the kernel. Answering from
+the connection's protocol, before aiohttp creates a request and a task, is the remaining step; it
+needs aiohttp's private state, and was not built.
 
 ## Outages, 40 sites
 
