@@ -100,12 +100,8 @@ static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
         runs = block->program->selected_runs;
         mask = compacted_mask;
     } else {
-        for (size_t column = 0; column < column_count; column++) {
-            const Axis *axis = reduction->axes[column];
-            planes[column] = get_stored_planes(block, axis);
-            if (axis->plane_count == axis->column->plane_count)
-                predict_stream(block, mask, planes[column].words, axis->plane_count);
-        }
+        for (size_t column = 0; column < column_count; column++)
+            planes[column] = get_stored_planes(block, reduction->axes[column]);
     }
     uint64_t bit_cost = estimate_bit_counting(reduction, mask->line_count);
     if (bit_cost <= estimate_row_counting(reduction, mask->line_count, byte_count) ||

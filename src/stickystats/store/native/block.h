@@ -11,21 +11,6 @@ typedef struct {
     Bitmap mask; /* Those bytes, concatenated. */
 } Compaction;
 
-#define MAX_STREAMS 64
-
-/* Lines that a later step is expected to read. */
-typedef struct {
-    uintptr_t address;
-    size_t line_count;
-    size_t step;
-} Stream;
-
-/* Applying postings leaves the memory system idle, so it prefetches from this queue. */
-typedef struct {
-    size_t first, stop; /* Modulo MAX_STREAMS. */
-    Stream streams[MAX_STREAMS];
-} StreamQueue;
-
 typedef struct {
     const Program *program;
     size_t index;
@@ -33,30 +18,7 @@ typedef struct {
     size_t line_count;
     uint64_t last_version;
     Compaction *compaction; /* The latest. */
-    size_t step;            /* The number of instructions run so far, over all blocks. */
-    StreamQueue *queue;
 } Block;
-
-/* If `mask` has most lines, predicts that this instruction reads the next block of an array, which
- * has `plane_count` planes and has this block at `words`. */
-INLINE void predict_stream(const Block *block, const Bitmap *mask, const uint64_t *words,
-                           size_t plane_count) {
-    StreamQueue *queue = block->queue;
-    if (mask->line_count < BLOCK_LINES * 3 / 4 || queue->stop - queue->first == MAX_STREAMS) return;
-    queue->streams[queue->stop++ % MAX_STREAMS] =
-        (Stream){(uintptr_t)words + plane_count * BLOCK_BYTES, plane_count * BLOCK_LINES,
-                 block->step + block->program->instruction_count};
-}
-
-/* Returns the first stream that is neither prefetched nor past, or NULL. */
-INLINE Stream *get_stream(const Block *block) {
-    StreamQueue *queue = block->queue;
-    for (; queue->first != queue->stop; queue->first++) {
-        Stream *stream = &queue->streams[queue->first % MAX_STREAMS];
-        if (stream->line_count && stream->step >= block->step) return stream;
-    }
-    return NULL;
-}
 
 /* Stores one line of a bitmap that has `line_count` lower lines; returns its new line count. */
 INLINE size_t append_line(Bitmap *bitmap, size_t line_count, size_t line, const Vector *rows) {

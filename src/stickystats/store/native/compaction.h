@@ -52,7 +52,6 @@ static Planes compact_planes(const Block *block, const Axis *axis, const Bitmap 
     size_t plane_count = axis->plane_count, distance = get_prefetch_distance(plane_count);
     uint8_t *output = (uint8_t *)column->compacted_planes;
     prefetch_lines(block, axis, mask, 0, distance);
-    if (plane_count == column->plane_count) predict_stream(block, mask, planes.words, plane_count);
     for (size_t index = 0, stop = mask->line_count; index < stop; index++, compression++) {
         uintptr_t later_bytes = mask->lines[index + distance] * planes.line_words * 8;
         const void *later_line = (const void *)((uintptr_t)planes.words + later_bytes);

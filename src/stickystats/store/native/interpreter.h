@@ -19,7 +19,6 @@ static bool run_instruction(Block *block, const Instruction *instruction, Bitmap
     Bitmap *other = program->bitmaps[instruction->other];
     Bitmap *output = &program->registers[instruction->destination];
     *result = NULL;
-    block->step++;
     if (!mask && instruction->opcode == UNITE) mask = other, other = NULL;
     if (!mask) return true;
     switch (instruction->opcode) {
@@ -78,9 +77,7 @@ static void start_block(Block *block, size_t index) {
 bool RUN_BLOCKS(const Program *program) {
     Compaction compaction;
     compaction.version = 0;
-    StreamQueue queue;
-    queue.first = queue.stop = 0;
-    Block block = {.program = program, .compaction = &compaction, .queue = &queue};
+    Block block = {.program = program, .compaction = &compaction};
     program->bitmaps[0] = program->registers;
     while (true) {
         uint64_t first = __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED);

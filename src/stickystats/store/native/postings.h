@@ -63,19 +63,13 @@ INLINE void apply_row(uint64_t *bitmap, size_t row, bool is_xor) {
 }
 
 /* Applies `count` postings, a multiple of POSTING_GROUP_LENGTH, and prefetches as many at
- * `distance_bytes` from them. Unless `stream_address` is 0, a line of it is prefetched per group.
- */
+ * `distance_bytes` from them. */
 INLINE void apply_groups(const uint16_t *postings, size_t count, size_t distance_bytes,
-                         uintptr_t stream_address, uint64_t *output, bool is_xor) {
+                         uint64_t *output, bool is_xor) {
     for (const uint16_t *stop = postings + count; postings < stop;) {
         /* Loading a group of postings before its first store is a fifth faster. */
         size_t rows[POSTING_GROUP_LENGTH];
         prefetch(postings, distance_bytes);
-        if (stream_address) {
-            prefetch((const void *)stream_address, 0);
-            stream_address += LINE_BYTES;
-            if (!stream_address) __builtin_unreachable();
-        }
         for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++) {
             rows[index] = *postings++;
             __asm__("" : "+r"(rows[index]));
@@ -113,18 +107,7 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
         }
         if (stop - start > short_count) {
             size_t grouped_count = (stop - start) / short_count * short_count;
-            for (Stream *stream; !is_long_list && grouped_count && (stream = get_stream(block));) {
-                size_t line_count = MIN(grouped_count / POSTING_GROUP_LENGTH, stream->line_count);
-                size_t count = line_count * POSTING_GROUP_LENGTH;
-                if (!stream->address) __builtin_unreachable();
-                apply_groups(index->postings + start, count, distance_bytes, stream->address,
-                             output, is_xor);
-                stream->address += line_count * LINE_BYTES;
-                stream->line_count -= line_count;
-                start += count;
-                grouped_count -= count;
-            }
-            apply_groups(index->postings + start, grouped_count, distance_bytes, 0, output, is_xor);
+            apply_groups(index->postings + start, grouped_count, distance_bytes, output, is_xor);
             start += grouped_count;
         }
         if (start + short_count <= index->posting_count)
@@ -133,11 +116,11 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
         buffered_count += stop - start;
         if (buffered_count >= POSTING_BUFFER_LENGTH) {
             buffered_count -= POSTING_BUFFER_LENGTH;
-            apply_groups(buffer + buffered_count, POSTING_BUFFER_LENGTH, 0, 0, output, is_xor);
+            apply_groups(buffer + buffered_count, POSTING_BUFFER_LENGTH, 0, output, is_xor);
         }
     }
     size_t single_count = buffered_count % POSTING_GROUP_LENGTH;
-    apply_groups(buffer + single_count, buffered_count - single_count, 0, 0, output, is_xor);
+    apply_groups(buffer + single_count, buffered_count - single_count, 0, output, is_xor);
     while (single_count--) apply_row(output, buffer[single_count], is_xor);
     return true;
 }

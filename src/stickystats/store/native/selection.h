@@ -23,7 +23,6 @@ static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, 
     /* Copies cannot alias `output`. */
     const Planes stored = get_stored_planes(block, axis);
     const uint64_t *starts = axis->starts;
-    predict_stream(block, mask, get_planes(block, axis, 0), axis->plane_count);
     size_t plane_count = axis->plane_count, interval_count = axis->interval_count;
     size_t distance = get_prefetch_distance(plane_count), line_count = mask->line_count;
     uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
@@ -126,7 +125,6 @@ INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mas
         size_t first_line =
             lookup->bitmap_ids[position] * block->program->line_count + block->index * BLOCK_LINES;
         const uint64_t *bitmap = (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
-        predict_stream(block, mask, bitmap, 1);
 #pragma GCC unroll 2
         for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
             size_t first = (size_t)mask->lines[index] * LINE_WORDS;
