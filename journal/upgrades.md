@@ -21,12 +21,14 @@ compressed calls, 32-bit replies, document parts, and state transfers after 1 KB
 | B | c2201b5 | Coordinator first | 1,344 | 558 | Held; replicas equal |
 | C | e188da2 | Sites first | 1,635 | 716 | Held; replicas equal |
 | D | e188da2 | Coordinator first | 1,584 | 665 | Held; replicas equal |
+| E | 7f7495c | Sites first | 1,521 | 681 | Held; replicas equal |
+| F | 7f7495c | Coordinator first | 1,549 | 647 | Held; replicas equal |
 
 The recorder's calls are not retried, so some get no response from a killed replica. A separate script therefore
 followed the runbook, in both orders, while a Python client of each version requested the same counts and
 histograms of 20,000 cells. None of the 1,374 requests failed, the slowest took 0.27 s, both versions got the same bytes,
 and the ledgers agreed. Both versions also gave the same canonical form or the same error for 56,598 random and
-mutated requests.
+mutated requests, and the same document or the same error for 5,391 releases with random values.
 
 ## The fault that these runs missed
 
