@@ -12,6 +12,9 @@ Figures are CPU time per release at 11 million rows with cold CPU caches (`bench
 the variants in random order on each request, and identical builds differ by about 3% on the mix and
 15% on one query. "Quiet" is three alternating runs on a quiet 32-core machine, a Zen 3 with AVX2.
 
+This entry describes the layout, and the kernel of 0.1.0. [scan-roofline.md](scan-roofline.md) has
+the present kernel, and corrects the roofline and the burst's figures.
+
 ## Result
 
 | Shape | Per 100 | Quiet, AVX2: mean (range), ms | p99, ms | Busy, AVX-512: mean, ms |
@@ -123,13 +126,13 @@ last. Heavy shapes are 5% of the traffic, so their p80 is the overall p99. Quiet
 
 Threads halve the wait of a site that has its own machine. With 40 sites on one host they do little
 for the p80: every core is busy, and the burst takes three times the 14 ms that one core's time
-would predict. Whether memory bandwidth or shared physical cores cause that was not measured. On
-that machine the scan alone therefore uses up a 42 ms target for the overall p99.
+would predict. About a third of that was the benchmark's barrier, and most of the rest is shared
+cores and memory (`scan-roofline.md`).
 
 ## Failures and wrong guesses
 
 - One pass for four releases gained 3% (1.66 to 1.60 ms, quiet): they seldom read the same bytes.
-  `evaluate` takes any list of statistics, but sites do not batch.
+  Larger batches on a busy host gain more, and now share a pass.
 - A byte per row in place of a bit, to avoid the read-modify-write of a posting, was slower below
   about 4,000 postings a block (1.8 against 0.4 ns at 512), and no faster above.
 - Computing a histogram's cells first and counting them in a second loop was slower (1.2 against
