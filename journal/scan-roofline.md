@@ -5,7 +5,7 @@
 The kernel of 0.1.0 (`scan.md`) took four times its computed bound, and a burst of one heavy release
 on 40 sites took three times what one core's time predicted. The aims were 0.8 ms for the traffic
 mix, and half the time for each heavy shape. **Both are missed**: the mix fell by 23%, and a busy
-host's cost per light release by 13 to 32%. The store's format did not change.
+host's cost per light release by 13 to 31%. The store's format did not change.
 
 "Quiet" is a 32-core Zen 3 machine with AVX2. "Busy" is a shared Zen 5 host with the AVX2 kernel
 forced. On both, the variants run in random order on each request, with cold caches, and their
