@@ -2,23 +2,16 @@
 
 import os
 import random
-import threading
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from stickystats.store.manifest import sync_path
 
 SEGMENT_SUFFIX = ".log"
-# A write into zero-filled blocks allocates nothing, so its sync is faster. A release waits for the
-# slowest of 80 syncs, so a thread adds the zeros ahead of time. Every site's log grows by the same
-# entries: with one size and one delay, all would do so at once.
-MIN_RESERVE_BYTES = 128 * 1024
-EXTENSION_RANGE_BYTES = (128 * 1024, 384 * 1024)
-EXTENSION_DELAY_RANGE_S = (0.02, 0.1)
-# Also the size of each write of zeros. Linux caches a larger write in one large folio, all of whose
-# blocks it then visits at each sync.
-PADDING_BYTES = 16 * 1024
+# A write into zero-filled blocks changes no metadata, so its sync needs no journal commit.
+# Every site's log grows by the same entries. With one padding size, all would extend their segments
+# during the same release.
+PADDING_RANGE_BYTES = (16 * 1024, 64 * 1024)
 
 
 def create_directory(directory: Path) -> None:
@@ -45,9 +38,7 @@ class SegmentFiles:
         self._damaged_directory = damaged_directory
         self._number: int | None = None
         self._descriptor = -1
-        self._size_bytes = 0  # An extension writes only past this, and an append only before it.
-        self._size_lock = threading.Lock()
-        self._extension: threading.Timer | None = None
+        self._size_bytes = 0
 
     def _get_path(self, number: int) -> Path:
         return self._directory / f"{number:012}{SEGMENT_SUFFIX}"
@@ -71,38 +62,16 @@ class SegmentFiles:
 
     def write(self, number: int, offset: int, data: bytes) -> None:
         self._open_segment(number)
-        end_offset = offset + len(data)
-        if end_offset > self._size_bytes:
-            with self._size_lock:
-                if end_offset > self._size_bytes:
-                    data += bytes(PADDING_BYTES)
-                    self._size_bytes = end_offset + PADDING_BYTES
+        if offset + len(data) > self._size_bytes:
+            data += bytes(random.randint(*PADDING_RANGE_BYTES))
+            self._size_bytes = offset + len(data)
         remaining = memoryview(data)
         while remaining:
             written_bytes = os.pwrite(self._descriptor, remaining, offset)
             remaining, offset = remaining[written_bytes:], offset + written_bytes
         os.fdatasync(self._descriptor)
-        if self._size_bytes - end_offset < MIN_RESERVE_BYTES and not (
-            self._extension and self._extension.is_alive()
-        ):
-            delay_s = random.uniform(*EXTENSION_DELAY_RANGE_S)
-            self._extension = threading.Timer(delay_s, self._extend_segment, [number])
-            self._extension.start()
-
-    def _extend_segment(self, number: int) -> None:
-        """Leave any failure to the next append.
-
-        Linux reports a failed write-back once per open file, so this must not sync the append's.
-        """
-        with suppress(OSError), self._get_path(number).open("r+b", buffering=0) as file:
-            for _ in range(random.randint(*EXTENSION_RANGE_BYTES) // PADDING_BYTES):
-                with self._size_lock:
-                    zeros = bytes(PADDING_BYTES)
-                    self._size_bytes += os.pwrite(file.fileno(), zeros, self._size_bytes)
-            os.fsync(file.fileno())
 
     def truncate(self, number: int, size_bytes: int) -> None:
-        self.close()
         self._open_segment(number)
         os.ftruncate(self._descriptor, size_bytes)
         os.fsync(self._descriptor)
@@ -124,9 +93,6 @@ class SegmentFiles:
         set_aside_file(self._get_path(number), self._damaged_directory)
 
     def close(self) -> None:
-        if self._extension:
-            self._extension.cancel()
-            self._extension.join()
         if self._number is not None:
             os.close(self._descriptor)
             self._number = None
