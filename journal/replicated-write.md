@@ -39,13 +39,13 @@ Sites of one variant then agree within about 0.05 ms of CPU. All are on a busy m
 | Start (`3cc32c9`) | 7.95 | 5.10 | 3.40; 8.4 |
 | Own TLS layer (`de65323`, [transport.md](transport.md)) | 7.85 | 5.05 | 3.38; 8.2 |
 | Flush skips what is not due; sync inside it (`5598aaa`) | 7.44 | 4.85 | 3.25; 8.0 |
-| Follower applies between appends (`12f79b5`) | 7.55 | 4.87 | 3.19; 7.2 |
+| Follower applies between appends (`12f79b5`, removed) | 7.55 | 4.87 | 3.19; 7.2 |
 | Deferred indexing, on an empty database | 7.42 | 4.84 | 3.24; 8.0 |
 
 The flush change took 13.3 flushes per release to 10.7 and removed a loop iteration before each sync.
 A leader no longer flushes after its own sync while no follower has acknowledged.
 
-All changes together, with the same application code, 40 sites, alternating on a quiet 32-core
+All changes together (`020cf28`, with the two that were then removed), with the same application code, 40 sites, alternating on a quiet 32-core
 machine. Its host was contended in the last two runs of the new code and the last of the old:
 
 | | Old | New |
@@ -66,7 +66,19 @@ A release waits for 80 syncs per round, so a stall that one sync in 30 has is in
 | First append to a segment | 48 | 4.2 |
 | Deletion of a segment | 5 | 7.3 |
 
-A thread now adds the zeros ahead of time, and deletions run on the database thread.
+Deletions now run on the database thread. Two more changes were built and then removed: a thread that
+adds the zeros ahead of time (`5e933a1`), and a follower that acknowledges first and applies six
+entries at a time between appends (`12f79b5`). Each was switched off in turn in one running network
+of 40 sites, on a quiet 32-core machine. Both rounds, median and range of six turns, in ms:
+
+| | p50 at 15/s | p50 at 70/s | p99 at 70/s |
+|---|---|---|---|
+| With both | 18.4 (16.1 to 19.0) | 29.6 (26.3 to 30.2) | 49 (47 to 66) |
+| Without the thread | 18.1 (17.2 to 20.2) | 27.3 (25.2 to 33.8) | 51 (44 to 68) |
+| Without the slices | 18.1 (16.4 to 19.5) | 26.9 (26.4 to 28.6) | 54 (49 to 66) |
+
+So the guess was wrong twice. The slowest site of a round is probably the one that waits longest for
+a core and for the shared disk, and work that is moved off one site's path still uses both.
 
 A coordinator's follower now syncs on the loop, for at most a fifth of its time. Its leader keeps the
 log thread, because the two followers commit without it. This was not timed alone.

@@ -70,7 +70,7 @@ doubles the cost of a checkpoint, which runs off the loop.
 | Growing the file | 549, 551 | 159, 160 |
 | **Into zero-filled blocks** | 208, 320 | 77, 75 |
 
-So a segment grows by zeros ([replicated-write.md](replicated-write.md) has the current way). Through a whole group the gain was within the noise
+So a segment grows by zeros (at first 256 KiB at a time). Through a whole group the gain was within the noise
 (commit p50 2.6 and 3.3 ms, against 4.2 and 3.1 ms).
 
 A round trip to the sync thread costs about 70 µs of CPU. Syncing on the loop instead was

@@ -76,32 +76,3 @@ def test_append_interval_batches_small_proposals():
     assert measure_commit_ms(cluster, b"first") < 5
     assert 20 < measure_commit_ms(cluster, b"held") < 35
     assert measure_commit_ms(cluster, bytes(MAX_HELD_BYTES + 1)) < 5
-
-
-def test_follower_acknowledges_before_it_applies_and_applies_in_slices():
-    cluster = start_after_heartbeat()
-    cluster.commit(b"first")
-    (name,) = get_current_followers(cluster)
-    node, leader = cluster.nodes[name], cluster.nodes["a"]
-    machine, initial_index = node.replica.machine, node.replica.machine.applied_index
-    cluster.call("a", lambda replica: [replica.propose(b"%d" % number) for number in range(30)])
-    assert cluster.run_until(lambda: cluster.has_applied(b"29"))
-    cluster.call(
-        "a", lambda replica: (replica.propose(b"last"), leader.raft.leader.request_round())
-    )
-    assert cluster.run_until(lambda: node.raft.durable_index == leader.raft.log.last_index)
-    assert machine.applied_index == initial_index < node.raft.commit_index
-    assert cluster.run_until(lambda: machine.applied_index > initial_index)
-    assert machine.applied_index == initial_index + SETTINGS.max_background_entries_per_flush
-    assert cluster.run_until(lambda: machine.applied_index == node.raft.commit_index, 1)
-
-
-def test_follower_with_a_large_backlog_applies_during_its_sync():
-    cluster = start_after_heartbeat()
-    cluster.commit(bytes(SETTINGS.max_append_bytes))
-    node, leader = cluster.nodes[get_current_followers(cluster)[0]], cluster.nodes["a"]
-    node.sync_ms, commit_index = (100, 100), leader.raft.commit_index
-    cluster.call(
-        "a", lambda replica: (replica.propose(b"last"), leader.raft.leader.request_round())
-    )
-    assert cluster.run_until(lambda: node.replica.machine.applied_index == commit_index, 5)

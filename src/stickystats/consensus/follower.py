@@ -76,9 +76,6 @@ class Follower:
         """
         return min(self.received_index, self._raft.durable_index)
 
-    def has_unacknowledged_entries(self) -> bool:
-        return self._last_acknowledged[1] < self.received_index
-
     def send_acknowledgement(self) -> None:
         """Send one cumulative acknowledgement if it tells the leader something new."""
         raft = self._raft

@@ -191,26 +191,12 @@ class Replica(Generic[A]):
         return output
 
     def _get_apply_count(self) -> int:
-        """Return how many committed entries the next flush applies.
-
-        A follower that serves no client learns a heartbeat interval's commits at once. A commit
-        waits for its acknowledgement but not for its state, so it applies between appends.
-        """
-        raft, settings, applied_index = self.raft, self.raft.settings, self.machine.applied_index
+        """Return how many committed entries the next flush applies."""
+        raft = self.raft
         if self.checkpoints.is_apply_paused():
             return 0
-        max_count = settings.max_entries_per_flush
-        if (
-            raft.follower
-            and not settings.broadcasts_commit
-            and self._reads.is_idle
-            and raft.log.get_size_bytes(applied_index, raft.commit_index)
-            < settings.max_append_bytes
-        ):
-            if raft.follower.has_unacknowledged_entries():
-                return 0
-            max_count = settings.max_background_entries_per_flush
-        return min(raft.commit_index - applied_index, max_count)
+        backlog_count = raft.commit_index - self.machine.applied_index
+        return min(backlog_count, raft.settings.max_entries_per_flush)
 
     def has_caught_up(self) -> bool:
         """Return whether the disk holds the log through a committed entry with this boot's nonce.

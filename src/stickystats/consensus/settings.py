@@ -25,8 +25,6 @@ class Settings:
     max_pending_proposal_bytes: int = 64 * MIB
     max_pending_reads: int = 100_000
     max_entries_per_flush: int = 512
-    # For a follower with no pending read, so that applying does not delay the next append.
-    max_background_entries_per_flush: int = 6
     segment_bytes: int = 4 * MIB
     checkpoint_interval_ms: float = 10_000
     checkpoint_bytes: int = 8 * MIB
