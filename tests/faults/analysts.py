@@ -11,12 +11,16 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
+import zstandard
 
 from benchmarks.traffic import DATASET, HEAVY_SHAPES, Traffic
+from stickystats.client.client import Client
+from stickystats.client.errors import RateLimited, Refused, ReleasePending, Unavailable
 from tests.faults.record import Call, Json, RecordWriter, Request
 
 RESPONSE_TIMEOUT_S = 12.0  # Beyond the `wait` of the call.
 RETRY_DELAY_S = 0.25
+CLIENT_TIMEOUT_S = 20.0
 MAX_CALLS_PER_SESSION = 8
 ADMINISTRATOR = "admin"
 REVOKED_ANALYST = "revoked"  # Only its calls may get 401.
@@ -36,6 +40,8 @@ BEHAVIOUR_WEIGHTS = {
     "misuse_key": 2,
     "read_release": 10,
     "request_heavy": 2,
+    "request_large_histogram": 1,
+    "use_python_client": 4,
     "use_revoked_token": 1,
 }
 _WHERE_REWORDINGS = ("NOT (NOT ({}))", "({}) AND 1 = 1", "FALSE OR ({})", "({0}) AND ({0})")
@@ -54,7 +60,19 @@ class Api:
         self.tokens = {ADMINISTRATOR: config["token"]}
         ca_file = client_config_path.parent / config["ca_file"] if "ca_file" in config else None
         context = ssl.create_default_context(cafile=ca_file)
-        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=context), auto_decompress=False
+        )
+        self._ca_file = ca_file
+
+    def create_client(self, analyst: str) -> Client:
+        return Client(
+            self.urls,
+            self.tokens[analyst],
+            ca_file=self._ca_file,
+            timeout_s=CLIENT_TIMEOUT_S,
+            on_progress=None,
+        )
 
     async def send_request(
         self,
@@ -66,7 +84,11 @@ class Api:
         **options,
     ) -> tuple[int, bytes]:
         """Return (status, body), or (0, b"") if no complete response arrives."""
-        headers = {"Authorization": f"Bearer {self.tokens[analyst]}", **dict(headers)}
+        headers = {
+            "Authorization": f"Bearer {self.tokens[analyst]}",
+            "Accept-Encoding": random.choice(("identity", "zstd")),
+            **dict(headers),
+        }
         with suppress(aiohttp.ClientError, OSError):
             async with (
                 asyncio.timeout(timeout_s),
@@ -74,7 +96,9 @@ class Api:
                     method, url, headers=headers, allow_redirects=False, **options
                 ) as response,
             ):
-                return response.status, await response.read()
+                body = await response.read()
+                is_compressed = response.headers.get("Content-Encoding") == "zstd"
+                return response.status, zstandard.decompress(body) if is_compressed else body
         return 0, b""
 
     async def fetch_json(self, path: str, method="GET", timeout_s=120.0, **options) -> Json:
@@ -187,6 +211,32 @@ class Analysts:
             statistics[0] |= {"kind": "mean", "column": "bmi", "lower": 15, "upper": 60}
         await self._complete_request(self.create_request(statistics))
 
+    async def request_large_histogram(self) -> None:
+        """Sites send the counts of a large release as 32-bit values."""
+        (request,) = self._traffic.generate_requests(1, ("large_histogram",))
+        await self._complete_request(self.create_request(json.loads(request.body)["statistics"]))
+
+    async def use_python_client(self) -> None:
+        """Record a `Client.release`, with all its retries and hedged copies, as one POST."""
+        request = self.create_request()
+        key = f"client-key-{request.number}"
+        call = self._start_call("POST", None, request_number=request.number, idempotency_key=key)
+        unanswered_copy = msgspec.structs.replace(call)
+
+        def request_release() -> tuple[int, bytes]:
+            try:
+                with self._api.create_client(call.analyst) as client:
+                    release = client.release(DATASET, request.statistics, idempotency_key=key)
+                    return 200, release.document
+            except Refused as error:
+                return 409, msgspec.json.encode({"code": error.code, "sites": error.sites})
+            except (ReleasePending, RateLimited, Unavailable):
+                return 0, b""
+
+        self._record_response(call, *await asyncio.to_thread(request_release))
+        if call.status == 409:  # A refusal frees the key, so a delayed copy can still be admitted.
+            self._record_response(unanswered_copy, 0, b"")
+
     async def use_revoked_token(self) -> None:
         """Fill each replica's caches with a token and a request, then replace the token."""
         if self._revocation_lock.locked():
@@ -260,10 +310,13 @@ class Analysts:
         return Call(method, analyst, url, self._writer.get_time_s(), **fields)
 
     async def _finish_call(self, call: Call, path: str, timeout_s: float, **options) -> Call:
-        call.status, body = await self._api.send_request(
+        status, body = await self._api.send_request(
             call.method, call.url + path, call.analyst, timeout_s, **options
         )
-        call.end_s = self._writer.get_time_s()
+        return self._record_response(call, status, body)
+
+    def _record_response(self, call: Call, status: int, body: bytes) -> Call:
+        call.status, call.end_s = status, self._writer.get_time_s()
         if call.status == 200:
             fields = msgspec.structs.asdict(msgspec.json.decode(body, type=_DocumentHead))
             call.document_digest = self._writer.write_document(body)

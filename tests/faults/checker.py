@@ -6,7 +6,7 @@ requests, through DuckDB; the product supplies only identities and signature ver
 
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from functools import partial
@@ -122,6 +122,16 @@ def check_idempotency_keys(history: History) -> Iterator[str]:
             is_repeat = call.request_number == first.request_number
             if not (call.release_id == first.release_id if is_repeat else is_conflict):
                 yield f"key {key} is bound to {first.release_id}, but: {call}"
+
+
+def check_requests_publish_once(history: History) -> Iterator[str]:
+    """A POST publishes at most one release, and so do all the POSTs with one key."""
+    release_counts = Counter(release.statistic_ids for release in history.releases.values())
+    for statistic_ids, release_count in release_counts.items():
+        posts = [call for call in history.posts[statistic_ids] if not is_rejected(call)]
+        keys = {(x.analyst, x.idempotency_key or index) for index, x in enumerate(posts)}
+        if release_count > len(keys):
+            yield f"{release_count} releases were published for {posts}"
 
 
 def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
@@ -283,6 +293,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P2", ledger_checks.check_ledgers_lose_nothing),
     ("P3", check_draws_are_sticky),
     ("P3", check_idempotency_keys),
+    ("P3", check_requests_publish_once),
     ("P4", ledger_checks.check_charges_match_documents),
     ("P4", ledger_checks.check_nothing_is_overspent),
     ("P4", ledger_checks.check_quota_charges),

@@ -177,6 +177,14 @@ def rebind_key(record):
     )
 
 
+def publish_hedged_copy(record):
+    probe = get_probe(record)
+    for call in record.select_events(Call):
+        if call.request_number == probe.request_number:
+            call.idempotency_key = "key"
+    add_later_call(record, probe, method="GET", release_id="another")
+
+
 def charge_twice(record):
     budget = get_last_sample(record).budget
     budget["charged"] = str(Decimal(budget["charged"]) + Decimal("0.05"))
@@ -290,6 +298,7 @@ EXPECTED_CHECKS = {
     refund_charge_with_refund_on_other_snapshot: "P2 check_ledgers_lose_nothing",
     redraw_noise: "P3 check_draws_are_sticky",
     rebind_key: "P3 check_idempotency_keys",
+    publish_hedged_copy: "P3 check_requests_publish_once",
     charge_twice: "P4 check_charges_match_documents",
     charge_refused_request: "P4 check_charges_match_documents",
     overspend_budget: "P4 check_nothing_is_overspent",
