@@ -1,0 +1,98 @@
+"""Repairs a coordinator that was restored from a backup, and requests its lost releases again.
+
+    python -m tests.faults.lost_releases DIR RECORD
+
+Back up the coordinator during `tests.faults.run --cluster DIR`, once the two sites have joined.
+After the run, start those two again, restore the backup, and run this. The run must retire no
+snapshot and change no roster after the backup. The exit status is 1 if a promise is violated.
+"""
+
+import argparse
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from benchmarks.traffic import DATASET
+from stickystats.client.client import Client
+from stickystats.client.errors import ApiError, NotFound
+from tests.faults.history import History, Release
+from tests.faults.processes import MAX_PROCESS_COUNT, create_process_pool
+from tests.faults.record import get_digest, read_record
+from tests.faults.stewards import audit_site
+from tests.support.network import Network, run_command
+
+REQUEST_CONCURRENCY = 32
+MAX_PRINTED_VIOLATIONS = 10
+
+
+def is_lost(client: Client, release: Release) -> bool:
+    try:
+        client.get_release(release.id)
+    except NotFound:
+        return True
+    return False
+
+
+def request_again(client: Client, history: History, release: Release) -> str | None:
+    """Return a violation, unless the pinned request returns the recorded document."""
+    statistics = [history.statistics[item] for item in release.statistic_ids]
+    try:
+        result = client.release(DATASET, statistics, snapshot=release.document["snapshot"])
+    except ApiError as error:
+        return f"release {release.id}: {error!r}"
+    digests = {call.document_digest for call in history.calls_by_release[release.id]}
+    return None if get_digest(result.document) in digests else f"release {release.id} changed"
+
+
+def check_budgets(network: Network, history: History, stage: str) -> Iterator[str]:
+    coordinator_budgets = network.get_coordinator_budgets(node=next(iter(network.urls)))
+    for site, samples in history.site_samples.items():
+        budgets = [network.get_budget(site), coordinator_budgets[site]]
+        if budgets != [samples[-1].budget] * 2:
+            yield f"{stage}, {site} and the coordinator have {budgets}, not {samples[-1].budget}"
+
+
+def check_recovery(network: Network, history: History) -> Iterator[str]:
+    releases, directories = (
+        history.releases.values(),
+        [network.directory / x for x in network.sites],
+    )
+    with network.create_client() as client, ThreadPoolExecutor(REQUEST_CONCURRENCY) as executor:
+        lost_count = sum(executor.map(partial(is_lost, client), releases))
+        print(f"the restore lost {lost_count} of {len(releases)} releases", flush=True)
+        if not lost_count:
+            yield "no release was lost, so the coordinator was not restored"
+        start_s = time.monotonic()
+        with ThreadPoolExecutor(MAX_PROCESS_COUNT) as repair_executor:
+            repair = partial(run_command, "cluster", "reconcile", "--repair")
+            list(repair_executor.map(repair, directories))
+        print(f"repaired after {time.monotonic() - start_s:.0f} s", flush=True)
+        yield from check_budgets(network, history, "after the repair")
+        yield from filter(None, executor.map(partial(request_again, client, history), releases))
+        print(f"requested every release after {time.monotonic() - start_s:.0f} s", flush=True)
+    yield from check_budgets(network, history, "after the requests")
+    with create_process_pool() as process_pool:
+        for errors in process_pool.map(audit_site, directories):
+            yield from errors
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("cluster_directory", type=Path, metavar="DIR")
+    parser.add_argument("record_directory", type=Path, metavar="RECORD")
+    arguments = parser.parse_args()
+    history = History(read_record(arguments.record_directory))
+    network = Network(arguments.cluster_directory, len(history.site_samples), DATASET)
+    violations = list(check_recovery(network, history))
+    summary = f"{len(violations)} violations" if violations else "every promise held"
+    print(*violations[:MAX_PRINTED_VIOLATIONS], summary, sep="\n")
+    return not violations
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)
