@@ -77,7 +77,7 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add("--analysts", type=int, default=300, help="number of analysts")
     add("--warmup-requests", type=int, default=10, help="untimed requests before the first phase")
     add("--timeout-seconds", type=float, default=120, help="wait after a phase's last arrival")
-    add("--check-sites", type=int, help="sites to check per release (default: what takes 160 s)")
+    add("--check-sites", type=int, help="sites to check per release (default: 4 minutes of work)")
     add("--export-values", type=Path, help="write the values to this new directory, unchecked")
     add("--sample-releases", type=int, default=12, help="releases to check with DuckDB as well")
     add("--sample-all-sites", action="store_true", help="regenerate deleted sources for the sample")

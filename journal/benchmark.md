@@ -56,10 +56,8 @@ much harder to reach than against the prototype figures.
 ## Checking every answer
 
 DuckDB on all 40 sites costs about 18 CPU-seconds a release, which is hours for a saturated run.
-Instead, every release is checked on one of the three smallest sites with the baseline's tables, and
-a sample on larger sites straight from Parquet. Structure, pooling, re-reads and ledgers cover all
-sites. The gap: a wrong value at a large site alone, in a release outside the sample, is missed
-unless it is out of range.
+At first, every release was therefore checked on one of the three smallest sites only. A
+[NumPy oracle](answer-checks.md) now covers all sites, and DuckDB checks a sample straight from Parquet.
 
 | `has_code` on Parquet lists | Short list | 2,000 codes |
 |---|---|---|

@@ -21,7 +21,7 @@ from benchmarks.session import Release, Session
 from benchmarks.sources import Source, select_sample_sources
 from benchmarks.workers import create_pool
 
-# Rows times releases that one worker checks by default. It takes about 1 ns for each.
+# Rows times releases that one worker checks by default. It takes 1 to 1.6 ns for each.
 _ROWS_PER_WORKER = 160 * 10**9
 _RELEASE_OVERHEAD_ROWS = 300_000
 
