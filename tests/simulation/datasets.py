@@ -6,6 +6,7 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
+from tests.simulation.hosts import MAX_DUPLICATE_DELAY_MS
 from tests.simulation.scheduler import require, wait_until
 from tests.simulation.stewards import Steward
 
@@ -35,6 +36,9 @@ class DatasetRun:
         yield from world.run_concurrently(
             self.stewards[name].remove_refusal_causes() for name in self.members
         )
+        if self.analysts.has_ambiguous_submissions():
+            # A delayed copy of an abandoned request would compete for the budget of the probe.
+            yield MAX_DUPLICATE_DELAY_MS
         yield from wait_until(world.is_quiescent)
         fitting_count, tightest = (
             world.random.choice([1, 1, 2, 3]),
