@@ -6,7 +6,7 @@ from contextlib import closing, contextmanager
 from typing import Literal, NamedTuple
 
 from stickystats.privacy.amounts import Unit, parse_amount
-from stickystats.protocol.messages import ChargedStatistics, HistoryPage, Section
+from stickystats.protocol.messages import ChargedStatistics, DatasetView, HistoryPage, Section
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
 from stickystats.site.commands import RestoreCharges, RestoredCharge
@@ -37,8 +37,7 @@ class Comparison:
         self._catalogue_cursor = 0
         self.agreed_count = 0
         self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
-        self.remote: HistoryPage = client.call_leader(ReadHistory("view"))
-        self.local: LocalState = client.call_leader(GetLocalState(self.remote.position))
+        self._read_views()
         database.execute(
             "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost)"
         )
@@ -83,6 +82,15 @@ class Comparison:
         row = self._database.execute(query, (draw_id,)).fetchone()
         return None if row is None else Difference._make(row)
 
+    def _read_views(self) -> None:
+        self.remote: HistoryPage = self._client.call_leader(ReadHistory("view"))
+        self.local: LocalState = self._client.call_leader(GetLocalState(self.remote.position))
+
+    def _find_view(self, dataset: str) -> DatasetView | None:
+        if dataset in self.local.views:
+            return self.local.views[dataset]
+        return self.remote.views.get(dataset) if dataset in self.remote.offers else None
+
     def _insert_draw(self, draw: Difference) -> None:
         self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
 
@@ -120,8 +128,9 @@ class Comparison:
     def _derive_draws(self, entry: ChargedStatistics, source: Source) -> Iterator[Difference]:
         # Identity and cost both come from the definition. If the coordinator stated a cost, it
         # could have an expensive draw restored as charged, for nothing.
-        view = self.local.views.get(entry.dataset) or self.remote.views.get(entry.dataset)
-        if view is None or entry.dataset not in self.local.views.keys() | self.remote.offers.keys():
+        if self._find_view(entry.dataset) is None:
+            self._read_views()  # The coordinator can log the site's join during the comparison.
+        if (view := self._find_view(entry.dataset)) is None:
             raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
         for definition in entry.definitions:
             cost = get_definition_cost(definition, self.get_unit(entry.dataset))
