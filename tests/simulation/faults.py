@@ -203,13 +203,14 @@ class Faults:
         yield from wait_until(lambda: not self._get_damaged_nodes(group) or not world.is_faulty)
         backups = [node.disk.copy_files() for node in group.nodes]
         index, saved_models = len(group.history.entries), group.save_models()
+        unapplied_commits = group.history.list_unapplied_commits()
         yield random.uniform(0, world.profile.duration_ms / 2)
         if not world.is_faulty or group.is_shut_down:
             return
         group.shut_down()
         group.rollback_count += 1
         group.on_election = None
-        group.history.roll_back(index)
+        group.history.roll_back(index, unapplied_commits)
         group.roll_back_models(saved_models)
         dead_nodes = []
         if world.profile.overrides_quorum and not self._get_damaged_nodes(group):

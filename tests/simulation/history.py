@@ -22,6 +22,7 @@ class History:
         self.entries = []
         self._leaders = {}
         self._retired_witnesses = {}
+        self._restored_positions = set()  # Committed, but not yet applied, at a restored backup.
         self.diverged_names = set()  # Replicas that may hold entries which an override discarded.
 
     def attach_replica(self, replica):
@@ -80,7 +81,7 @@ class History:
             return
         position = (applied.entry.term, index)
         require(
-            self._is_on_majority(lambda witness: witness.last_position >= position),
+            position in self._restored_positions or self._is_witnessed(position),
             f"P2: {name} applied index {index} before a majority had synced and witnessed it",
         )
         self.entries.append(applied)
@@ -109,6 +110,20 @@ class History:
         if witness := decode_witness(node.disk.witness):
             self._retired_witnesses.setdefault(node.name, []).append(witness)
 
+    def list_unapplied_commits(self):
+        """Return the (term, index) of each entry that is committed, and that nobody has applied."""
+        positions = {
+            (raft.log.get_term(index), index)
+            for raft in (node.replica.raft for node in self._nodes if node.replica)
+            for index in range(
+                max(len(self.entries), raft.log.base_index) + 1, raft.commit_index + 1
+            )
+        }
+        return set(filter(self._is_witnessed, positions))
+
+    def _is_witnessed(self, position):
+        return self._is_on_majority(lambda witness: witness.last_position >= position)
+
     def _is_on_majority(self, is_recorded):
         count = 0
         for node in self._nodes:
@@ -118,8 +133,9 @@ class History:
             )
         return count > len(self._nodes) // 2
 
-    def roll_back(self, index):
+    def roll_back(self, index, unapplied_commits):
         """Every disk of the group returns to a time at which `index` was the last applied one."""
         del self.entries[index:]
+        self._restored_positions = unapplied_commits
         self._leaders.clear()
         self._retired_witnesses.clear()
