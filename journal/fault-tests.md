@@ -199,3 +199,88 @@ trail has no roster id. Having sites seal their committed replies again would al
 retired snapshots and earlier rosters, but opens a second path by which values leave a site, around
 retirement and unpinned rosters. So those on a retired snapshot stay lost, and those of an earlier roster need
 the roster changes repeated in order, which gives the same roster ids.
+
+## The third check
+
+Since 0.1.0, the transport, checkpoints, key indexing, hand-over, resends, replies, assembly and the
+restore were rewritten for speed. A model that wrote none of that listed the promises again from the
+README and `docs/`. The recorder lacked these:
+
+| Promise | Now |
+|---|---|
+| A compressed response has the same bytes | Half of the calls accept `zstd`. |
+| 32-bit replies give the same values | More histograms of 20,000 counts. The heavy requests had turned theirs into means. |
+| The Python client's hedged copies publish and charge once | 4% of sessions use the client; `requests_publish_once` |
+| After a coordinator's restore, a lost release has the same bytes and costs nothing | `tests.faults.lost_releases`, which the second check ran as a script, and did not finish |
+
+Still outside the record are the items listed under the second check, and overload, the hand-over on
+steal time, and the limit of 50,000 pending keys at its real value. Upgrades are in
+[upgrades.md](upgrades.md).
+
+### Runs of the third check
+
+Three coordinator machines and 18 site machines, with a site's replicas on three of them. Each network
+had its own recorder machine, from which two more sites joined. Those two got all 16 kinds of
+`--faults`, and every site could get any action, except in U and Y, which had only rotations and no
+`--faults`. R and V were asked for a checkpoint on every replica each 0.3 s, so that power losses meet
+checkpoints; which ones did was not observed.
+
+| Faults | Content |
+|---|---|
+| Power | Power loss of one replica of a group, of 6 to 11 whole sites, of all coordinators, and of every machine, each with and without the witness; two on disks of 400 or 1,000 operations a second. Kills, pauses, and empty disks on a coordinator machine and a site machine. |
+| Network | Round trips of 40, 90 and 160 ms, 0.5 to 2% loss, reordering and duplicates; 12 to 14 partitions, 3 or 4 of them one-way and one with a power loss behind it; a power loss of all coordinators |
+
+| | Commit | Sites, seed, sessions a second | Faults | Roster changes; site restores | Calls | Documents | Result |
+|---|---|---|---|---|---|---|---|
+| R | c1760d8 | 40, 3001, 25 | Power, 11 losses | 24; 4 | 9,557 | 2,815 | Held |
+| S | c1760d8 | 66, 3002, 10 | The same | 17; 3 | 5,475 | 1,062 | Held |
+| T | c1760d8 | 40, 3003, 20 | Network | 13; 2 | 6,111 | 1,262 | Held |
+| U | c1760d8 | 40, 3004, 15 | The same; then a restore of the coordinator's backup | 1; 0 | 3,465 | 1,985 | Held. All 1,409 lost releases were identical and free. Over the WAN, the repair took 129 s and the requests 43 s. |
+| V | **33ff52e** | 40, 3005, 25 | Power and network, 11 losses | 33; 6 | 17,811 | 4,478 | Held |
+| W | **33ff52e** | 66, 3006, 8 | The same | 17; 4 | 3,722 | 1,000 | Held |
+| X | **33ff52e** | 40, 3007, 15 | The same | 33; 5 | 10,418 | 2,764 | Held |
+| Y | **33ff52e** | 40, 3008, 10 | The same; then a restore of the coordinator's backup | 1; 0 | 5,430 | 2,568 | Held. All 1,966 lost releases were identical and free: 79 s and 28 s, with 40 ms to 14 sites. |
+| Z | Six on each of the two | 3, on one machine, 30 | 695, of all kinds | | 68,973 | 21,498 | Held |
+
+The check was repeated on 33ff52e because of a fix that the simulator found (80c99f4). Its first start
+failed before any load, on invitation files left by R to U, and was made again with the same seeds. Half
+of the runs in Z had thresholds lowered, so that relays, follower assembly, batches, document parts,
+compaction and key indexing ran all the time. Six local runs before the code freeze held too.
+
+After R, S, V, W and X, the three replicas of the coordinator, and of each site on the site machines,
+had the same checkpoint and records. In V, a replica that kept its disk wrote 769 to 1,416 checkpoints,
+and a coordinator deleted up to 56 log segments.
+
+| Longest gap between new releases, in U and Y | Seconds |
+|---|---|
+| One replica of a group cut off from the other group, no delay | Under 0.7 to 1.4 |
+| The same, with round trips of 90 or 160 ms | Under 0.7 to 1.9. With no fault, this WAN has gaps of up to 1.7. |
+| Power loss of all coordinators, or of every machine, started again after 1 s | 3.1 to 6.1; 7.1 on slow disks |
+
+Not every cut hit a leader. In U, a coordinator that could receive from its peers but not send to them
+stalled releases for 4.0 s, and in Y for 1.4 s; the difference was not examined. S and W had gaps of up
+to 55 s. Those examined fall within an injected outage of a site on the recorder's machine, which took
+up to 120 s there. The recorder of W also made no call for up to 16 s at a time, probably starved by its
+own threads, so its load was uneven.
+
+No promise was violated, and nothing in `src/` was changed. The logs were searched, except those of the
+joined sites of T, U and Y, and those after Y's restore. Their only tracebacks are of replicas that
+exited on a full disk. Open: in one such exit, 0.2 s before the end, a coordinator also logged an
+unhandled exception for writing an HTTP response to a closed socket.
+
+## Fourth review of changed checks
+
+By the model that made the third check.
+
+| Change | Was the old check wrong? | As strict? |
+|---|---|---|
+| The budget probe waits for duplicates (51f1008) | Yes. "Exactly k succeed" assumes no other request, and an unanswered one may still apply. Seed 6030229 fails without the wait and passes with it. | Yes. The assertion is unchanged, the wait is the network's own bound, and every planted bug is still found. |
+| Unapplied commits of a backup (33ff52e) | Yes. The restore and override erase the witnesses that proved the majority. | Yes. An entry is exempt only by exact term and index, and only if it passed the same test at the backup. |
+| A reply has the requested width (3fafa1f) | Too weak | Stricter. Only an attempt with conflicting calls is exempt, and its replies must still open to one draw. |
+| `test_newer_log_format_is_refused` | Version 2 is now the current one. | Yes. It uses the next version. |
+| `accepts_pings` in the hello of `test_bad_input.py` (7f7495c) | Yes. The test compares the replica's hello with its own, byte for byte. | Yes. The frames and assertions are the same. |
+| `Relay.is_path_up` (545a728) | | Yes. It starts set, so the earlier tests see the same relay. |
+
+`test_mutated_bodies_get_no_server_error` needs its cases in order, since one creates the analyst whose
+quota the next one sets. It passes under `make test`, and can get a 404 if its cases are spread over
+processes.
