@@ -1,12 +1,79 @@
 # Final measurements
 
+The full-size runs behind [docs/performance.md](../docs/performance.md): two comparisons of versions,
+then the faults, overload and footprint of `cab5219`.
+
+## Method of the comparisons
+
+Both are alternating runs on a quiet 32-core machine: three of each version, the older first, with
+traffic seeds 1, 2 and 3. Every run that was made is here. Each comparison had a new AMD EPYC virtual
+machine, with AVX2 and no AVX-512, Linux 6.18 and Python 3.11. The network had 40 sites of 3 replicas,
+3 coordinators, 440 million rows and a fault rate of 0.005. Each version ran its own
+`benchmarks.network`, and restarted its own network for each run.
+
+A cell lists runs 1, 2 and 3. CPU times are per release. A step passes if its p99 is under 1 s and its
+backlog growth is under 0.03. "Host wait" is the time that the virtual CPUs waited for the host's
+during the whole command, summed over the 32.
+
+## Version 0.1.0 against `d6a9c38`
+
+```sh
+python -m benchmarks.network --sites 40 --rows 2000000:20000000 --directory DIR \
+    --phases peak drain capacity --peak-seconds 72 --step-seconds 8 --sample-releases 0
+```
+
+`d6a9c38` also had `--check-sites 2`. Version 0.1.0 (`3f8464a`) built one network on ext4. Each version
+ran on a copy, with hard links to `rows.bin` and the sources. `d6a9c38` upgraded its databases in run 1.
+
+| | 0.1.0 | `d6a9c38` |
+|---|---|---|
+| Peak, 100 requests: p50, ms | 36.3, 36.9, 35.3 | 35.0, 37.0, 34.5 |
+| p99, ms | 104.5, 89.6, 85.8 | 92.6, 106.4, 80.8 |
+| Maximum, ms | 169.8, 160.2, 177.4 | 136.1, 121.3, 136.8 |
+| Drain, releases a second | 111.4, 105.3, 122.7 | 111.5, 152.9, 162.4 |
+| Drain: requests | 600, 500, 400 | 500, 600, 500 |
+| Drain: site CPU, ms | 204.3, 206.9, 189.9 | 161.9, 137.9, 136.9 |
+| Drain: coordinator CPU, ms | 19.1, 20.6, 19.9 | 20.5, 17.4, 17.1 |
+| Drain: leader's loop CPU, ms | 3.57, 3.56, 3.53 | 3.66, 2.68, 2.62 |
+| Highest passing rate | 95.8, 90.6, 112.9 | 116.0, 149.8, 149.4 |
+| Releases checked | 3,962, 3,685, 4,207 | 4,550, 5,308, 5,494 |
+| Values compared | 845,640, 799,991, 951,868 | 1,947,502, 2,293,724, 2,458,668 |
+| Host wait, s | 46, 140, 5 | 147, 38, 24 |
+
+The medians of the drain rate rose 1.37 times, and of the highest passing rate 1.56 times. The first
+drain of `d6a9c38` was no faster than 0.1.0's; that run had the longest host wait and the upgrade, and
+the cause was not isolated. p50 and p99 at the peak rate did not change beyond the range of the runs.
+No request failed, no election took place in a phase, and no check failed.
+
+| Shape | Requests | 0.1.0: p50, ms | Maximum, ms | `d6a9c38`: p50, ms | Maximum, ms |
+|---|---|---|---|---|---|
+| Count | 45 | 33.3, 34.0, 33.4 | 96.1, 80.0, 45.3 | 32.4, 33.2, 32.8 | 49.8, 71.1, 46.4 |
+| Breakdown | 30 | 38.8, 37.2, 36.8 | 53.9, 73.5, 67.2 | 37.6, 37.9, 36.1 | 81.9, 49.7, 49.5 |
+| Histogram | 10 | 37.7, 41.9, 35.3 | 104.5, 65.4, 42.5 | 39.1, 38.5, 32.8 | 79.9, 52.2, 39.3 |
+| Means | 10 | 42.4, 42.3, 39.5 | 52.1, 63.4, 65.7 | 35.2, 39.3, 38.1 | 65.1, 53.7, 53.0 |
+| Attrition | 1 | 45.4, 40.0, 39.7 | | 45.4, 42.8, 55.3 | |
+| Baseline table | 2 | 62.4, 88.7, 83.4 | 79.6, 89.6, 85.8 | 58.3, 82.5, 59.7 | 92.6, 106.4, 80.8 |
+| 2,000 codes | 1 | 44.5, 78.3, 52.1 | | 62.7, 38.9, 57.6 | |
+| 20,000 cells | 1 | 169.8, 160.2, 177.4 | | 136.1, 121.3, 136.8 | |
+
+| Version, run | Steps in order, as rate: p50 / p99 in ms / backlog growth |
+|---|---|
+| 0.1.0, 1 | 89.1: 325 / 667 / 0.02; 115.9: 1,407 / 2,859 / 0.18; 102.5: 582 / 1,083 / -0.01; 95.8: 336 / 729 / 0.00 |
+| 0.1.0, 2 | 84.2: 279 / 512 / 0.00; 109.5: 725 / 1,644 / -0.04; 96.9: 644 / 1,252 / 0.04; 90.6: 517 / 873 / -0.01 |
+| 0.1.0, 3 | 98.2: 245 / 543 / 0.00; 127.7: 1,125 / 2,134 / 0.06; 112.9: 364 / 724 / -0.02; 120.3: 483 / 969 / 0.05 |
+| `d6a9c38`, 1 | 89.2: 295 / 613 / 0.00; 116.0: 471 / 746 / 0.00; 150.7: 1,080 / 1,771 / 0.09; 133.3: 775 / 1,303 / 0.06 |
+| `d6a9c38`, 2 | 122.3: 264 / 619 / -0.02; 159.0: 658 / 1,100 / 0.03; 140.6: 388 / 631 / 0.03; 149.8: 522 / 989 / -0.04 |
+| `d6a9c38`, 3 | 129.9: 327 / 583 / 0.00; 168.9: 1,122 / 2,303 / 0.17; 149.4: 536 / 821 / 0.00; 159.2: 621 / 1,516 / 0.05 |
+
+## Faults, overload and footprint
+
 The runs behind "Faults, overload and footprint" in [docs/performance.md](../docs/performance.md), at
 `cab5219`. Every run that was made is here, except a 15-second `peak` before the last idle sample.
 The network had 40 sites of 3 replicas, 440 million rows and a fault rate of 0.005, on 30 cores of an
 AMD EPYC virtual machine. `make test` ran on the other 2 until 6 minutes into the 10-minute run.
 `errors=0 unfinished=0` and some `check.*` lines are omitted.
 
-## Flood, failover and repeats, first run
+### Flood, failover and repeats, first run
 
 `--phases flood failover repeats --repeat-rate 5000 --repeat-seconds 5 --repeat-first-time-rate 10`
 
@@ -27,7 +94,7 @@ check.oracle_every_release releases=860 distinct_sites=3 release_site_pairs=860 
 summary check_failures=0
 ```
 
-## The same, second run
+### The same, second run
 
 `flood` ran first and last. The default sample of 12 releases was checked on 3 sites, the largest
 included.
@@ -52,7 +119,7 @@ check.oracle_sample releases=12 distinct_sites=3 release_site_pairs=36 values=60
 summary check_failures=0
 ```
 
-## Rotation, two runs
+### Rotation, two runs
 
 `--executable` was a wrapper that pins `site publish` to 4 cores. The replicas that receive the store
 were not pinned to those. The loads lasted 60 and 45 s; only the first run has its own `peak`.
@@ -72,7 +139,7 @@ check.oracle_every_release releases=72 distinct_sites=3 release_site_pairs=72 va
 summary check_failures=0
 ```
 
-## Three times the drain rate, two runs
+### Three times the drain rate, two runs
 
 The second came right after the 10-minute run, while `.ci/run` used the same cores.
 
@@ -102,7 +169,7 @@ check.oracle_every_release releases=2637 distinct_sites=3 release_site_pairs=263
 summary drain_per_s=85.5 check_failures=0
 ```
 
-## Ten minutes at full load
+### Ten minutes at full load
 
 `--phases overload --overload-factor 1.2 --overload-seconds 600`. To fit the disk, each site's three
 identical store files were replaced by hard links to one. The benchmark was patched to compare values
@@ -125,7 +192,7 @@ check.oracle_every_release releases=1475 distinct_sites=3 release_site_pairs=147
 summary drain_per_s=107.7 check_failures=0
 ```
 
-## Idle footprint
+### Idle footprint
 
 `RssAnon` and CPU time over 30 s, from `/proc`. The 40 stores took 30.3 bytes a row.
 
@@ -140,7 +207,7 @@ The second sample's CPU time matches the record scrubber, which starts with the 
 of a core; that was not confirmed with a profile. No sample was taken after the workers' 5-minute idle
 timeout.
 
-## Installation and tests
+### Installation and tests
 
 | From a fresh clone | Cores | Result |
 |---|---|---|
