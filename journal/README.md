@@ -13,7 +13,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [coordinator-throughput.md](coordinator-throughput.md) | Batching, lost calls, document assembly and fairness |
 | [estimates.md](estimates.md) | Margins, the catalogue, and the console on large documents |
 | [fault-tests.md](fault-tests.md) | Recorded runs of real processes under faults, and the bugs that they found |
-| [final-measurements.md](final-measurements.md) | Full-size runs of failover, floods, rotation, overload and footprint |
+| [final-measurements.md](final-measurements.md) | Full-size comparisons of versions, and runs of failover, floods, rotation, overload and footprint |
 | [first-version.md](first-version.md) | The figures of the tag `first-version`, the reference for speed claims |
 | [history.md](history.md) | Latency, disk, memory and tools at a million saved releases |
 | [http-api.md](http-api.md) | Worker processes, repeats and long-polls beside one event loop |

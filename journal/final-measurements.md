@@ -65,6 +65,62 @@ No request failed, no election took place in a phase, and no check failed.
 | `d6a9c38`, 2 | 122.3: 264 / 619 / -0.02; 159.0: 658 / 1,100 / 0.03; 140.6: 388 / 631 / 0.03; 149.8: 522 / 989 / -0.04 |
 | `d6a9c38`, 3 | 129.9: 327 / 583 / 0.00; 168.9: 1,122 / 2,303 / 0.17; 149.4: 536 / 821 / 0.00; 159.2: 621 / 1,516 / 0.05 |
 
+## `first-version` against `33ff52e`
+
+```sh
+python -m benchmarks.network --sites 40 --rows 2000000:20000000 --directory DIR \
+    --phases peak drain capacity baseline --peak-seconds 144 --step-seconds 8 \
+    --sample-releases 0 --check-sites 10
+```
+
+Each version built its own network, `33ff52e` on ext4. `first-version` (`05dd319`) ran `--phases peak
+drain --peak-seconds 72 --sample-releases 0` in `/dev/shm`, because the disk does not hold both. The
+memory-backed directory and the shorter run both favour it.
+
+| | `33ff52e` | Ideal DuckDB fan-out, same runs | Ratio | `first-version` |
+|---|---|---|---|---|
+| Peak: requests | 200 | 200 | | 100 |
+| p50, ms | 32.6, 31.5, 32.0 | 213.8, 271.2, 236.2 | 6.6, 8.6, 7.4 | 2,299, 2,091, 1,193 |
+| p99, ms | 103.9, 86.7, 110.7 | 1,842, 1,561, 1,597 | 17.7, 18.0, 14.4 | 12,961, 33,236, 6,728 |
+| Maximum, ms | 163.3, 114.1, 126.1 | 7,125, 2,338, 3,397 | | 13,048, 34,067, 10,799 |
+| Highest passing rate | 175.2, 112.4, 147.6 | 2.73, 2.58, 2.74 | 64.1, 43.6, 53.8 | Not measured |
+| Drain, releases a second | 178.7, 140.5, 171.7 | The same | 65.4, 54.5, 62.6 | 1.28, 1.35, 1.55 |
+| Drain: requests | 700, 700, 800 | | | 25 |
+| Drain: site CPU, ms | 124.5, 145.4, 130.1 | | | 19,276, 17,047, 14,967 |
+| Drain: coordinator CPU, ms | 14.7, 17.4, 15.9 | | | 90.8, 80.8, 90.0 |
+| Drain: leader's loop CPU, ms | 2.60, 2.81, 2.70 | | | |
+| Releases checked | 6,283, 5,004, 6,006 | | | 135 |
+| Values compared | 13,851,000, 10,842,640, 13,132,420 | | | 21,590, 21,955, 41,927 |
+| Host wait, s | 2, 308, 4 | | | 6, 3, 8 |
+
+All three speed targets (10x, 50x and 100x) are missed in every run. The host was contended during
+run 2 of `33ff52e`, which has the lowest throughput; the run counts like the others.
+
+No request and no check failed, and `33ff52e` had no election in a phase. Its values were compared
+with the NumPy oracle at 10 sites per release, in rotation over all 40; the DuckDB sample was off.
+Structure and ledgers covered all 40 sites, and every release was read twice. Its noise variance was
+0.99 to 1.02 times the expected one.
+
+| Shape | Requests | `33ff52e`: p50, ms | Maximum, ms | `first-version`, half the requests: p50, s | Maximum, s |
+|---|---|---|---|---|---|
+| Count | 90 | 30.2, 29.3, 30.8 | 53.6, 56.9, 54.3 | 1.0, 1.4, 0.8 | 6.5, 9.4, 2.2 |
+| Breakdown | 60 | 32.4, 32.1, 31.8 | 54.4, 61.8, 50.2 | 3.1, 3.6, 1.5 | 13.0, 19.0, 6.7 |
+| Histogram | 20 | 34.4, 32.1, 36.3 | 48.4, 47.8, 62.6 | 3.2, 6.2, 2.3 | 8.9, 14.0, 3.4 |
+| Means | 20 | 36.3, 34.4, 35.9 | 52.3, 59.7, 58.1 | 5.6, 2.0, 1.9 | 12.6, 16.8, 4.1 |
+| Attrition | 2 | 34.1, 32.1, 36.2 | 35.4, 39.3, 52.4 | 9.4, 11.2, 3.2 | |
+| Baseline table | 4 | 79.4, 67.1, 88.2 | 103.9, 86.7, 126.1 | 8.7, 33.2, 6.4 | 8.9, 34.1, 10.8 |
+| 2,000 codes | 2 | 40.8, 42.1, 58.1 | 76.1, 59.4, 60.5 | 7.3, 6.4, 4.9 | |
+| 20,000 cells | 2 | 125.2, 110.2, 105.4 | 163.3, 114.1, 110.7 | 3.7, 1.1, 1.7 | |
+
+| Run of `33ff52e` | Steps in order, as rate: p50 / p99 in ms / backlog growth |
+|---|---|
+| 1 | 143.0: 244 / 522 / 0.01; 185.9: 887 / 1,929 / 0.16; 164.4: 503 / 944 / 0.00; 175.2: 589 / 969 / 0.01 |
+| 2 | 112.4: 388 / 634 / -0.01; 146.1: 1,062 / 2,452 / 0.20; 129.3: 687 / 1,156 / 0.06; 120.9: 524 / 1,198 / -0.01 |
+| 3 | 137.3: 232 / 412 / -0.01; 178.5: 772 / 1,252 / 0.06; 157.9: 432 / 1,155 / 0.03; 147.6: 357 / 665 / -0.03 |
+
+The two comparisons ran on different machines. Only a fix to `site/reconciliation.py` separates the
+source of `33ff52e` from that of `d6a9c38`, so the differences between their figures are not a gain.
+
 ## Faults, overload and footprint
 
 The runs behind "Faults, overload and footprint" in [docs/performance.md](../docs/performance.md), at
