@@ -271,3 +271,80 @@ timeout.
 | `make test`, the same clone | 2 | 1,753 passed and 7 skipped, in 16 minutes; the last 6 beside the 10-minute run |
 | The wheel, in a virtual environment outside the checkout: `stickystats demo --exit` | 2 | Passed in 23 s |
 | `bash .ci/run`, with the reference data, at `77527db` | 32, busy | 1,763 passed, in 5 minutes 17 s |
+
+## Faults, overload and a 10-minute run at `80c99f4`
+
+Full size, on a 32-CPU Zen 5 virtual machine with Debian's Python 3.11; the command is in
+[performance.md](../docs/performance.md#faults-overload-and-footprint). Two test processes ran beside the
+first run's flood. `errors=0 unfinished=0` and some `check.*` lines are omitted.
+
+```text
+flood.alone requests=100 p50_ms=35.6 p99_ms=54.5 max_ms=58.0
+flood requests=100 p50_ms=67.8 p99_ms=144.9 max_ms=148.5 p99_ratio=2.66 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=40.7 p99_ms=79.1 max_ms=79.1 send_lag99_ms=3.86
+failover.kill_coordinator requests=80 p50_ms=34.7 p99_ms=101.8 max_ms=101.8 send_lag99_ms=4.08 url0_max_ms=101.8 url1_max_ms=62.9 url2_max_ms=80.8
+failover.kill_coordinator.client requests=80 p50_ms=39.2 p99_ms=119.9 max_ms=119.9 send_lag99_ms=2.90
+failover.pause_site requests=80 p50_ms=35.9 p99_ms=806.8 max_ms=806.8 send_lag99_ms=2.43
+failover.pause_coordinator requests=80 p50_ms=40.5 p99_ms=5980.1 max_ms=5980.1 send_lag99_ms=1.78 url0_max_ms=5980.1 url1_max_ms=1020.2 url2_max_ms=829.5
+failover.pause_coordinator.client requests=80 p50_ms=41.0 p99_ms=1008.4 max_ms=1008.4 send_lag99_ms=2.37
+repeats rate_per_s=5000.0 goodput_per_s=4994.9 requests=20000 p50_ms=3.46 p99_ms=53.1 max_ms=124.9 send_lag99_ms=1.73 coordinator_cpu_ms=0.47 leader_loop_cpu_ms=0.15 site_cpu_ms=0.17 site_log_entries=0
+repeats.first_time_alone requests=40 p50_ms=31.2 p99_ms=58.2 max_ms=58.2 send_lag99_ms=1.27
+repeats.first_time_mixed requests=40 p50_ms=34.7 p99_ms=140.8 max_ms=140.8 send_lag99_ms=1.82
+repeats.mixed requests=20000 p50_ms=3.54 p99_ms=24.8 max_ms=43.4 send_lag99_ms=2.91
+rotation rows=20000000 publish_s=36.2 requests=83 p50_ms=33.7 p99_ms=95.4 max_ms=95.4 send_lag99_ms=3.50
+drain rate_per_s=212.7 requests=900 coordinator_cpu_ms=13.6 leader_loop_cpu_ms=2.27 site_cpu_ms=103.8
+overload.sustained rate_per_s=205.6 coordinator_cpu_ms=10.6 leader_loop_cpu_ms=2.12 site_cpu_ms=113.8
+overload.admitted requests=7739 p50_ms=2928.0 p99_ms=6597.3 max_ms=8076.2
+overload.rejected requests=17790 p50_ms=15.7 p99_ms=263.1 max_ms=410.0
+overload.repeats requests=2000 p50_ms=141.2 p99_ms=756.8 max_ms=1801.7 send_lag99_ms=20.0
+overload.fairness busiest_analysts_rejected_percent=93.6 other_analysts_rejected_percent=48.7
+overload.memory coordinator_mb=153,168,177,171,178,187,173,165,177,178,181 site_mb=81,82,79,81,84,81,84,86,80,85,87
+overload rate_per_s=638.2 goodput_ratio=0.83 steady_ratio=0.89 published=7739 rate_limited=17790 coordinator_cpu_ms=13.5 leader_loop_cpu_ms=2.69 site_cpu_ms=120.2
+elections flood=0 failover=6 repeats=0 rotation=0 overload=0
+check.values releases=16099 distinct_sites=40 release_site_pairs=32198 values=7840020 sites_each=2
+check.ledgers statistics=45191 charged_rho=8089.225 coordinator_budgets=40 site_ledgers=40
+```
+
+```text
+flood.alone requests=100 p50_ms=31.3 p99_ms=48.0 max_ms=117.1
+flood requests=100 p50_ms=55.2 p99_ms=119.4 max_ms=126.1 p99_ratio=2.49 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=34.0 p99_ms=94.0 max_ms=94.0 send_lag99_ms=1.48
+failover.kill_coordinator requests=80 p50_ms=36.1 p99_ms=110.8 max_ms=110.8 send_lag99_ms=1.75 url0_max_ms=83.4 url1_max_ms=59.1 url2_max_ms=110.8
+failover.kill_coordinator.client requests=80 p50_ms=34.3 p99_ms=117.4 max_ms=117.4 send_lag99_ms=1.65
+failover.pause_site requests=80 p50_ms=34.5 p99_ms=753.5 max_ms=753.5 send_lag99_ms=1.64
+failover.pause_coordinator requests=80 p50_ms=39.6 p99_ms=6081.3 max_ms=6081.3 send_lag99_ms=2.63 url0_max_ms=784.2 url1_max_ms=6081.3 url2_max_ms=865.7
+failover.pause_coordinator.client requests=80 p50_ms=47.3 p99_ms=854.4 max_ms=854.4 send_lag99_ms=2.93
+repeats rate_per_s=5000.0 goodput_per_s=4992.4 requests=20000 p50_ms=3.52 p99_ms=17.6 max_ms=34.0 send_lag99_ms=1.82 coordinator_cpu_ms=0.49 leader_loop_cpu_ms=0.15 site_cpu_ms=0.20 site_log_entries=0
+repeats.first_time_alone requests=40 p50_ms=34.0 p99_ms=87.5 max_ms=87.5 send_lag99_ms=2.60
+repeats.first_time_mixed requests=40 p50_ms=40.6 p99_ms=91.4 max_ms=91.4 send_lag99_ms=2.17
+repeats.mixed requests=20000 p50_ms=3.74 p99_ms=22.9 max_ms=43.6 send_lag99_ms=3.12
+rotation rows=20000000 publish_s=37.7 requests=83 p50_ms=36.8 p99_ms=123.7 max_ms=123.7 send_lag99_ms=6.54
+drain rate_per_s=195.0 requests=700 coordinator_cpu_ms=14.0 leader_loop_cpu_ms=2.33 site_cpu_ms=112.6
+overload.sustained rate_per_s=195.7 coordinator_cpu_ms=11.1 leader_loop_cpu_ms=2.24 site_cpu_ms=123.8
+overload.admitted requests=7483 p50_ms=2993.5 p99_ms=7257.8 max_ms=9040.7
+overload.rejected requests=15920 p50_ms=15.7 p99_ms=284.0 max_ms=430.5
+overload.repeats requests=2000 p50_ms=149.1 p99_ms=832.1 max_ms=1805.3 send_lag99_ms=17.3
+overload.fairness busiest_analysts_rejected_percent=93.0 other_analysts_rejected_percent=46.4
+overload.memory coordinator_mb=165,169,170,176,173,171,163,181,177,184,180 site_mb=87,92,93,89,93,93,92,93,89,93,92
+overload rate_per_s=585.1 goodput_ratio=0.89 steady_ratio=0.91 published=7483 rate_limited=15920 coordinator_cpu_ms=13.8 leader_loop_cpu_ms=2.77 site_cpu_ms=126.0
+elections flood=0 failover=6 repeats=0 rotation=0 overload=0
+check.values releases=15112 distinct_sites=40 release_site_pairs=30224 values=8222230 sites_each=2
+check.ledgers statistics=42570 charged_rho=7293.230 coordinator_budgets=40 site_ledgers=40
+```
+
+```text
+steady.170 requests=102000 p50_ms=1838.9 p99_ms=inf max_ms=inf errors=1044 unfinished=0 rate_limited=1044 send_lag99_ms=9.68 coordinator_cpu_ms=12.3 leader_loop_cpu_ms=2.49 site_cpu_ms=141.2
+steady.170.calls rounds_per_release=1.98 resend_percent=0.58 max_commit_round_trip_ms=65.4
+elections steady=0
+check.values releases=100966 distinct_sites=40 release_site_pairs=100966 values=21838103 sites_each=1
+check.ledgers statistics=270923 charged_rho=47150.200 coordinator_budgets=40 site_ledgers=40
+```
+
+The flood's ratio is worse than before (2.7, 1.7, 1.8), although the counts beside the flood are faster
+(145 and 119 ms against 162 to 188): the counts alone gained more. Twenty heavy releases a second keep
+the shared cores busy about half of the time.
+
+The memory sampler of the 10-minute run had a bug and recorded nothing, so the figures are the kernel's
+high-water marks (185, 188 and 217 MB, with 32 MB of mapped libraries). The plateau is shown in
+[memory.md](memory.md). The idle sample was taken 9 minutes after the load, and 3 after the checks had
+read every document.
