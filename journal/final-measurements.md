@@ -341,8 +341,8 @@ check.ledgers statistics=270923 charged_rho=47150.200 coordinator_budgets=40 sit
 ```
 
 The flood's ratio is worse than before (2.7, 1.7, 1.8), although the counts beside the flood are faster
-(145 and 119 ms against 162 to 188): the counts alone gained more. Twenty heavy releases a second keep
-the shared cores busy about half of the time.
+(145 and 119 ms against 162 to 188): the counts alone gained more. At 28 ms a burst, 20 heavy releases a
+second would keep the shared cores busy about half of the time.
 
 The memory sampler of the 10-minute run had a bug and recorded nothing, so the figures are the kernel's
 high-water marks (185, 188 and 217 MB, with 32 MB of mapped libraries). The plateau is shown in
