@@ -348,3 +348,11 @@ The memory sampler of the 10-minute run had a bug and recorded nothing, so the f
 high-water marks (185, 188 and 217 MB, with 32 MB of mapped libraries). The plateau is shown in
 [memory.md](memory.md). The idle sample was taken 9 minutes after the load, and 3 after the checks had
 read every document.
+
+## Fresh clones of 0.2.0
+
+| Check | CPUs | Result |
+|---|---|---|
+| `make demo ARGS=--exit`, then `make test`, without the reference data, at `9628704` | 2 | The demo passed; 1,976 passed and 7 skipped, in 17 minutes, on a busy machine |
+| `bash .ci/run`, with the reference data, at `e83d8e6` | 18 | 1,984 passed, in 4 minutes 47 s with the installation |
+| The wheel, in a virtual environment outside the checkout: `stickystats demo --exit` | 2 | Passed |

@@ -86,7 +86,14 @@ Most of the CPU gain is a separate change: the insert statement was parsed again
 and a cache of one statement took a small database's checkpoint from 70 to 46 µs a release (busy).
 Deferring alone took 106 to 100 µs, and a simpler statement took an absent key from 11 to 7 µs.
 
-The price is about 8 MB of memory, estimated, and up to 50 ms at boot. The gain shrinks as the
+The price is about 8 MB of memory, estimated, and time at boot. Wrong guess: that this was at most 50
+ms. A coordinator's database opens in 0.07 s after the fill of 100,000 releases and in 0.30 s after that
+of a million, nearly all of it spent reading the stored key batches. That puts its restart at 1.34x
+(0.85 to 0.97 s against 1.09 to 1.31), over the target of 1.2x. There are at most 64 batches, and the
+fill's are probably larger than live traffic's; a restart after 64 live checkpoints was not timed.
+Skipping the additions that have been indexed since, or a lower `MAX_BATCH_COUNT`, was not tried.
+
+The gain shrinks as the
 B-trees outgrow the buffer: by arithmetic it is 2x at a million releases and nothing at ten million.
 
 | Option | Result |

@@ -144,3 +144,4 @@ commit-and-abort rule is barely reachable with an honest coordinator, so one fau
 | 3a40db7, 5,000,000 (40,000 seeds); d6a9c38, 6,000,000 (60,000 seeds) | 1 (6030229) | The check was wrong. A duplicate of a request whose analyst had given up without an answer arrived 768 ms late, during the budget probe, and took 2 of its 3 counts. The budget was spent exactly. | The probe first waits for the longest delay of a duplicate. Its assertion is unchanged. |
 | 51f1008, 7,000,000 | 1 (7026600) | A site was rolled back to nothing just as the coordinator logged its join. `site restore` read the view before that entry and an open attempt after it, and stopped with "unknown dataset", having changed nothing. | The comparison reads the views again when it meets an unknown dataset. |
 | 80c99f4, 8,000,000 | 1 (8007625) | The check was wrong. Two entries were committed on a majority, but not yet applied, when the backup was taken. The restore and override then dropped one of those two replicas, and the other applied them from its stored commit index. | The checker tests such entries against the majority at the time of the backup, and remembers their term and index. |
+| 9628704, 9,000,000 | 0 | | |
