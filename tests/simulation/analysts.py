@@ -101,9 +101,6 @@ class Analysts:
             world.counters["release read again"] += 1
         return submission
 
-    def has_ambiguous_submissions(self):
-        return any(submission.is_ambiguous for submission in self._submissions)
-
     def _may_be_lost(self, submission):
         return submission.rollback_count != self._model.rollback_count
 

@@ -6,7 +6,6 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
-from tests.simulation.hosts import MAX_DUPLICATE_DELAY_MS
 from tests.simulation.scheduler import require, wait_until
 from tests.simulation.stewards import Steward
 
@@ -36,14 +35,12 @@ class DatasetRun:
         yield from world.run_concurrently(
             self.stewards[name].remove_refusal_causes() for name in self.members
         )
-        if self.analysts.has_ambiguous_submissions():
-            # A delayed copy of an abandoned request would compete for the budget of the probe.
-            yield MAX_DUPLICATE_DELAY_MS
         yield from wait_until(world.is_quiescent)
         fitting_count, tightest = (
             world.random.choice([1, 1, 2, 3]),
             world.random.choice(self.members),
         )
+        initial_costs = self._get_costs_without_probes()
         yield from world.run_concurrently(
             self._leave_budget(name, fitting_count, name == tightest) for name in self.members
         )
@@ -52,10 +49,25 @@ class DatasetRun:
             self.analysts.request_release(ADMINISTRATOR, [query]) for query in queries
         )
         refusals = [submission.refusal for submission in submissions if submission.refusal]
+        # A delayed copy of an abandoned request can compete. Its charges leave less for the probe.
+        for name, cost in self._get_costs_without_probes().items():
+            if cost > initial_costs[name]:
+                remaining = self.model.sites[name].total.latest - cost
+                fitting_count = min(fitting_count, remaining // world.count_cost)
         require(
             len(refusals) == len(queries) - fitting_count,
             f"P4: {fitting_count} of {len(queries)} requests fit, but these failed: {refusals}",
         )
+
+    def _get_costs_without_probes(self):
+        definitions = {query.definition for query in PROBE_QUERIES}
+        return {
+            name: site.get_cost(
+                {draw for draw in site.recorded_draws if draw[1] not in definitions}
+            )
+            for name, site in self.model.sites.items()
+            if name in self.members
+        }
 
     def _leave_budget(self, name, fitting_count, is_tightest):
         site, count = self.model.sites[name], fitting_count + (not is_tightest)

@@ -120,3 +120,7 @@ def test_seed_replays_every_message_in_another_process(hash_seed):
         text=True,
     )
     assert output.strip() == str(get_message_digests())
+
+
+def test_budget_probe_counts_a_delayed_request_that_competes_with_it():
+    assert run_passing_seeds(range(6030229, 6030230))["request abandoned"]
