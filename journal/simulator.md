@@ -141,7 +141,7 @@ commit-and-abort rule is barely reachable with an honest coordinator, so one fau
 | | 5 | The simulator itself read a damaged roster: before it had recorded a publication (4; the cause was traced in 3), or as the operator (1). | Both reads |
 | 672c3ca, 2,000,000 | 1 (2085468) | A replica that returned after an override answered a read from discarded entries: their index satisfied the barrier. | The barrier also needs an applied entry of the leader's term. |
 | 77527db, 3,000,000 | 2 (3009488, 3012059) | After a coordinator rollback, new attempts had numbers that sites had closed, and were refused at no cost. Probably the leader started them before a status told it the sites' last attempt. | If sites refuse only the number, a `Readmit` entry refunds the attempt and the request waits for a new one, at most 4 times per term. A new leader also skips the numbers that sites reported before its election. Rejected: starting no attempt before every status, since numbers are assigned at admission. The checker no longer excuses `site_policy` after another site's rollback. |
-| 3a40db7, 5,000,000 (40,000 seeds); d6a9c38, 6,000,000 (60,000 seeds) | 1 (6030229) | The check was wrong. A duplicate of a request whose analyst had given up without an answer arrived 768 ms late, during the budget probe, and took 2 of its 3 counts. The budget was spent exactly. | The probe subtracts what other requests were charged meanwhile, and still requires the exact count. The first fix (`51f1008`) waited for duplicates instead. It was undone, because it changed the test's timing and removed this race from the workload. A review then found that a charge of a refused probe must not count as another request's; it no longer does. After a site rollback, a wrong refusal followed by a competitor's charge would still pass. |
+| 3a40db7, 5,000,000 (40,000 seeds); d6a9c38, 6,000,000 (60,000 seeds) | 1 (6030229) | The check was wrong. A duplicate of a request whose analyst had given up without an answer arrived 768 ms late, during the budget probe, and took 2 of its 3 counts. The budget was spent exactly. | The probe subtracts what other requests were charged meanwhile, and still requires the exact count. The first fix (`51f1008`) waited for duplicates instead. It was undone, because it changed the test's timing and removed this race from the workload. A review then found that a charge of a refused probe must not count as another request's; it no longer does. A second review found that, after a site rollback, a wrong refusal followed by a competitor's charge passed. Only charges up to the log entry of the probe's first refusal count now. With a competitor added and `blocked_request_refused` planted, 16 of 20 `rollback` seeds fail, against none before. |
 | 51f1008, 7,000,000 | 1 (7026600) | A site was rolled back to nothing just as the coordinator logged its join. `site restore` read the view before that entry and an open attempt after it, and stopped with "unknown dataset", having changed nothing. | The comparison reads the views again when it meets an unknown dataset. |
 | 80c99f4, 8,000,000 | 1 (8007625) | The check was wrong. Two entries were committed on a majority, but not yet applied, when the backup was taken. The restore and override then dropped one of those two replicas, and the other applied them from its stored commit index. | The checker tests such entries against the majority at the time of the backup, and remembers their term and index. |
 | 9628704, 9,000,000 | 0 | | |

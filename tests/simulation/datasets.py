@@ -2,6 +2,8 @@
 
 from decimal import Decimal
 
+from stickystats.coordinator.admission import STALE_SCHEMA
+from stickystats.coordinator.commands import Admit
 from stickystats.privacy.amounts import format_amount
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
@@ -12,6 +14,44 @@ from tests.simulation.stewards import Steward
 
 def convert_amount(amount):
     return Decimal(format_amount(amount))
+
+
+class CompetingCharges:
+    """Each site's cost without the budget probe's draws, up to the probe's first refusal.
+
+    The order is that of the coordinator's log. A later charge cannot have caused that refusal.
+    """
+
+    def __init__(self, dataset_name, model):
+        self._dataset_name, self._model = dataset_name, model
+        self._definitions = {query.definition for query in PROBE_QUERIES}
+        self._open_ids = set()
+        self._has_refusal = False
+        self.costs = self._get_costs()
+
+    def inspect_entry(self, entry, state):
+        if self._has_refusal:
+            return
+        # First, because the entry that records a charge also refuses the requests that waited.
+        self.costs = self._get_costs()
+        open_ids = {key for key, request in state.requests.items() if self._is_probe(request)}
+        self._has_refusal = bool(self._open_ids - open_ids - self._model.releases.keys())
+        self._open_ids = open_ids
+        if isinstance(getattr(entry, "command", None), Admit) and self._is_probe(entry.command):
+            outcome = state.sessions[entry.origin].outcomes.get(entry.sequence)
+            refusal = outcome and outcome.refusal
+            self._has_refusal |= refusal is not None and refusal.code != STALE_SCHEMA
+
+    def _is_probe(self, request):
+        return request.dataset == self._dataset_name and request.definitions[0] in self._definitions
+
+    def _get_costs(self):
+        return {
+            name: site.get_cost(
+                {draw for draw in site.recorded_draws if draw[1] not in self._definitions}
+            )
+            for name, site in self._model.sites.items()
+        }
 
 
 class DatasetRun:
@@ -40,7 +80,8 @@ class DatasetRun:
             world.random.choice([1, 1, 2, 3]),
             world.random.choice(self.members),
         )
-        initial_costs = self._get_costs_without_probes()
+        competitors = CompetingCharges(self.name, self.model)
+        initial_costs, self.model.on_entry = competitors.costs, competitors.inspect_entry
         yield from world.run_concurrently(
             self._leave_budget(name, fitting_count, name == tightest) for name in self.members
         )
@@ -50,24 +91,15 @@ class DatasetRun:
         )
         refusals = [submission.refusal for submission in submissions if submission.refusal]
         # A delayed copy of an abandoned request can compete. Its charges leave less for the probe.
-        for name, cost in self._get_costs_without_probes().items():
-            if cost > initial_costs[name]:
+        self.model.on_entry = None
+        for name in self.members:
+            if (cost := competitors.costs[name]) > initial_costs[name]:
                 remaining = self.model.sites[name].total.latest - cost
                 fitting_count = min(fitting_count, remaining // world.count_cost)
         require(
             len(refusals) == len(queries) - fitting_count,
             f"P4: {fitting_count} of {len(queries)} requests fit, but these failed: {refusals}",
         )
-
-    def _get_costs_without_probes(self):
-        definitions = {query.definition for query in PROBE_QUERIES}
-        return {
-            name: site.get_cost(
-                {draw for draw in site.recorded_draws if draw[1] not in definitions}
-            )
-            for name, site in self.model.sites.items()
-            if name in self.members
-        }
 
     def _leave_budget(self, name, fitting_count, is_tightest):
         site, count = self.model.sites[name], fitting_count + (not is_tightest)

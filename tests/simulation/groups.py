@@ -208,6 +208,9 @@ class CoordinatorGroup(Group):
             report = entry.command
             self._record_draws(report.dataset, report.site, report.snapshot, report.definitions)
             world.counters["charge repaired"] += 1
+        for model in world.models.values():
+            if model.on_entry:
+                model.on_entry(entry, machine.state)
 
     def _get_model(self, entry):
         return self.world.models[self.world.attempt_datasets[entry.attempt]]

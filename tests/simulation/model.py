@@ -121,6 +121,7 @@ class Model:
         self.closed_numbers = set()
         self.rollback_count = 0  # Of the coordinator.
         self.is_coordinator_behind = False  # From its rollback until the stewards have repaired it.
+        self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
         self.unit = unit
         self.quotas = quotas
         self.sites = {}

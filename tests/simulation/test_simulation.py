@@ -9,9 +9,12 @@ import pytest
 
 from stickystats.coordinator import driver, outbox, publisher, scheduler
 from stickystats.query import weight
+from tests.simulation.analysts import Analysts
+from tests.simulation.fixtures import PROBE_QUERIES, WORKLOAD_QUERIES
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
+from tests.simulation.scheduler import wait_until
 from tests.simulation.simulation import Simulation
 
 # The rarest planted bug shows in about one seed of 23, so a change of timing rarely hides it.
@@ -124,3 +127,24 @@ def test_seed_replays_every_message_in_another_process(hash_seed):
 
 def test_budget_probe_counts_a_delayed_request_that_competes_with_it():
     assert run_passing_seeds(range(6030229, 6030230))["request abandoned"]
+
+
+def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(monkeypatch):
+    """After a site rollback, no other check requires a cause for a refusal."""
+    request_release = Analysts.request_release
+
+    def request_with_competitor(self, analyst, queries, *arguments):
+        if queries == PROBE_QUERIES[:1]:
+            competitor = request_release(self, analyst, WORKLOAD_QUERIES[-1:])
+            self._world.start_work(competitor)
+        if queries[0] in PROBE_QUERIES:
+            yield 3  # The competitor reserves first.
+        submission = yield from request_release(self, analyst, queries, *arguments)
+        if queries[0] in PROBE_QUERIES:
+            yield from wait_until(self._world.is_quiescent)
+        return submission
+
+    monkeypatch.setattr(Analysts, "request_release", request_with_competitor)
+    run_passing_seeds(range(6), "rollback")
+    _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
+    assert any("requests fit, but these failed" in failure.message for failure in failures)
