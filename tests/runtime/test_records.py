@@ -2,6 +2,7 @@ import sqlite3
 from contextlib import closing, suppress
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 
@@ -48,7 +49,14 @@ def execute_statement(directory, statement):
 
 
 @pytest.mark.parametrize(
-    "limit", [("MAX_KEY_COUNT", 40), ("MAX_BUCKET_KEY_COUNT", 5), ("MAX_BATCH_COUNT", 4)], ids=str
+    "limit",
+    [
+        ("MAX_KEY_COUNT", 40),
+        ("MAX_BUCKET_KEY_COUNT", 5),
+        ("MAX_BATCH_COUNT", 4),
+        ("MAX_STORED_KEY_COUNT", 50),
+    ],
+    ids=str,
 )
 def test_keys_stay_readable_while_each_limit_indexes_them(database, tmp_path, monkeypatch, limit):
     monkeypatch.setattr(pending_keys, *limit)
@@ -66,8 +74,13 @@ def test_keys_stay_readable_while_each_limit_indexes_them(database, tmp_path, mo
         assert list(database.scan(b"", b"")) == sorted(expected.items())
         assert {key: database.get(key) for key in expected} == expected
         assert {row.key: row.value for row in database.read_chunk(0, 1 << 30)[0]} == expected
-        [(batch_count,)] = execute_statement(tmp_path / "data", "SELECT count(*) FROM key_batches")
-        assert batch_count <= pending_keys.MAX_BATCH_COUNT
+        batches = [
+            msgspec.msgpack.decode(body, type=pending_keys.KeyBatch)
+            for (body,) in execute_statement(tmp_path / "data", "SELECT body FROM key_batches")
+        ]
+        assert len(batches) <= pending_keys.MAX_BATCH_COUNT
+        stored_count = sum(len(added) for batch in batches for added in batch.additions.values())
+        assert stored_count <= pending_keys.MAX_STORED_KEY_COUNT
     assert len(expected) / 2 < len(execute_statement(tmp_path / "data", "SELECT * FROM keys"))
     database.install_checkpoint(create_checkpoint(40))
     assert len(database.read_chunk(0, 1 << 30)[0]) == len(expected)

@@ -18,6 +18,8 @@ MAX_KEY_COUNT = 50_000  # About 8 MB.
 # Ascending keys fill one bucket and share pages anyway, so they do not wait for `MAX_KEY_COUNT`.
 MAX_BUCKET_KEY_COUNT = 512
 MAX_BATCH_COUNT = 64
+# A boot decodes every stored batch, including the keys that have been indexed since.
+MAX_STORED_KEY_COUNT = 120_000
 
 Buckets = dict[bytes, dict[bytes, int]]  # prefix -> key -> revision
 
@@ -41,6 +43,10 @@ class Update(NamedTuple):
     superseded_revisions: list[int]
 
 
+def _count_keys(buckets: Buckets) -> int:
+    return sum(map(len, buckets.values()))
+
+
 def _compute_revision_checksum(buckets: Buckets) -> int:
     return sum(sum(bucket.values()) for bucket in buckets.values()) % 2**63
 
@@ -50,7 +56,7 @@ class PendingKeys(NamedTuple):
 
     buckets: Buckets
     start_numbers: dict[bytes, int]
-    batch_numbers: list[int]  # Of the stored batches, ascending.
+    batch_sizes: dict[int, int]  # The key count of each stored batch, by ascending number.
 
     def list_keys(self, first_key: bytes, end_key: bytes, count: int) -> list[tuple[bytes, int]]:
         """Return the first `count` keys with `first_key` <= key < `end_key`, with revisions."""
@@ -67,7 +73,7 @@ class PendingKeys(NamedTuple):
         self, checkpoint_index: int, rows: Sequence[Row], indexes_all: bool = False
     ) -> Update:
         """Plan a checkpoint, whose `rows` have distinct keys."""
-        number = self.batch_numbers[-1] + 1 if self.batch_numbers else 0
+        number = max(self.batch_sizes, default=-1) + 1
         additions: Buckets = defaultdict(dict)
         for row in rows:
             additions[row.key[:PREFIX_BYTES]][row.key] = row.revision
@@ -78,25 +84,34 @@ class PendingKeys(NamedTuple):
             superseded_revisions += [previous[key] for key in added.keys() & previous.keys()]
             buckets[prefix] = previous | added
         keys_to_index = []
-        for prefix in sorted(buckets if indexes_all else self._select_due_prefixes(buckets)):
+        due_prefixes = buckets if indexes_all else self._select_due_prefixes(buckets, len(rows))
+        for prefix in sorted(due_prefixes):
             keys_to_index += sorted(buckets.pop(prefix).items())
             additions.pop(prefix, None)
         start_numbers = {prefix: self.start_numbers.get(prefix, number) for prefix in buckets}
         first_number = min(start_numbers.values(), default=number)
-        batch_numbers = [item for item in self.batch_numbers if item >= first_number]
+        batch_sizes = {item: n for item, n in self.batch_sizes.items() if item >= first_number}
+        batch_sizes[number] = _count_keys(additions)
         checksum = _compute_revision_checksum(buckets)
         return Update(
-            PendingKeys(buckets, start_numbers, [*batch_numbers, number]),
+            PendingKeys(buckets, start_numbers, batch_sizes),
             KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum),
             keys_to_index,
             superseded_revisions,
         )
 
-    def _select_due_prefixes(self, buckets: Buckets) -> set[bytes]:
-        prefixes = set()
-        if len(self.batch_numbers) >= MAX_BATCH_COUNT:
-            starts = self.start_numbers
-            prefixes = {prefix for prefix in starts if starts[prefix] == self.batch_numbers[0]}
+    def _find_last_expired_batch(self, added_count: int) -> int:
+        """Return the number of the newest batch that a new one displaces, or -1."""
+        key_count = min(added_count, MAX_KEY_COUNT)
+        for batch_count, (number, size) in enumerate(reversed(self.batch_sizes.items()), start=2):
+            key_count += size
+            if batch_count > MAX_BATCH_COUNT or key_count > MAX_STORED_KEY_COUNT:
+                return number
+        return -1
+
+    def _select_due_prefixes(self, buckets: Buckets, added_count: int) -> set[bytes]:
+        last_expired = self._find_last_expired_batch(added_count)
+        prefixes = {prefix for prefix, start in self.start_numbers.items() if start <= last_expired}
         sizes = [(len(buckets[prefix]), prefix) for prefix in buckets.keys() - prefixes]
         key_count = sum(size for size, _ in sizes)
         for size, prefix in sorted(sizes, reverse=True):
@@ -112,13 +127,17 @@ def restore_pending_keys(batches: Iterator[KeyBatch], checkpoint_index: int) -> 
     newest = next(batches, None)
     if newest is None or newest.checkpoint_index != checkpoint_index:
         return None
-    start_numbers, batch_numbers = newest.start_numbers, []
-    buckets: Buckets = {prefix: {} for prefix in start_numbers}
+    start_numbers, batch_sizes = newest.start_numbers, {}
+    parts: dict[bytes, list[dict[bytes, int]]] = {prefix: [] for prefix in start_numbers}
     for batch in chain([newest], batches):
-        batch_numbers.append(batch.number)
+        batch_sizes[batch.number] = _count_keys(batch.additions)
         for prefix, added in batch.additions.items():
-            if prefix in buckets and batch.number >= start_numbers[prefix]:
-                buckets[prefix] = added | buckets[prefix]
+            if prefix in parts and batch.number >= start_numbers[prefix]:
+                parts[prefix].append(added)
+    buckets: Buckets = {prefix: {} for prefix in parts}
+    for prefix, bucket in buckets.items():
+        for added in reversed(parts.pop(prefix)):
+            bucket.update(added)
     if _compute_revision_checksum(buckets) != newest.revision_checksum:
         return None
-    return PendingKeys(buckets, start_numbers, batch_numbers[::-1])
+    return PendingKeys(buckets, start_numbers, dict(reversed(batch_sizes.items())))

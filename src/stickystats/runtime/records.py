@@ -97,7 +97,7 @@ class RecordDatabase:
         self._on_damage = on_damage
         self._connections: list[sqlite3.Connection] = []
         self._checkpoint: Checkpoint | None = None
-        self._pending = PendingKeys({}, {}, [])
+        self._pending = PendingKeys({}, {}, {})
         self._pinned_pending: PendingKeys | None = None
         self._commit_lock = threading.Lock()  # Held while `_pending` may lag the database.
         self._is_open = False
@@ -129,7 +129,7 @@ class RecordDatabase:
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
             writer.execute("PRAGMA temp_store = MEMORY")
             writer.execute("CREATE TEMP TABLE new_keys (key BLOB, revision INTEGER)")
-            self._pending, self._pinned_pending = PendingKeys({}, {}, []), None
+            self._pending, self._pinned_pending = PendingKeys({}, {}, {}), None
             if version < DATABASE_VERSION:
                 self._upgrade_schema(version)
             # Syncs a transaction that a killed process left in the page cache.
@@ -361,7 +361,7 @@ class RecordDatabase:
             self._insert_rows("new_keys", iter(update.keys_to_index))
             for statement in record_sql.INDEX_NEW_KEYS:
                 writer.execute(statement)
-        writer.execute("DELETE FROM key_batches WHERE id < ?", update.pending.batch_numbers[:1])
+        writer.execute("DELETE FROM key_batches WHERE id < ?", [min(update.pending.batch_sizes)])
         self._write_value("key_batches", update.batch.number, update.batch)
 
     def _commit_checkpoint(self, checkpoint: Checkpoint, pending: PendingKeys) -> None:
