@@ -8,10 +8,11 @@ from hypothesis import strategies as st
 from stickystats.query import limits
 from stickystats.query.description import format_where
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.parser import parse_where, tokenize_where
+from stickystats.query.parser import parse_where
 from stickystats.query.predicate import HasCode, Predicate
 from stickystats.query.schema import parse_schema
 from stickystats.query.simplify import Simplifier
+from stickystats.query.tokens import check_where_size, check_where_tokens, split_conjuncts
 from tests.support.query import PATIENTS, build_statistic
 
 CUSTOM_SCHEMA = parse_schema("""
@@ -26,8 +27,10 @@ in = { type = "boolean" }
 """)
 
 
-def parse_text(text):
-    return parse_where(tokenize_where(text), Simplifier(PATIENTS))
+def parse_text(text, parsed_conjuncts=None):
+    check_where_size(text)
+    check_where_tokens(text)
+    return parse_where(text, Simplifier(PATIENTS), parsed_conjuncts)
 
 
 def build_alternation(depth):
@@ -163,13 +166,15 @@ def test_arbitrary_text_raises_only_invalid_request(text):
 TERMS = ["smoker", "age > 5", "age BETWEEN 1 AND 9", "NOT smoker", "(smoker OR age = 3)", "(age)"]
 TERMS += ["has_code(diagnoses, 'E1*')", "last_visit < DATE '2024-01-01'", "age IN (1, 2)"]
 CONTINUATIONS = [" AND ", " or ", " AND NOT ", " IS TRUE AND ", " IS NULL OR ", " = ", " ", "("]
+TERMS += ["age=5OR smoker", "age=5AND smoker", "has_code(diagnoses, ') AND ')", "age BETWEEN 1", ""]
+CONTINUATIONS += ["AND", " and", "' AND ", ") AND ("]
 
 
 @given(st.lists(st.tuples(st.sampled_from(TERMS), st.sampled_from(CONTINUATIONS)), max_size=5))
 def test_shared_terms_change_no_predicate_and_no_error(parts):
     def parse_or_describe(text, parsed_terms):
         try:
-            return parse_where(tokenize_where(text), Simplifier(PATIENTS), parsed_terms)
+            return parse_text(text, parsed_terms)
         except InvalidRequest as error:
             return str(error)
 
@@ -180,10 +185,27 @@ def test_shared_terms_change_no_predicate_and_no_error(parts):
             assert parse_or_describe(text, parsed_terms) == parse_or_describe(text, None)
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            "a BETWEEN 1 AND 2 and NOT(b OR (c))AND band",
+            ["a BETWEEN 1 AND 2", "NOT(b OR (c))", "band"],
+        ),
+        ("""a = ' AND ' AND "OR" """, ["a = ' AND '", '"OR"']),
+        ("a AND b OR c", []),
+        ("a AND", []),
+        ("(a AND b", []),
+    ],
+)
+def test_text_splits_only_at_the_outermost_conjunction(text, expected):
+    assert split_conjuncts(text) == expected
+
+
 def test_cohort_is_parsed_once_for_the_expressions_that_extend_it():
-    parsed_terms, cohort = {}, "age > 5 AND has_code(diagnoses, 'E1*')"
-    parse_where(tokenize_where(cohort), Simplifier(PATIENTS), parsed_terms)
-    cohort_terms = dict(parsed_terms)
-    parse_where(tokenize_where(f"{cohort} AND smoker"), Simplifier(PATIENTS), parsed_terms)
-    assert len(parsed_terms) == 3
-    assert all(parsed_terms[index] is term for index, term in cohort_terms.items())
+    parsed_conjuncts, cohort = {}, "age BETWEEN 5 AND 9 AND has_code(diagnoses, 'E1*')"
+    parse_text(cohort, parsed_conjuncts)
+    cohort_conjuncts = dict(parsed_conjuncts)
+    parse_text(f"{cohort} AND smoker", parsed_conjuncts)
+    assert len(parsed_conjuncts) == 3
+    assert all(parsed_conjuncts[text] is terms for text, terms in cohort_conjuncts.items())

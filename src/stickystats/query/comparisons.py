@@ -6,8 +6,8 @@ from typing import Any, Literal, NamedTuple
 
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input, suggest_name
-from stickystats.query.predicate import Constant, HasCode, Predicate, RangeSet, format_column_name
-from stickystats.query.schema import Column, is_valid_code, normalize_code
+from stickystats.query.predicate import Constant, Predicate, RangeSet, format_column_name
+from stickystats.query.schema import Column, is_valid_code, normalize_codes
 from stickystats.query.sets import (
     build_code_set,
     build_range_set,
@@ -101,8 +101,19 @@ def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
             f"has_code needs a codes column, and {column.name!r} has type {column.type}; "
             "use = or IN"
         )
-    normalized = [normalize_code(column, pattern) for pattern in patterns]
+    normalized = normalize_codes(column, patterns)
     check_limit("a code pattern's length", max(map(len, normalized)), limits.MAX_CODE_LENGTH)
+    if column.pattern is None and all(normalized) and "*" not in "".join(normalized):
+        leaf = build_code_set(column.name, normalized, ())
+    else:
+        leaf = build_code_set(column.name, *_classify_patterns(column, patterns, normalized))
+    return Condition(leaf, complement_leaf(column, leaf))
+
+
+def _classify_patterns(
+    column: Column, patterns: Sequence[str], normalized: Sequence[str]
+) -> tuple[list[str], list[str]]:
+    """Return the exact codes and the prefixes."""
     codes, prefixes = [], []
     for pattern, text in zip(patterns, normalized, strict=True):
         if "*" in text[:-1]:
@@ -123,8 +134,7 @@ def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
                 f"code {quote_input(pattern)} does not match the pattern {column.pattern!r} of "
                 f"column {column.name!r}; append * to match a prefix"
             )
-    leaf: HasCode = build_code_set(column.name, codes, prefixes)
-    return Condition(leaf, complement_leaf(column, leaf))
+    return codes, prefixes
 
 
 def _compare_column(column: Column, symbol: str, value: Value) -> Condition:

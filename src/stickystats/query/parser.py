@@ -13,9 +13,7 @@ the result is two-valued with no negation left.
 """
 
 import re
-from collections.abc import Callable, Sequence
-from itertools import islice
-from typing import NamedTuple
+from collections.abc import Sequence
 
 from stickystats.query import limits
 from stickystats.query.comparisons import (
@@ -33,22 +31,16 @@ from stickystats.query.errors import InvalidRequest, check_limit, quote_input
 from stickystats.query.predicate import KEYWORDS, And, Or, Predicate
 from stickystats.query.schema import Column
 from stickystats.query.simplify import Simplifier
+from stickystats.query.tokens import (
+    END,
+    get_token_offset,
+    get_where_size,
+    split_conjuncts,
+    tokenize_where,
+)
 from stickystats.query.units import parse_date, parse_number
 
-_TOKEN = re.compile(
-    r"""'[^']*+(?:''[^']*+)*+'
-      | [,()]
-      | [^\W\d]\w*+
-      | [+-]?(?:[0-9]++(?:\.[0-9]*+)?|\.[0-9]++)(?:[eE][+-]?[0-9]++)?
-      | <[=>] | [>!]=
-      | "[^"]*+(?:""[^"]*+)*+"
-      | \S""",
-    re.VERBOSE,
-)
-_INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
 _NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
-_END = ""
-_TERM_ENDS = ("AND", "OR", _END)  # No rule tells these apart when it looks past a whole term.
 _TRUTH_VALUES = {"TRUE": True, "FALSE": False}
 _HINTS = {
     "'": "this string has no closing quote",
@@ -63,124 +55,88 @@ _HINTS = {
 # Costs of parsing, in the steps of limits.MAX_CANONICALIZATION_STEPS.
 _STEPS_PER_COMPARISON = 12
 _STEPS_PER_LIST_VALUE = 4
+# The expression and each parenthesis add at most two levels of AND and OR, and a comparison one.
+_MAX_SHALLOW_PARENTHESES = (limits.MAX_PREDICATE_DEPTH - 3) // 2
 
-# The tokens and the result of the last outermost `negation` that started at each token index.
-ParsedTerms = dict[int, tuple[list[str], Condition]]
-
-
-class Expression(NamedTuple):
-    """A `where` text that is within every limit that its tokens alone decide."""
-
-    text: str
-    size_bytes: int
-    tokens: list[str]
-    keywords: list[str]  # The tokens in upper case.
-
-
-def check_where_size(text: str) -> int:
-    """Return the size in bytes."""
-    size_bytes = len(text.encode(errors="surrogatepass"))
-    check_limit("the expression's size in bytes", size_bytes, limits.MAX_WHERE_BYTES)
-    return size_bytes
-
-
-def tokenize_where(text: str) -> Expression:
-    """Takes about a tenth of the time of `parse_where`."""
-    size_bytes = check_where_size(text)
-    if invalid := _INVALID_CHARACTER.search(text):
-        raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
-    # Three end markers cover the longest lookahead.
-    tokens = [*_TOKEN.findall(text), _END, _END, _END]
-    keywords = list(map(str.upper, tokens))
-    if text.count("(") > limits.MAX_PARENTHESIS_DEPTH or text.count(",") > limits.MAX_CODE_PATTERNS:
-        _check_parentheses(keywords)
-    return Expression(text, size_bytes, tokens, keywords)
+# The rows for which each outermost conjunct is true, by its text.
+ParsedConjuncts = dict[str, tuple[Predicate, ...]]
 
 
 def parse_where(
-    expression: Expression, simplifier: Simplifier, parsed_terms: ParsedTerms | None = None
+    text: str, simplifier: Simplifier, parsed_conjuncts: ParsedConjuncts | None = None
 ) -> Predicate:
-    """Return the simplified predicate for the rows where `expression` is true.
+    """Return the simplified predicate for the rows where `text` is true.
 
-    Category leaves still hold indexes: see Simplifier.name_categories. Expressions of one schema
-    may share `parsed_terms`, so that those which extend one cohort parse its terms once.
+    `text` must have passed `check_where_tokens`, which bounds the recursion. Category leaves still
+    hold indexes: see Simplifier.name_categories. Expressions of one schema may share
+    `parsed_conjuncts`, so that those which extend one cohort parse its terms once.
     """
-    simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * expression.size_bytes)
-    parser = _Parser(expression, simplifier, {} if parsed_terms is None else parsed_terms)
-    predicate = parser.parse_expression().when_true
-    _check_depth(predicate)
+    simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * get_where_size(text))
+    terms = [] if parsed_conjuncts is None else _parse_conjuncts(text, simplifier, parsed_conjuncts)
+    if not terms:
+        predicate = _Parser(text, simplifier).parse_expression().when_true
+    else:
+        predicate = And(tuple(terms)) if len(terms) > 1 else terms[0]
+    if text.count("(") > _MAX_SHALLOW_PARENTHESES:
+        _check_depth(predicate)
     return simplifier.simplify_predicate(predicate)
 
 
-def _check_parentheses(keywords: list[str]) -> None:
-    """Bound the parser's recursion, and the code patterns, each of which follows a comma."""
-    contexts = [""]  # Per open parenthesis: "(" around a condition, else the token before it.
-    depth = max_depth = pattern_count = 0
-    for index, keyword in enumerate(keywords):
-        if keyword == ",":
-            pattern_count += contexts[-1] == "HAS_CODE"
-        elif keyword == "(":
-            if keywords[index - 1] in ("HAS_CODE", "IN"):
-                contexts.append(keywords[index - 1])
-            elif keywords[index + 2] == ")":
-                contexts.append("")
-            else:
-                contexts.append("(")
-                if (depth := depth + 1) > max_depth:
-                    max_depth = depth
-        elif keyword == ")" and len(contexts) > 1:
-            depth -= contexts.pop() == "("
-    check_limit("the depth of parentheses", max_depth, limits.MAX_PARENTHESIS_DEPTH)
-    check_limit("the number of code patterns", pattern_count, limits.MAX_CODE_PATTERNS)
+def _parse_conjuncts(text: str, simplifier: Simplifier, parsed: ParsedConjuncts) -> list[Predicate]:
+    """Return no terms unless `text` is a valid conjunction."""
+    terms: list[Predicate] = []
+    step_count = simplifier.step_count
+    for part in split_conjuncts(text):
+        if part not in parsed:
+            try:
+                predicate = _Parser(part, simplifier).parse_conjunct().when_true
+            except InvalidRequest:  # The error must describe the expression, not a part.
+                simplifier.step_count = step_count
+                return []
+            parsed[part] = predicate.terms if isinstance(predicate, And) else (predicate,)
+        terms += parsed[part]
+    return terms
 
 
 class _Parser:
-    def __init__(
-        self, expression: Expression, simplifier: Simplifier, parsed_terms: ParsedTerms
-    ) -> None:
-        self._parsed_terms = parsed_terms
-        self._text, _, self._tokens, self._keywords = expression
+    def __init__(self, text: str, simplifier: Simplifier) -> None:
+        self._text = text
+        self._tokens = tokenize_where(text)
+        self._keywords = list(map(str.upper, self._tokens))
         self._simplifier = simplifier
         self._index = 0
         self._operands: dict[str, Operand] = {}  # Literals and columns, by token.
 
     def parse_expression(self) -> Condition:
-        condition = self._parse_disjunction(self._parse_outermost_term)
-        if self._peek_token() != _END:
-            raise self._build_syntax_error("AND, OR or the end of the expression")
+        condition = self._parse_disjunction()
+        self._expect_token(END, "AND, OR or the end of the expression")
         return condition
 
-    def _parse_outermost_term(self) -> Condition:
-        start = self._index
-        if start in self._parsed_terms:
-            tokens, condition = self._parsed_terms[start]
-            end = start + len(tokens)
-            if self._tokens[start:end] == tokens and self._keywords[end] in _TERM_ENDS:
-                self._index = end
-                return condition
+    def parse_conjunct(self) -> Condition:
         condition = self._parse_negation()
-        if self._peek_token() in _TERM_ENDS:
-            self._parsed_terms[start] = (self._tokens[start : self._index], condition)
+        self._expect_token(END, "the end of the conjunct")
         return condition
 
-    def _parse_disjunction(self, parse_term: Callable[[], Condition]) -> Condition:
-        alternatives = []
+    def _parse_disjunction(self) -> Condition:
+        alternatives, keywords = [], self._keywords
         while True:
-            terms = [parse_term()]
-            while self._accept_token("AND"):
-                terms.append(parse_term())
+            terms = [self._parse_negation()]
+            while keywords[self._index] == "AND":
+                self._index += 1
+                terms.append(self._parse_negation())
             alternatives.append(_conjoin_conditions(terms))
-            if not self._accept_token("OR"):
+            if keywords[self._index] != "OR":
                 return _disjoin_conditions(alternatives)
+            self._index += 1
 
     def _parse_negation(self) -> Condition:
         is_negated = False
-        while self._accept_token("NOT"):
+        while (keyword := self._keywords[self._index]) == "NOT":
+            self._index += 1
             is_negated = not is_negated
-        keyword = self._keywords[self._index]
         if keyword == "(" and self._peek_token(2) != ")":
             self._index += 1
-            condition = self._parse_disjunction(self._parse_negation)
+            condition = self._parse_disjunction()
             self._expect_token(")", "AND, OR or ')'")
             condition = self._parse_truth_test(condition)
         elif keyword == "HAS_CODE" and self._peek_token(1) == "(":
@@ -190,10 +146,12 @@ class _Parser:
         return condition.negate() if is_negated else condition
 
     def _parse_truth_test(self, condition: Condition) -> Condition:
-        if self._accept_token("IS"):
+        keyword = self._keywords[self._index]
+        if keyword == "IS":
+            self._index += 1
             is_negated = self._accept_token("NOT")
-        elif self._peek_token() in ("=", "<>", "!="):
-            is_equality = self._peek_token() == "="
+        elif keyword in ("=", "<>", "!="):
+            is_equality = keyword == "="
             self._index += 1
             return condition if self._parse_truth_value() == is_equality else condition.negate()
         else:
@@ -259,7 +217,7 @@ class _Parser:
         if not isinstance(column, Column):
             raise InvalidRequest("the first argument of has_code must be a column, without quotes")
         tokens, index = self._tokens, self._index
-        while tokens[index] == "," and _is_quoted(tokens[index + 1], "'"):
+        while tokens[index] == "," and "'" < tokens[index + 1] < "(":  # A quote, and more.
             index += 2
         pattern_tokens = tokens[self._index + 1 : index : 2]
         self._index = index
@@ -267,7 +225,9 @@ class _Parser:
             raise self._build_syntax_error("a code pattern in single quotes, such as 'E11*'")
         self._expect_token(")", "',' or ')'")
         self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(pattern_tokens))
-        return build_code_test(column, list(map(_unquote_token, pattern_tokens)))
+        # `_unquote_token` for all at once. An expression has no NUL.
+        joined = "\0".join(pattern_tokens)[1:-1].replace("'\0'", "\0").replace("''", "'")
+        return build_code_test(column, joined.split("\0"))
 
     def _parse_operand(self, subject: Operand | None = None) -> Operand:
         """Parse a literal or a column, which will be compared with `subject` if that is given."""
@@ -354,13 +314,13 @@ class _Parser:
             raise self._build_syntax_error(description)
 
     def _build_syntax_error(self, expected: str) -> InvalidRequest:
-        match = next(islice(_TOKEN.finditer(self._text), self._index, None), None)
-        if match is None:
+        token = self._tokens[self._index]
+        if token == END:
             return InvalidRequest(f"expected {expected}, but the expression ends")
-        hint = _HINTS.get(match[0].upper())
+        hint = _HINTS.get(token.upper())
         return InvalidRequest(
-            f"expected {expected}, but found {quote_input(match[0])} at position "
-            f"{match.start() + 1}{f'; {hint}' if hint else ''}"
+            f"expected {expected}, but found {quote_input(token)} at position "
+            f"{get_token_offset(self._text, self._index) + 1}{f'; {hint}' if hint else ''}"
         )
 
 

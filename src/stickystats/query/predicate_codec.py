@@ -58,6 +58,13 @@ def encode_predicate(predicate: Predicate) -> Node:
     return predicate.value if isinstance(predicate, Constant) else _encode_node(predicate)
 
 
+def encode_where(predicate: Predicate) -> bytes:
+    """Return the JSON of a definition's `where`, which is empty for TRUE."""
+    if isinstance(predicate, Constant):
+        return b"" if predicate.value else b"false"
+    return msgspec.json.encode(_encode_node(predicate))
+
+
 def _encode_node(node: Predicate) -> NodeFields:
     if isinstance(node, RangeSet):
         if node.type == "boolean":

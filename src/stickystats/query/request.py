@@ -1,10 +1,11 @@
 """Decodes a release request, and canonicalizes its statistics against a schema."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
-from itertools import pairwise
-from typing import Any, NamedTuple, get_args
+from functools import partial
+from operator import lt
+from typing import Any, NamedTuple, TypeVar, get_args
 
 import msgspec
 
@@ -16,6 +17,7 @@ from stickystats.query.errors import (
     quote_input,
     suggest_name,
 )
+from stickystats.query.filters import NO_FILTER, FilterEncoder
 from stickystats.query.limits import (
     MAX_AXES,
     MAX_BODY_BYTES,
@@ -30,13 +32,7 @@ from stickystats.query.limits import (
     MAX_STATISTICS,
 )
 from stickystats.query.margins import resolve_cost
-from stickystats.query.parser import (
-    Expression,
-    ParsedTerms,
-    check_where_size,
-    parse_where,
-    tokenize_where,
-)
+from stickystats.query.parser import ParsedConjuncts, parse_where
 from stickystats.query.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.schema import Column, Schema
 from stickystats.query.simplify import Simplifier
@@ -51,14 +47,19 @@ from stickystats.query.statistic import (
     ValuesAxis,
     check_invariants,
     decode_statistic,
-    encode_statistic,
+    encode_with_filter,
 )
+from stickystats.query.tokens import check_where_size, check_where_tokens
 from stickystats.query.units import BOOLEAN_VALUES, convert_to_units, format_units
 
 _KINDS = get_args(Kind)
 _COUNT_FIELDS = ("kind", "where", "by", "epsilon", "rho", "margin")
 _MEASURE_FIELDS = (*_COUNT_FIELDS, "column", "lower", "upper", "expected_count")
+_LOCATIONS = [f"statistics[{index}]" for index in range(MAX_STATISTICS)]
 _DECODER = msgspec.json.Decoder(float_hook=Decimal)
+
+Input = TypeVar("Input")
+Output = TypeVar("Output")
 
 
 class ReleaseRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -117,29 +118,23 @@ def define_statistics(
     """
     _check_request(request)
     canonicalizer = _Canonicalizer(schema, pooling, max_step_count)
-    drafts, definitions, results = [], [], []
+    drafts, results = [], []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
-        with _ErrorPrefix(f"statistics[{index}]"):
-            drafts.append(canonicalizer.read_draft(fields))
+        drafts.append(_call_at(_LOCATIONS[index], canonicalizer.read_draft, fields))
         cell_count += drafts[-1].statistic.cell_count
         check_limit("the request's cell count", cell_count, MAX_CELLS)
     for index, draft in enumerate(drafts):
-        with _ErrorPrefix(f"statistics[{index}]"):
-            canonicalizer.tokenize_conditions(draft)
+        _call_at(_LOCATIONS[index], canonicalizer.check_conditions, draft)
     for index, draft in enumerate(drafts):
-        with _ErrorPrefix(f"statistics[{index}]"):
-            definitions.append(encode_statistic(canonicalizer.build_statistic(draft)))
-            check_limit(
-                "the definition's size in bytes", len(definitions[-1]), MAX_DEFINITION_BYTES
-            )
-        size_bytes += len(definitions[-1])
+        results.append(_call_at(_LOCATIONS[index], canonicalizer.define_statistic, draft))
+        size_bytes += len(results[-1].definition)
         check_limit("the canonical form's size in bytes", size_bytes, MAX_REQUEST_DEFINITION_BYTES)
-    for index, definition in enumerate(definitions):
-        with _ErrorPrefix(f"statistics[{index}]"):
+    for index, result in enumerate(results):
+        if result.needs_check:
             # This is the check that sites run, so that none refuses an admitted definition.
-            results.append((decode_statistic(definition), definition))
-    return results
+            _call_at(_LOCATIONS[index], decode_statistic, result.definition)
+    return [result[:2] for result in results]
 
 
 def read_expected_count(fields: dict[str, Any]) -> int | None:
@@ -162,15 +157,25 @@ class _Draft(NamedTuple):
     expected_count: int | None
 
 
+class _Result(NamedTuple):
+    statistic: Statistic
+    definition: bytes
+    # Simplification can deepen a nested predicate, and a margin replaces the checked cost. Every
+    # other definition is valid by construction.
+    needs_check: bool
+
+
 class _Canonicalizer:
+    """A baseline table repeats one cohort in every statistic, so no work on it is repeated."""
+
     def __init__(self, schema: Schema, pooling: Pooling | None, max_step_count: int) -> None:
         self._pooling = pooling
         self._schema = schema
         self._simplifier = Simplifier(schema, max_step_count)
-        self._expressions_by_text: dict[str, Expression] = {}
-        # A baseline table repeats one cohort in every statistic.
+        self._encoder = FilterEncoder(self._simplifier)
+        self._checked_texts: set[str] = set()
         self._predicates_by_text: dict[str, Predicate] = {}
-        self._parsed_terms: ParsedTerms = {}
+        self._parsed_conjuncts: ParsedConjuncts = {}
 
     def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")
@@ -182,55 +187,59 @@ class _Canonicalizer:
         cost, margin = _read_accuracy(fields)
         expected_count = read_expected_count(fields)
         measure = self._build_measure(fields) if has_measure else None
-        statistic = Statistic(kind, cost, TRUE, self._build_axes(fields.get("by", [])), measure)
+        axes = self._build_axes(fields["by"]) if "by" in fields else ()
+        statistic = Statistic(kind, cost, TRUE, axes, measure)
         check_invariants(statistic)
         texts = {"where": fields["where"]} if "where" in fields else {}
         for axis_index, axis in enumerate(fields.get("by", ())):
             for index, text in enumerate(axis.get("cases") or ()):
                 texts[f"by[{axis_index}]: cases[{index}]"] = text
         for location, text in texts.items():
-            with _ErrorPrefix(location):
-                if not isinstance(text, str):
-                    raise InvalidRequest(
-                        f"expected a SQL expression as a string, got {quote_input(text)}"
-                    )
-                check_where_size(text)
+            _call_at(location, _check_text, text)
         return _Draft(statistic, texts, margin, expected_count)
 
-    def tokenize_conditions(self, draft: _Draft) -> None:
+    def check_conditions(self, draft: _Draft) -> None:
         for location, text in draft.texts_by_location.items():
-            if text not in self._expressions_by_text:
-                with _ErrorPrefix(location):
-                    self._expressions_by_text[text] = tokenize_where(text)
+            if text not in self._checked_texts:
+                _call_at(location, check_where_tokens, text)
+                self._checked_texts.add(text)
 
-    def build_statistic(self, draft: _Draft) -> Statistic:
-        statistic, cases = draft.statistic, []
-        cost, where, axes = statistic.cost, statistic.where, statistic.axes
-        for location, text in draft.texts_by_location.items():
-            with _ErrorPrefix(location):
+    def define_statistic(self, draft: _Draft) -> _Result:
+        statistic, texts, margin, expected_count = draft
+        cost, axes, measure = statistic.cost, statistic.axes, statistic.measure
+        where, cases = NO_FILTER, []
+        for location, text in texts.items():
+            try:
                 if location == "where":
-                    where = self._build_predicate(text, statistic.measure)
+                    where = self._encoder.encode_filter(self._build_predicate(text, measure))
                 else:
-                    cases.append(self._build_predicate(text))
+                    cases.append(self._simplifier.name_categories(self._build_predicate(text)))
+            except InvalidRequest as error:
+                raise _prefix_error(location, error) from None
+        node_count = where.node_count
         if cases:
             axes = (*axes[:-1], CasesAxis(tuple(cases)))
-        check_limit("the number of conditions", count_nodes([where, *cases]), MAX_PREDICATE_NODES)
-        if draft.margin is not None:
+            node_count += count_nodes(cases)
+        check_limit("the number of conditions", node_count, MAX_PREDICATE_NODES)
+        if margin is not None:
             if self._pooling is None:
                 raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
-            cost = resolve_cost(statistic, draft.margin, draft.expected_count, *self._pooling)
-        return Statistic(statistic.kind, cost, where, axes, statistic.measure)
+            cost = resolve_cost(statistic, margin, expected_count, *self._pooling)
+        statistic = Statistic(statistic.kind, cost, where.predicate, axes, measure)
+        definition = encode_with_filter(statistic, where.encoded)
+        check_limit("the definition's size in bytes", len(definition), MAX_DEFINITION_BYTES)
+        return _Result(statistic, definition, where.is_nested or bool(cases) or margin is not None)
 
     def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)
         if predicate is None:
-            expression = self._expressions_by_text.pop(text)
-            predicate = parse_where(expression, self._simplifier, self._parsed_terms)
+            parsed_conjuncts = self._parsed_conjuncts if len(self._checked_texts) > 1 else None
+            predicate = parse_where(text, self._simplifier, parsed_conjuncts)
             self._predicates_by_text[text] = predicate
         if measure is not None:
             column = self._schema.get_column(measure.column)
             predicate = self._simplifier.assume_not_null(predicate, column)
-        return self._simplifier.name_categories(predicate)
+        return predicate
 
     def _get_column(self, fields: dict[str, Any]) -> Column:
         name = fields.get("column")
@@ -245,11 +254,11 @@ class _Canonicalizer:
                 f"a {fields['kind']} needs an integer or decimal column, and {column.name!r} has "
                 f"type {column.type}; use a histogram"
             )
+        convert_value = partial(convert_to_units, column_type=column.type, scale=column.scale)
         clamp = {"lower": column.minimum, "upper": column.maximum}
         for name in clamp:
             if name in fields:
-                with _ErrorPrefix(name):
-                    clamp[name] = convert_to_units(fields[name], column.type, column.scale)
+                clamp[name] = _call_at(name, convert_value, fields[name])
         return Measure(column.name, column.type, column.scale, **clamp)
 
     def _build_axes(self, values: object) -> tuple[Axis, ...]:
@@ -257,11 +266,9 @@ class _Canonicalizer:
             raise InvalidRequest('`by` must be an array of axes, such as [{"column": "NAME"}]')
         if len(values) > MAX_AXES:
             raise InvalidRequest(f"`by` takes up to {MAX_AXES} axes, got {len(values)}")
-        axes = []
-        for index, value in enumerate(values):
-            with _ErrorPrefix(f"by[{index}]"):
-                axes.append(self._build_axis(value))
-        axes.sort(key=lambda axis: (1, "") if isinstance(axis, CasesAxis) else (0, axis.column))
+        axes = [_call_at(f"by[{i}]", self._build_axis, value) for i, value in enumerate(values)]
+        if len(axes) > 1:
+            axes.sort(key=lambda axis: (1, "") if isinstance(axis, CasesAxis) else (0, axis.column))
         return tuple(axes)
 
     def _build_axis(self, value: object) -> Axis:
@@ -298,18 +305,22 @@ def _check_request(request: ReleaseRequest) -> None:
     check_limit("the length of `purpose`", len(request.purpose), MAX_PURPOSE_LENGTH)
 
 
-class _ErrorPrefix:
-    """Prefixes an `InvalidRequest` with its location."""
+def _check_text(text: object) -> None:
+    if not isinstance(text, str):
+        raise InvalidRequest(f"expected a SQL expression as a string, got {quote_input(text)}")
+    check_where_size(text)
 
-    def __init__(self, location: str) -> None:
-        self._location = location
 
-    def __enter__(self) -> None:
-        pass
+def _prefix_error(location: str, error: InvalidRequest) -> InvalidRequest:
+    return type(error)(f"{location}: {error}")
 
-    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
-        if isinstance(error, InvalidRequest):
-            raise type(error)(f"{self._location}: {error}") from None
+
+def _call_at(location: str, function: Callable[[Input], Output], argument: Input) -> Output:
+    """Return `function(argument)`, and prefix an `InvalidRequest` with `location`."""
+    try:
+        return function(argument)
+    except InvalidRequest as error:
+        raise _prefix_error(location, error) from None
 
 
 def _read_object(value: object, description: str, field_names: Iterable[str]) -> dict[str, Any]:
@@ -324,7 +335,9 @@ def _read_object(value: object, description: str, field_names: Iterable[str]) ->
             raise InvalidRequest(
                 f"{description} has no field {quote_input(name)}; {suggest_name(name, field_names)}"
             )
-    return {name: field for name, field in value.items() if field is not None}
+    if None in value.values():
+        return {name: field for name, field in value.items() if field is not None}
+    return value
 
 
 def _read_accuracy(fields: dict[str, Any]) -> tuple[Cost, Fraction | None]:
@@ -352,13 +365,15 @@ def _build_edges_axis(column: Column, values: object) -> EdgesAxis:
             f" to {format_units(column.maximum, column_type, scale)}"
         )
     check_limit("the cell count", len(values) - 1, MAX_CELLS)
-    with _ErrorPrefix("edges"):
+    try:
         # x >= edge if and only if x >= ceiling(edge), so rounding up moves no row to another cell.
         edges = [convert_to_units(value, column_type, scale, round_up=True) for value in values]
-    for index, (edge, next_edge) in enumerate(pairwise(edges)):
-        if edge >= next_edge:
-            raise InvalidRequest(
-                f"edges must ascend, with a value of column {column.name!r} between each two, but "
-                f"{quote_input(values[index])} is followed by {quote_input(values[index + 1])}"
-            )
+    except InvalidRequest as error:
+        raise _prefix_error("edges", error) from None
+    if not all(is_ascending := list(map(lt, edges, edges[1:]))):
+        index = is_ascending.index(False)
+        raise InvalidRequest(
+            f"edges must ascend, with a value of column {column.name!r} between each two, but "
+            f"{quote_input(values[index])} is followed by {quote_input(values[index + 1])}"
+        )
     return EdgesAxis(column.name, column_type, scale, tuple(edges), column.nullable)

@@ -1,7 +1,7 @@
 """A dataset's schema: its columns and their declared domains, in TOML and JSON."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from functools import cached_property
 from pathlib import Path
@@ -96,6 +96,13 @@ def normalize_code(column: Column, text: str) -> str:
     for character in ignored:
         text = text.replace(character, "")
     return text.strip()
+
+
+def normalize_codes(column: Column, texts: Iterable[str]) -> list[str]:
+    """Apply `normalize_code` to each of `texts`."""
+    if column.ignore_case or column.ignore_characters:
+        return [normalize_code(column, text) for text in texts]
+    return list(map(str.strip, texts))
 
 
 def is_valid_code(column: Column, code: str) -> bool:

@@ -6,6 +6,7 @@ leaf is a RangeSet or a HasCode.
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
+from functools import partial
 from operator import itemgetter
 
 from stickystats.query.predicate import HasCode, RangeSet
@@ -41,7 +42,7 @@ def build_code_set(column_name: str, codes: Iterable[str], prefixes: Iterable[st
     for prefix in sorted(prefixes):
         if not (kept_prefixes and prefix.startswith(kept_prefixes[-1])):
             kept_prefixes.append(prefix)
-    kept_codes = sorted(set(codes))
+    kept_codes = sorted(dict.fromkeys(codes))  # Unlike a set, this keeps sorted runs.
     if kept_prefixes:
         kept_codes = [code for code in kept_codes if not has_prefix(kept_prefixes, code)]
     return HasCode(column_name, tuple(kept_codes), tuple(kept_prefixes), False)
@@ -99,20 +100,38 @@ def unite_leaves(column: Column, leaves: Sequence[Leaf]) -> list[Leaf]:
     return united
 
 
+def intersect_leaves(column: Column, leaves: Sequence[Leaf]) -> Sequence[Leaf]:
+    """Merge the terms of a conjunction on one column. Only negated code sets can be merged."""
+    if column.type == "codes":
+        if sum([isinstance(leaf, HasCode) and leaf.negated for leaf in leaves]) < 2:
+            return leaves
+    else:
+        intervals = [
+            leaf.ranges[0]
+            for leaf in leaves
+            if isinstance(leaf, RangeSet) and len(leaf.ranges) == 1 and not leaf.includes_null
+        ]
+        if len(intervals) == len(leaves):
+            lows, highs = zip(*intervals, strict=True)
+            return [build_range_set(column, [(max(lows), min(highs))])]
+    united = unite_leaves(column, [complement_leaf(column, leaf) for leaf in leaves])
+    return [complement_leaf(column, leaf) for leaf in united]
+
+
 def are_disjoint(first: Leaf, second: Leaf) -> bool:
-    """Return whether no row can match both of two leaves on one column."""
-    if isinstance(first, RangeSet):
-        assert isinstance(second, RangeSet)
-        if first.includes_null and second.includes_null:
-            return False
-        return not any(overlaps_range(first, low, high) for low, high in second.ranges)
-    assert isinstance(second, HasCode)
-    if first.negated == second.negated:
+    """Return whether no row can match both of two range sets on one column."""
+    assert isinstance(first, RangeSet) and isinstance(second, RangeSet)
+    if first.includes_null and second.includes_null:
         return False
-    present, absent = (second, first) if first.negated else (first, second)
-    return all(has_prefix(absent.prefixes, prefix) for prefix in present.prefixes) and all(
-        contains_code(absent, code) for code in present.codes
-    )
+    return not any(overlaps_range(first, low, high) for low, high in second.ranges)
+
+
+def covers_patterns(outer: HasCode, inner: HasCode) -> bool:
+    """Return whether `outer` matches each code that `inner` matches, whatever `negated` is."""
+    for prefix in inner.prefixes:
+        if not has_prefix(outer.prefixes, prefix):
+            return False
+    return all(map(partial(contains_code, outer), inner.codes))
 
 
 def count_items(leaf: Leaf) -> int:

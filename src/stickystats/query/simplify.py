@@ -32,10 +32,13 @@ from stickystats.query.sets import (
     build_range_set,
     complement_leaf,
     count_items,
+    covers_patterns,
+    intersect_leaves,
     unite_leaves,
 )
 from stickystats.query.truth_table import MAX_LEAVES, find_constant
 
+_LEAF_TYPES = frozenset((RangeSet, HasCode))
 _Operator = type[And] | type[Or]
 # Leaves that are known to be true, by column.
 _Facts = dict[str, list[Leaf]]
@@ -54,22 +57,25 @@ class Simplifier:
         self, schema: Schema, max_step_count: int = limits.MAX_CANONICALIZATION_STEPS
     ) -> None:
         self.schema = schema
-        self._step_count = 0
+        self.step_count = 0
         self._max_step_count = max_step_count
         self._step_limit = min(limits.BASE_CANONICALIZATION_STEPS, max_step_count)
+        self._conjunctions: dict[tuple[Predicate, ...], tuple[Predicate, ...]] = {}
 
     def raise_step_limit(self, step_count: int) -> None:
         self._step_limit = min(self._step_limit + step_count, self._max_step_count)
 
     def add_steps(self, step_count: int) -> None:
-        self._step_count += step_count
-        if self._step_count > self._step_limit:
+        self.step_count += step_count
+        if self.step_count > self._step_limit:
             raise TooLarge(
                 "the request's conditions are too complex: canonicalizing them takes more than "
                 f"{self._step_limit:,} steps; split or simplify the request"
             )
 
     def simplify_predicate(self, predicate: Predicate) -> Predicate:
+        if isinstance(predicate, And) and _LEAF_TYPES.issuperset(map(type, predicate.terms)):
+            return self._simplify_by_column(predicate)
         return self._reduce_tree(self._merge_tree(predicate))
 
     def assume_not_null(self, predicate: Predicate, column: Column) -> Predicate:
@@ -98,6 +104,22 @@ class Simplifier:
         self.raise_step_limit(step_count)  # This work depends on the schema, not on the request.
         self.add_steps(step_count)
         return CategorySet(node.column, tuple(sorted(names)), node.includes_null)
+
+    def _simplify_by_column(self, node: And) -> Predicate:
+        """In a conjunction of leaves, no rule relates two columns, and terms sort by column."""
+        terms: list[Predicate] = []
+        for _, leaves in sorted(_group_leaves(node.terms).items()):
+            key = tuple(leaves)
+            if (column_terms := self._conjunctions.get(key)) is None:
+                result = self._reduce_node(self._merge_tree(And(key) if key[1:] else key[0]))
+                if isinstance(result, Constant) and not result.value:
+                    return FALSE
+                column_terms = () if isinstance(result, Constant) else _get_operands(And, result)
+                self._conjunctions[key] = column_terms
+            terms += column_terms
+        if len(terms) < 2:
+            return terms[0] if terms else TRUE
+        return And(tuple(terms))
 
     def _merge_tree(self, node: Predicate) -> Predicate:
         if isinstance(node, And | Or):
@@ -146,8 +168,7 @@ class Simplifier:
         column = self.schema.get_column(name)
         if operator is Or:
             return list(map(self._fold_leaf, unite_leaves(column, leaves)))
-        united = unite_leaves(column, list(map(self._complement_leaf, leaves)))
-        return [self._fold_leaf(self._complement_leaf(leaf)) for leaf in united]
+        return list(map(self._fold_leaf, intersect_leaves(column, leaves)))
 
     def _get_sort_key(self, node: Predicate) -> tuple[Any, ...]:
         if isinstance(node, RangeSet):
@@ -203,13 +224,23 @@ class Simplifier:
         return self._reduce_node(self._merge_terms(type(node), terms))
 
     def _decide_leaf(self, leaf: Leaf, facts: Sequence[Leaf]) -> Predicate:
+        if isinstance(leaf, HasCode):
+            return self._decide_code_set(leaf, facts)
         for fact in facts:
             if are_disjoint(fact, leaf):
                 return FALSE
             if are_disjoint(fact, self._complement_leaf(leaf)):
                 return TRUE
-            if isinstance(fact, HasCode) and not fact.negated:
-                self.add_steps(min(count_items(fact), 8 * count_items(leaf)))
+        return leaf
+
+    def _decide_code_set(self, leaf: HasCode, facts: Sequence[Leaf]) -> Predicate:
+        item_count = count_items(leaf)
+        for fact in facts:
+            assert isinstance(fact, HasCode)
+            if covers_patterns(fact, leaf) if fact.negated else covers_patterns(leaf, fact):
+                return Constant(fact.negated == leaf.negated)
+            fact_step_count = 0 if fact.negated else min(count_items(fact), 8 * item_count)
+            self.add_steps(_STEPS_PER_NODE + item_count + fact_step_count)
         return leaf
 
     def _factor_terms(self, node: And | Or) -> tuple[Predicate, ...]:

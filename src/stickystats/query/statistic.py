@@ -7,7 +7,6 @@ that is bound to an older schema version. The encoding is frozen by golden vecto
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise
-from math import prod
 from typing import Literal
 
 import msgspec
@@ -35,6 +34,7 @@ from stickystats.query.predicate_codec import (
     decode_scale,
     encode_predicate,
     encode_scale,
+    encode_where,
 )
 from stickystats.query.schema import Column, Schema
 from stickystats.query.units import (
@@ -135,7 +135,10 @@ class Statistic(msgspec.Struct, frozen=True):
 
     @property
     def cell_count(self) -> int:
-        return prod([axis.cell_count for axis in self.axes])
+        cell_count = 1
+        for axis in self.axes:
+            cell_count *= axis.cell_count
+        return cell_count
 
     @property
     def values_per_cell(self) -> int:
@@ -143,7 +146,7 @@ class Statistic(msgspec.Struct, frozen=True):
 
     @property
     def value_count(self) -> int:
-        return self.cell_count * self.values_per_cell
+        return self.cell_count * _VALUES_PER_CELL[self.kind]
 
 
 _ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | Measure
@@ -227,17 +230,14 @@ _DECODER = msgspec.json.Decoder(_Definition)
 
 def encode_statistic(statistic: Statistic) -> bytes:
     """Return the definition: the JSON that identifies the statistic and appears in documents."""
-    return _encode_definition(statistic, msgspec.Raw(_encode_where(statistic.where)))
+    return encode_with_filter(statistic, encode_where(statistic.where))
 
 
-def _encode_where(where: Predicate) -> bytes:
-    return b"" if where == TRUE else msgspec.json.encode(encode_predicate(where))
-
-
-def _encode_definition(statistic: Statistic, where: msgspec.Raw) -> bytes:
+def encode_with_filter(statistic: Statistic, where: bytes | msgspec.Raw) -> bytes:
+    """Return the definition of `statistic` with the encoded `where` in place of its own."""
     fields = _Definition(
         kind=statistic.kind,
-        where=where or _NO_WHERE,
+        where=msgspec.Raw(where) if where else _NO_WHERE,
         by=tuple(map(_encode_axis, statistic.axes)),
         version=DEFINITION_VERSION,
     )
@@ -262,7 +262,7 @@ def decode_statistic(definition: bytes) -> Statistic:
     except (ValueError, msgspec.MsgspecError) as error:
         raise InvalidRequest(f"invalid definition: {error}") from None
     check_invariants(statistic)
-    if _encode_definition(statistic, fields.where) != definition:
+    if encode_with_filter(statistic, fields.where) != definition:
         raise InvalidRequest(NOT_CANONICAL)
     return statistic
 

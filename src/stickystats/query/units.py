@@ -46,7 +46,7 @@ def parse_date(value: object) -> int:
     if not (isinstance(value, str) and _DATE.fullmatch(value)):
         raise InvalidRequest(f"expected a date as 'YYYY-MM-DD', got {quote_input(value)}")
     try:
-        return parse_date(date.fromisoformat(value))
+        return date.fromisoformat(value).toordinal() - _EPOCH_ORDINAL
     except ValueError as error:
         raise InvalidRequest(f"invalid date {quote_input(value)}: {error}") from None
 
@@ -68,6 +68,8 @@ def convert_to_units(
     """Convert a bound, clamp or edge. A value finer than `scale` is invalid unless `round_up`."""
     if column_type == "date":
         return parse_date(value)
+    if type(value) is int and abs(units := value * 10**scale) <= MAX_MAGNITUDE:
+        return int(units)
     floor, ceiling = round_to_units(parse_number(value), scale)
     if abs(ceiling) > MAX_MAGNITUDE:
         limit = format_units(MAX_MAGNITUDE, column_type, scale)

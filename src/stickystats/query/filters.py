@@ -1,0 +1,41 @@
+"""Encodes the canonical predicates of one request, and each distinct conjunct only once."""
+
+from typing import NamedTuple
+
+from stickystats.query.predicate import TRUE, And, Constant, Or, Predicate, count_nodes
+from stickystats.query.predicate_codec import encode_where
+from stickystats.query.simplify import Simplifier
+
+
+class Filter(NamedTuple):
+    predicate: Predicate  # With category names.
+    encoded: bytes  # The `where` of a definition; empty for TRUE.
+    node_count: int
+    is_nested: bool  # False for a constant, a leaf or a conjunction of leaves.
+
+
+NO_FILTER = Filter(TRUE, b"", 0, False)
+
+
+class FilterEncoder:
+    def __init__(self, simplifier: Simplifier) -> None:
+        self._simplifier = simplifier
+        self._filters: dict[Predicate, Filter] = {}
+
+    def encode_filter(self, predicate: Predicate) -> Filter:
+        """`predicate` is simplified, and its category leaves still hold indexes."""
+        if (result := self._filters.get(predicate)) is None:
+            result = self._filters[predicate] = self._encode_uncached_filter(predicate)
+        return result
+
+    def _encode_uncached_filter(self, predicate: Predicate) -> Filter:
+        if isinstance(predicate, And):
+            terms, encodings, node_counts, nesting_flags = zip(
+                *map(self.encode_filter, predicate.terms), strict=True
+            )
+            encoded = b'{"and":[%b]}' % b",".join(encodings)
+            return Filter(And(terms), encoded, 1 + sum(node_counts), any(nesting_flags))
+        named = self._simplifier.name_categories(predicate)
+        if isinstance(named, Or):
+            return Filter(named, encode_where(named), count_nodes([named]), True)
+        return Filter(named, encode_where(named), int(not isinstance(named, Constant)), False)

@@ -1,0 +1,93 @@
+"""Splits `where` text into tokens or conjuncts, and checks the limits that need no parser."""
+
+import re
+from itertools import islice
+
+from stickystats.query import limits
+from stickystats.query.errors import InvalidRequest, check_limit
+
+_TOKEN = re.compile(
+    r"""\s*+(
+        '[^']*+(?:''[^']*+)*+'
+      | [,()]
+      | [^\W\d]\w*+
+      | [+-]?(?:[0-9]++(?:\.[0-9]*+)?|\.[0-9]++)(?:[eE][+-]?[0-9]++)?
+      | <[=>] | [>!]=
+      | "[^"]*+(?:""[^"]*+)*+"
+      | \S
+    )""",
+    re.VERBOSE,
+)
+END = ""
+_INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
+
+_MAX_CONJUNCT_DEPTH = 6  # Of parentheses. An expression with a deeper conjunct is not split.
+_QUOTED = r"""'[^']*+'|"[^"]*+\""""
+_GROUP = (
+    rf"""\((?:[^'"()]++|{_QUOTED}|""" * _MAX_CONJUNCT_DEPTH + "(?!)" + r")*\)" * _MAX_CONJUNCT_DEPTH
+)
+_ATOM = rf"""[^\w'"()]++|(?!AND\b|OR\b|BETWEEN\b)\w++|{_QUOTED}|{_GROUP}"""
+# The alternatives are disjoint, so backtracking is linear. (Before Python 3.11.5, a possessive
+# group mismatches around a lookahead.) The last alternative consumes the rest of the text, so that
+# a mismatch is not retried at every index.
+_CONJUNCT = re.compile(
+    rf"((?:{_ATOM}|BETWEEN(?:{_ATOM})+AND\b)+)(?:AND\b(?!\Z)|\Z)|.+", re.IGNORECASE | re.DOTALL
+)
+
+
+def get_where_size(text: str) -> int:
+    """Return the size in bytes."""
+    return len(text) if text.isascii() else len(text.encode(errors="surrogatepass"))
+
+
+def check_where_size(text: str) -> None:
+    check_limit("the expression's size in bytes", get_where_size(text), limits.MAX_WHERE_BYTES)
+
+
+def check_where_tokens(text: str) -> None:
+    """Check the characters, the depth of parentheses and the number of code patterns."""
+    if ("\0" in text or not text.isascii()) and (invalid := _INVALID_CHARACTER.search(text)):
+        raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
+    if text.count("(") > limits.MAX_PARENTHESIS_DEPTH or text.count(",") > limits.MAX_CODE_PATTERNS:
+        _check_parentheses(list(map(str.upper, tokenize_where(text))))
+
+
+def tokenize_where(text: str) -> list[str]:
+    # Trailing whitespace would be scanned again from each of its characters. Three end markers
+    # cover the longest lookahead.
+    return [*_TOKEN.findall(text.rstrip()), END, END, END]
+
+
+def get_token_offset(text: str, token_index: int) -> int:
+    return next(islice(_TOKEN.finditer(text), token_index, None)).start(1)
+
+
+def split_conjuncts(text: str) -> list[str]:
+    """Return the texts between the outermost ANDs, or none if `text` is not such a conjunction.
+
+    This checks no syntax. If each part parses as a term, then `text` is their conjunction.
+    """
+    parts = _CONJUNCT.findall(text)
+    return list(map(str.strip, parts)) if all(parts) else []
+
+
+def _check_parentheses(keywords: list[str]) -> None:
+    """Bound the parser's recursion, and the code patterns, each of which follows a comma."""
+    contexts = [""]  # Per open parenthesis: "(" around a condition, else the token before it.
+    depth = max_depth = pattern_count = 0
+    for index, keyword in enumerate(keywords):
+        if keyword == ",":
+            pattern_count += contexts[-1] == "HAS_CODE"
+        elif keyword == "(":
+            if keywords[index - 1] in ("HAS_CODE", "IN"):
+                contexts.append(keywords[index - 1])
+            elif keywords[index + 2] == ")":
+                contexts.append("")
+            else:
+                contexts.append("(")
+                if (depth := depth + 1) > max_depth:
+                    max_depth = depth
+        elif keyword == ")" and len(contexts) > 1:
+            depth -= contexts.pop() == "("
+    check_limit("the depth of parentheses", max_depth, limits.MAX_PARENTHESIS_DEPTH)
+    check_limit("the number of code patterns", pattern_count, limits.MAX_CODE_PATTERNS)
