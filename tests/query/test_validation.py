@@ -12,13 +12,14 @@ from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import decode_request, define_statistics
 from stickystats.query.schema import load_schema
 from stickystats.query.statistic import check_statistic, decode_statistic, get_columns
-from stickystats.query.validation import DefinitionValidator
+from stickystats.query.validation import DefinitionValidator, ValidStatistic
 from tests.query.test_fuzz import DEFINITIONS, mutated_documents
 from tests.query.test_statistic import ADULT, CODES, SEX_AXIS, encode_definition
 from tests.support.query import PATIENTS
 
 VALIDATOR = DefinitionValidator(PATIENTS)  # Shared, so that earlier examples fill its caches.
 COHORT = {"and": [ADULT, CODES | {"codes": ["E11"]}]}
+WIDE_CLAMP = {"column": "age", "type": "integer", "lower": "0", "upper": "1000000"}
 COUNT = encode_definition(where=COHORT)
 
 
@@ -32,7 +33,7 @@ def check_agreement(validator, definition):
             validator.validate_definition(definition)
         assert str(raised.value) == str(expected)
         return False
-    expected = (statistic, get_columns(statistic), statistic.cell_count)
+    expected = ValidStatistic(statistic, get_columns(statistic), statistic.cell_count)
     assert validator.validate_definition(definition) == expected
     return True
 
@@ -57,6 +58,10 @@ def test_mutated_definition_has_the_same_outcome(definition):
         COUNT.replace(b"},{", b"}, {"),
         json.dumps({"where": COHORT} | json.loads(COUNT), separators=(",", ":")).encode(),
         encode_definition("histogram", by=[SEX_AXIS], where=COHORT),
+        COUNT.replace(b'"epsilon"', b'"lower"'),
+        COUNT.replace(b',"epsilon"', b',"rho":"1","epsilon"'),
+        COUNT.replace(b'"version":1', b'"version":2'),
+        encode_definition("mean", **WIDE_CLAMP, where=COHORT, epsilon="0.000000000001"),
         encode_definition(where=True),
         encode_definition(where=None),
         encode_definition(where=COHORT | {"null": True}),

@@ -1,7 +1,7 @@
 """Identities of statistics, draws, network snapshots and releases. Frozen by golden vectors."""
 
 from collections.abc import Sequence
-from functools import cache
+from functools import lru_cache
 from hashlib import sha256
 from struct import Struct
 from typing import TYPE_CHECKING
@@ -16,24 +16,39 @@ _encode_length = Struct(">Q").pack
 def hash_fields(label: str, *fields: bytes) -> bytes:
     """Return the SHA-256 of the version, `label` and `fields`, each prefixed with its length."""
     state = _hash_label(label).copy()
-    for field in fields:
-        state.update(_encode_length(len(field)) + field)
+    state.update(_encode_fields(fields))
     return state.digest()
 
 
-@cache
-def _hash_label(label: str) -> "HASH":
+def _encode_fields(fields: Sequence[bytes]) -> bytes:
+    return b"".join([_encode_length(len(field)) + field for field in fields])
+
+
+@lru_cache(maxsize=64)
+def _hash_label(label: str, *fields: bytes) -> "HASH":
     """A copy of a hash state costs less than a new one, which looks the algorithm up."""
-    parts = (_VERSION_PREFIX, label.encode())
-    return sha256(b"".join([_encode_length(len(part)) + part for part in parts]))
+    return sha256(_encode_fields((_VERSION_PREFIX, label.encode(), *fields)))
 
 
 def get_statistic_id(definition: bytes) -> bytes:
-    return hash_fields("statistic", definition)
+    """As `hash_fields("statistic", definition)`, without the loop."""
+    state = _hash_label("statistic").copy()
+    state.update(_encode_length(len(definition)) + definition)
+    return state.digest()
 
 
 def get_draw_id(lineage: bytes, snapshot: str, statistic_id: bytes) -> bytes:
-    return hash_fields("draw", lineage, snapshot.encode(), statistic_id)
+    return get_draw_ids(lineage, snapshot, [statistic_id])[0]
+
+
+def get_draw_ids(lineage: bytes, snapshot: str, statistic_ids: Sequence[bytes]) -> list[bytes]:
+    """As `hash_fields("draw", lineage, snapshot, statistic_id)` for each statistic."""
+    prefix_state, draw_ids = _hash_label("draw", lineage, snapshot.encode()), []
+    for statistic_id in statistic_ids:
+        state = prefix_state.copy()
+        state.update(_encode_length(len(statistic_id)) + statistic_id)
+        draw_ids.append(state.digest())
+    return draw_ids
 
 
 def get_network_snapshot_id(roster_id: bytes, lineage: bytes, snapshots: Sequence[str]) -> bytes:

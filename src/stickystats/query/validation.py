@@ -1,20 +1,24 @@
 """Validation of many definitions against one schema, as a site does for every release.
 
-Statistics share most of their text: the terms of a cohort, and the axes, clamp and cost. So a
-definition is split into its template (itself, with the filter FALSE) and the terms of its filter,
-and each distinct part is validated once. Canonical parts in these positions form a canonical whole.
+Statistics share most of their text: the terms of a cohort, the axes and clamp, and the cost. So a
+definition is split into its cost, the terms of its filter and its template (itself, with the filter
+FALSE and a fixed cost), and each distinct part is validated once. Canonical parts in these
+positions form a canonical whole, whose noise scale remains to be checked.
 """
 
 from collections.abc import Callable
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 
+from stickystats.privacy.amounts import Cost
+from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
-from stickystats.query.predicate import And, Predicate, iterate_leaves
+from stickystats.query.predicate import FALSE, TRUE, And, Predicate, iterate_leaves
 from stickystats.query.predicate_codec import PredicateDecoder
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import (
+    DEFINITION_VERSION,
     Statistic,
     check_references,
     check_statistic,
@@ -22,34 +26,32 @@ from stickystats.query.statistic import (
     get_columns,
 )
 
-# Two limits apply to sums over the parts. A pattern or a node takes more than 2 bytes, so a
-# definition of this size is within both. A larger one is validated whole.
-MAX_SPLIT_DEFINITION_BYTES = 2 * min(limits.MAX_CODE_PATTERNS, limits.MAX_PREDICATE_NODES)
+# Two limits apply to sums over the parts. A definition has fewer patterns, and fewer nodes, than
+# commas. With more commas than this, it is validated whole.
+MAX_SPLIT_COMMA_COUNT = min(limits.MAX_CODE_PATTERNS, limits.MAX_PREDICATE_NODES)
+MAX_SPLIT_DEFINITION_BYTES = 32 * 2**10
 MAX_CACHE_KEY_BYTES = 128 * 2**10  # The decoded parts take about 12 times as much.
+_VERSION_FIELD = b'"version":%d}' % DEFINITION_VERSION
+_NO_COLUMNS: frozenset[str] = frozenset()
 
 Value = TypeVar("Value")
 
 
-class ValidStatistic(NamedTuple):
+class ValidStatistic(msgspec.Struct, gc=False):
     statistic: Statistic
     columns: frozenset[str]
     cell_count: int
 
 
-class _Filter(NamedTuple):
+class _Filter(msgspec.Struct, gc=False):
     predicate: Predicate
     columns: frozenset[str]
-
-
-class _WhereField(msgspec.Struct):
-    where: msgspec.Raw = msgspec.Raw()
 
 
 class _Conjunction(msgspec.Struct, rename={"terms": "and"}):
     terms: list[msgspec.Raw]
 
 
-_decode_where_field = msgspec.json.Decoder(_WhereField).decode
 _decode_conjunction = msgspec.json.Decoder(_Conjunction).decode
 
 
@@ -75,13 +77,18 @@ class DefinitionValidator:
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
-        self._templates = _PartCache(self._validate_whole)
+        self._costs = _PartCache(_validate_cost)
+        self._templates = _PartCache(self._validate_template)
         self._terms = _PartCache(self._validate_term)
-        self._last_filter: tuple[bytes, _Filter] | None = None
+        self._last_filter = (b"false", _Filter(FALSE, _NO_COLUMNS))
 
     def validate_definition(self, definition: bytes) -> ValidStatistic:
         """Raises InvalidRequest."""
-        if len(definition) <= MAX_SPLIT_DEFINITION_BYTES:
+        size_bytes = len(definition)
+        if size_bytes <= MAX_SPLIT_COMMA_COUNT or (
+            size_bytes <= MAX_SPLIT_DEFINITION_BYTES
+            and definition.count(b",") <= MAX_SPLIT_COMMA_COUNT
+        ):
             try:
                 return self._validate_parts(definition)
             except (ValueError, RecursionError, msgspec.MsgspecError):
@@ -94,30 +101,51 @@ class DefinitionValidator:
         return ValidStatistic(statistic, frozenset(get_columns(statistic)), statistic.cell_count)
 
     def _validate_parts(self, definition: bytes) -> ValidStatistic:
-        encoded = bytes(_decode_where_field(definition).where)
-        if not encoded:
-            return self._templates[definition]
-        # In a valid template, this text can only be the field itself, in its canonical position.
-        template, columns, cell_count = self._templates[
-            definition.replace(b'"where":' + encoded, b'"where":false', 1)
-        ]
-        if self._last_filter is None or self._last_filter[0] != encoded:
-            self._last_filter = (encoded, self._validate_filter(encoded))
-        where, filter_columns = self._last_filter[1]
-        statistic = Statistic(template.kind, template.cost, where, template.axes, template.measure)
-        return ValidStatistic(statistic, columns | filter_columns, cell_count)
+        body, cost_field, version_field = definition.rsplit(b",", 2)
+        if version_field != _VERSION_FIELD:
+            raise ValueError("the version is not the last field")
+        # In a valid template, these separators can only be the top-level keys.
+        head, has_filter, rest = body.partition(b',"where":')
+        if has_filter:
+            encoded, axes_key, axes = rest.partition(b',"by":')
+            template = self._templates[b'%b,"where":false%b%b' % (head, axes_key, axes)]
+            last_filter = self._last_filter
+            if last_filter[0] != encoded:
+                last_filter = self._last_filter = (encoded, self._validate_filter(encoded))
+            where, columns = last_filter[1].predicate, last_filter[1].columns | template.columns
+        else:
+            template = self._templates[body]
+            where, columns = TRUE, template.columns
+        cost, shape = self._costs[cost_field], template.statistic
+        if shape.measure is not None:
+            check_noise_scale(cost, shape.sensitivity)
+        statistic = Statistic(shape.kind, cost, where, shape.axes, shape.measure)
+        return ValidStatistic(statistic, columns, template.cell_count)
+
+    def _validate_template(self, body: bytes) -> ValidStatistic:
+        """With rho=1, the noise scale of every valid clamp is valid."""
+        return self._validate_whole(b'%b,"rho":"1",%b' % (body, _VERSION_FIELD))
 
     def _validate_filter(self, encoded: bytes) -> _Filter:
         if not encoded.startswith(b'{"and":'):
             return self._validate_term(encoded, depth=1)
-        terms = list(map(bytes, _decode_conjunction(encoded).terms))
-        if len(terms) < 2 or b'{"and":[%b]}' % b",".join(terms) != encoded:
+        encodings = _decode_conjunction(encoded).terms
+        if len(encodings) < 2 or b'{"and":[%b]}' % b",".join(encodings) != encoded:
             raise ValueError("the conjunction is not canonical")
-        predicates, columns = zip(*map(self._terms.__getitem__, terms), strict=True)
-        return _Filter(And(predicates), frozenset().union(*columns))
+        predicates, columns = [], _NO_COLUMNS
+        for encoding in encodings:
+            term = self._terms[bytes(encoding)]
+            predicates.append(term.predicate)
+            columns |= term.columns
+        return _Filter(And(tuple(predicates)), columns)
 
     def _validate_term(self, encoded: bytes, depth: int = 2) -> _Filter:
         predicate = PredicateDecoder().decode_canonical_node(encoded, depth)
         leaves = list(iterate_leaves(predicate))
         check_references(leaves, self.schema)
         return _Filter(predicate, frozenset([leaf.column for leaf in leaves]))
+
+
+def _validate_cost(cost_field: bytes) -> Cost:
+    """`cost_field` has no comma, so the count that it completes has no other field."""
+    return decode_statistic(b'{"kind":"count",%b,%b' % (cost_field, _VERSION_FIELD)).cost

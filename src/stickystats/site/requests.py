@@ -8,7 +8,7 @@ from stickystats.protocol.messages import DECODE_ERRORS, Prepare, Refusal, decod
 from stickystats.protocol.roster import Roster
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import (
-    get_draw_id,
+    get_draw_ids,
     get_network_snapshot_id,
     get_release_id,
     get_statistic_id,
@@ -46,14 +46,17 @@ class RequestValidator:
             statistic_ids = list(map(get_statistic_id, call.definitions))
             if get_release_id(network_snapshot_id, statistic_ids) != call.release_id:
                 raise InvalidRequest("the release id does not match the request")
+            draw_ids = get_draw_ids(dataset.lineage, snapshot, statistic_ids)
             draws, statistics = [], []
-            for statistic_id, definition, (statistic, columns, _) in zip(
-                statistic_ids, call.definitions, results, strict=True
+            cost, charge = None, ""
+            for draw_id, definition, result in zip(
+                draw_ids, call.definitions, results, strict=True
             ):
-                draw_id = get_draw_id(dataset.lineage, snapshot, statistic_id)
-                cost = _format_charge(statistic.cost, dataset.unit)
-                draws.append(RequestedDraw(draw_id, definition, cost, tuple(sorted(columns))))
-                statistics.append(statistic)
+                statistics.append(statistic := result.statistic)
+                if statistic.cost is not cost:
+                    cost, charge = statistic.cost, _format_charge(statistic.cost, dataset.unit)
+                columns = tuple(sorted(result.columns))
+                draws.append(RequestedDraw(draw_id, definition, charge, columns))
         except (InvalidRequest, *DECODE_ERRORS) as error:
             refusal = Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
             return PrepareAttempt(*header, *requester, refusal=refusal), []
