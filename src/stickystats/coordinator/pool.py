@@ -255,6 +255,9 @@ class _Worker(FrameReceiver):
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 env={**os.environ, **_WORKER_ENVIRONMENT},
+                # Linux's autogroups divide CPU time by session, so on a busy host the workers
+                # would take most of the event loop's share. See journal/scheduling.md.
+                start_new_session=True,
             )
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -298,7 +301,6 @@ class _Worker(FrameReceiver):
 
 def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
     """The main loop of a worker process. Returns when the parent exits."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
     gc.freeze()
     retain_freed_memory(MAX_RETAINED_BYTES)
     with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:

@@ -169,6 +169,5 @@ async def _run_relay(listener: socket.socket, certificate_file: Path, key_file: 
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group.
     retain_freed_memory()
     uvloop.run(_run_relay(socket.socket(fileno=int(sys.argv[1])), *map(Path, sys.argv[2:])))

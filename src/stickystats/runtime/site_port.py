@@ -132,6 +132,7 @@ class _RelayProcess:
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 pass_fds=[listener.fileno()],
+                start_new_session=True,  # For a CPU share of its own; see journal/scheduling.md.
             )
             on_failure.pop_all()
 
