@@ -17,7 +17,7 @@ from stickystats.protocol.seal import (
     get_signed_message,
     open_replies,
 )
-from stickystats.protocol.signatures import SignatureBatch
+from stickystats.protocol.signatures import verify_signatures
 
 RELEASE_ID = bytes(range(32))
 
@@ -69,7 +69,7 @@ def test_all_replies_open_to_signed_values(site_count):
     assert [values for _, values in opened] == [get_values(index) for index in range(site_count)]
     for member, (signature, values) in zip(roster.members, opened, strict=True):
         message = get_signed_message(RELEASE_ID, member.name, "2027-01", "2026-12-31", values)
-        assert SignatureBatch([(signature, message, member.signing_key)]).wait_for_results()[0]
+        assert verify_signatures([(signature, message, member.signing_key)])[0]
 
 
 @pytest.mark.parametrize("site_count", [2, 3, 6])

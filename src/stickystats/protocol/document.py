@@ -5,7 +5,7 @@ Verification checks the signatures, renders the document again and compares the 
 escapes it.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
 from itertools import chain
@@ -26,15 +26,14 @@ from stickystats.protocol.results import (
 )
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, get_signed_message, open_replies
-from stickystats.protocol.signatures import SignatureBatch
+from stickystats.protocol.signatures import Item, verify_signatures, verify_with_tables
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.query.statistic import Statistic, decode_statistic, decode_without_filter
 
 DOCUMENT_FORMAT = 1
 _MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
-# With fewer values per site, only the signature checks gain from threads.
-_MIN_THREADED_VALUES = 4096
+_MIN_THREADED_VALUES = 4096  # Per site.
 # Decryption and hashing take the GIL once per site, and more threads would queue for it.
 _MAX_SITE_THREAD_COUNT = 3
 _VALUE_TYPE = np.dtype("<i8")
@@ -122,7 +121,9 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     value_count = sum(statistic.value_count for statistic in statistics)
     site_thread_count = _get_site_thread_count(value_count, thread_count)
     opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
-    with _render_signed_document(release, statistics, *opened, thread_count) as fragments:
+    with _render_signed_document(
+        release, statistics, *opened, verify_with_tables, thread_count
+    ) as fragments:
         is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
         stored = compress_fragments(fragments, thread_count if is_large else 1)
     return stored
@@ -144,7 +145,9 @@ def verify_document(document: bytes, roster: Roster) -> None:
         statistics = list(map(decode_statistic, release.definitions))
         signatures = [bytes.fromhex(site.signature) for site in fields.sites]
         rows = [_extract_values(name, fields.statistics, statistics) for name in roster.site_names]
-        with _render_signed_document(release, statistics, signatures, np.stack(rows)) as fragments:
+        with _render_signed_document(
+            release, statistics, signatures, np.stack(rows), verify_signatures
+        ) as fragments:
             expected = b"".join(fragments)
     except InvalidDocument:
         raise
@@ -183,6 +186,7 @@ def _render_signed_document(
     statistics: Sequence[Statistic],
     signatures: Sequence[bytes],
     matrix: AnyIntArray,
+    verify_items: Callable[[Sequence[Item]], list[bool]],
     thread_count: int = 1,
 ) -> Iterator[Iterator[bytes]]:
     """Yield the JSON in fragments, while other threads check the signatures of `matrix`'s rows.
@@ -191,7 +195,7 @@ def _render_signed_document(
     """
     site_thread_count = _get_site_thread_count(matrix.shape[1], thread_count)
 
-    def start_batch() -> SignatureBatch:
+    def verify_sites() -> list[bool]:
         groups = map_in_threads(
             lambda sites: _get_signed_messages(release, matrix, sites),
             split_sites(*matrix.shape),
@@ -199,14 +203,14 @@ def _render_signed_document(
         )
         keys = [member.signing_key for member in release.roster.members]
         items = zip(signatures, chain.from_iterable(groups), keys, strict=True)
-        return SignatureBatch(list(items), thread_count)
+        return verify_items(list(items))
 
-    get_batch = start_task(start_batch, is_background=site_thread_count > 1)
+    get_results = start_task(verify_sites, is_background=site_thread_count > 1)
     tables = _split_values(release.roster, statistics, matrix)
     yield _render_document(release, signatures, statistics, tables, thread_count)
     _reject_sites(
         release.roster,
-        [not is_valid for is_valid in get_batch().wait_for_results()],
+        [not is_valid for is_valid in get_results()],
         "the signature does not match the snapshot, as_of and values",
     )
 
