@@ -17,7 +17,6 @@ import gc
 import logging
 import math
 import os
-import signal
 import socket
 import struct
 import subprocess

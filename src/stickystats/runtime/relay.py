@@ -8,7 +8,6 @@ parent reads the hello and authorises the certificate. See journal/scale.md.
 import asyncio
 import contextlib
 import itertools
-import signal
 import socket
 import ssl
 import sys
