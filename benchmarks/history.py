@@ -14,6 +14,7 @@ import sqlite3
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
@@ -32,6 +33,7 @@ from benchmarks.usage import read_memory_mb
 from stickystats.cluster.status import get_cluster_status
 from stickystats.coordinator.api.indexing import BATCH_SIZE
 from stickystats.coordinator.search_index import INDEX_NAME, read_end
+from stickystats.runtime.record_blocks import decode_row
 from stickystats.runtime.records import DATABASE_NAME
 
 SAMPLE_COUNT = 20_000
@@ -126,15 +128,19 @@ def measure_sizes(session: Session, _: argparse.Namespace) -> None:
         directory = Path(node["data_directory"])
         path = directory / DATABASE_NAME
         with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
-            sizes = database.execute(
-                "SELECT substr(key, 1, 1), sum(length(value)) FROM contents GROUP BY 1"
-            ).fetchall()
+            sizes: Counter[bytes] = Counter()
+            for stored in database.execute("SELECT * FROM contents"):
+                for row in decode_row(*stored).rows:
+                    sizes[row.key[:1]] += len(row.value)
             (state_bytes,) = database.execute("SELECT length(body) FROM checkpoint").fetchone()
         session.report.add_line(
             f"size.{role}",
             releases=release_count,
             bytes_per_release=path.stat().st_size / release_count,
-            **{f"prefix_{key.decode()}": size / release_count for key, size in sizes},
+            **{
+                f"prefix_{key.decode()}": size / release_count
+                for key, size in sorted(sizes.items())
+            },
             state_kb=state_bytes / 1000,
             wal_mb=path.with_name(f"{path.name}-wal").stat().st_size / 1e6,
             log_mb=sum(item.stat().st_size for item in directory.glob("log/*")) / 1e6,

@@ -1,6 +1,7 @@
 import sqlite3
 from contextlib import closing, suppress
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -9,7 +10,7 @@ import zstandard
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.runtime import pending_keys
+from stickystats.runtime import key_filter, key_pages, pending_keys, record_blocks, record_reader
 from stickystats.runtime.records import RecordDatabase
 
 
@@ -38,14 +39,34 @@ def database(tmp_path):
         yield database
 
 
-@pytest.fixture(params=[0, pending_keys.MAX_KEY_COUNT], ids=["indexed", "pending"])
+@pytest.fixture(params=["indexed", "paged", "pending"])
 def key_locations(request, monkeypatch):
-    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", request.param)
+    if request.param != "pending":
+        limit_name = "MAX_KEY_COUNT" if request.param == "indexed" else "MAX_BUCKET_KEY_COUNT"
+        monkeypatch.setattr(pending_keys, limit_name, 0)
 
 
 def execute_statement(directory, statement):
     with closing(sqlite3.connect(directory / "records.sqlite")) as connection, connection:
         return connection.execute(statement).fetchall()
+
+
+def count_paged_keys(directory):
+    bodies = execute_statement(directory, "SELECT body FROM key_pages")
+    return sum(len(msgspec.msgpack.decode(body, type=key_pages.KeyPage).keys) for (body,) in bodies)
+
+
+def transfer_records(source, target, first_index, max_bytes=1 << 30):
+    revision, checkpoint = get_first_revision(first_index), None
+    while checkpoint is None:
+        rows, checkpoint = source.read_chunk(revision, max_bytes)
+        target.stage_rows(revision, rows)
+        revision = rows[-1].revision + 1 if rows else None
+    target.install_checkpoint(checkpoint)
+
+
+def create_ascending_records(start, count):
+    return {b"a" + number.to_bytes(8): b"%d" % number for number in range(start, start + count)}
 
 
 @pytest.mark.parametrize(
@@ -81,7 +102,8 @@ def test_keys_stay_readable_while_each_limit_indexes_them(database, tmp_path, mo
         assert len(batches) <= pending_keys.MAX_BATCH_COUNT
         stored_count = sum(len(added) for batch in batches for added in batch.additions.values())
         assert stored_count <= pending_keys.MAX_STORED_KEY_COUNT
-    assert len(expected) / 2 < len(execute_statement(tmp_path / "data", "SELECT * FROM keys"))
+    indexed_count = len(execute_statement(tmp_path / "data", "SELECT * FROM keys"))
+    assert len(expected) / 2 < indexed_count + count_paged_keys(tmp_path / "data")
     database.install_checkpoint(create_checkpoint(40))
     assert len(database.read_chunk(0, 1 << 30)[0]) == len(expected)
 
@@ -118,18 +140,103 @@ def test_key_overwritten_during_a_scan_is_not_damage(database, monkeypatch, max_
     assert list(database.scan(b"", b"")) == [(b"key", b"new")]
 
 
-def test_version_2_is_upgraded(database, tmp_path, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
-        write_records(database, 1, {b"kept": b"1", b"changed": b"1"})
+@pytest.mark.parametrize("version", [2, 3])
+def test_earlier_version_is_upgraded(database, tmp_path, version):
+    # A transfer stores one row per record, as both versions did.
+    database.stage_rows(0, create_rows(1, {b"kept": b"1", b"changed": b"1"}))
+    database.install_checkpoint(create_checkpoint(1))
     database.close()
-    execute_statement(tmp_path / "data", "DROP TABLE key_batches")
-    execute_statement(tmp_path / "data", "PRAGMA user_version = 2")
+    for table in ["key_batches", "key_pages"][version - 2 :]:
+        execute_statement(tmp_path / "data", f"DROP TABLE {table}")
+    execute_statement(tmp_path / "data", f"PRAGMA user_version = {version}")
     assert database.open() == create_checkpoint(1)
+    assert database.get(b"kept") == b"1"
     write_records(database, 2, {b"changed": b"2"})
     database.close()
     assert database.open() == create_checkpoint(2)
     assert dict(database.scan(b"", b"")) == {b"kept": b"1", b"changed": b"2"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_overwrites_and_transfers_match_a_dictionary(database, tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 30)
+    monkeypatch.setattr(pending_keys, "MAX_BUCKET_KEY_COUNT", 8)
+    monkeypatch.setattr(key_pages, "PAGE_KEY_COUNT", 4)
+    monkeypatch.setattr(key_filter, "KEYS_PER_EXTENSION", 100)
+    monkeypatch.setattr(record_blocks, "BLOCK_BYTES", 500)
+    random, expected, follower_index = Random(seed), {}, 0
+    with create_database(tmp_path / "follower") as follower:
+        follower.open()
+        for index in range(1, 50):
+            keys = list(create_ascending_records(100 * index, random.randrange(20)))
+            keys += [b"d" + random.randbytes(8) for _ in range(random.randrange(10))]
+            if index % 4 == 0:
+                keys += [*random.sample(list(expected), 5), b"a" + (50 * index - 1).to_bytes(8)]
+            sizes = [0, 10, 10, 100, 600, 5000]
+            records = {
+                key: random.choice([bytes, random.randbytes])(random.choice(sizes)) for key in keys
+            }
+            expected |= records
+            write_records(database, index, records)
+            if index % 10 in (2, 3, 4):
+                continue
+            if follower_index == index - 1:
+                write_records(follower, index, records)
+            else:
+                transfer_records(database, follower, follower_index + 1, max_bytes=3000)
+            follower_index = index
+            if index % 7 == 0:
+                follower.close()
+                follower.open()
+            for target in (database, follower):
+                assert list(target.scan(b"", b"")) == sorted(expected.items())
+                assert {key: target.get(key) for key in expected} == expected
+                assert not any(target.get(key + b"\0") is not None for key in expected)
+        for target in (database, follower):
+            target.install_checkpoint(create_checkpoint(50))
+            assert len(target.read_chunk(0, 1 << 30)[0]) == len(expected)
+        assert follower.read_chunk(0, 1 << 30) == database.read_chunk(0, 1 << 30)
+    assert count_paged_keys(tmp_path / "data") > 100 < count_paged_keys(tmp_path / "follower")
+
+
+@pytest.mark.parametrize("page_number", [1, 2, 3])
+def test_missing_page_of_keys_is_damage(database, tmp_path, page_number):
+    records = create_ascending_records(0, 3 * key_pages.PAGE_KEY_COUNT)
+    write_records(database, 1, records | {b"v" + key[1:]: b"" for key in records})
+    execute_statement(tmp_path / "data", f"DELETE FROM key_pages WHERE rowid = {page_number}")
+    with pytest.raises(DamagedState, match="page of keys is missing"):
+        database.get(list(records)[page_number * key_pages.PAGE_KEY_COUNT - 1])
+    with pytest.raises(DamagedState, match="page of keys is missing"):
+        list(database.scan(b"a", b""))
+
+
+def test_absent_key_needs_no_query_once_the_filter_covers_it(database, monkeypatch):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    monkeypatch.setattr(key_filter, "KEYS_PER_EXTENSION", 100)
+    random = Random(0)
+    keys = [b"d" + random.randbytes(32) for _ in range(500)]
+    write_records(database, 1, dict.fromkeys(keys[:250], b"value"))
+    database.close()
+    database.open()
+    find_revision = Mock(wraps=record_reader.find_revision)
+    monkeypatch.setattr(record_reader, "find_revision", find_revision)
+    query_counts = []
+    for index in range(2, 5):
+        assert list(map(database.get, keys)) == [b"value"] * 250 + [None] * 250
+        query_counts.append(find_revision.call_count)
+        find_revision.reset_mock()
+        write_records(database, index, {})
+    assert query_counts[0] > query_counts[1] > query_counts[2] == 250
+
+
+@pytest.mark.parametrize("table", ["keys", "keys_copy"])
+def test_filter_is_not_built_from_an_index_that_hides_a_key(database, tmp_path, monkeypatch, table):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    write_records(database, 1, {b"first": b"", b"second": b""})
+    database.close()
+    execute_statement(tmp_path / "data", f"DELETE FROM {table} WHERE key = CAST('first' AS BLOB)")
+    with pytest.raises(DamagedState, match="indexes differ"):
+        database.open()
 
 
 @pytest.mark.usefixtures("key_locations")
@@ -252,18 +359,18 @@ def test_large_values_are_stored_compressed(database, tmp_path):
 
 def test_newer_format_is_refused(tmp_path):
     with closing(sqlite3.connect(tmp_path / "records.sqlite")) as connection:
-        connection.execute("PRAGMA user_version = 4")
-    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 4"):
+        connection.execute("PRAGMA user_version = 5")
+    with create_database(tmp_path) as database, pytest.raises(UnsupportedFormat, match="version 5"):
         database.open()
 
 
 def test_newer_format_is_unmodified_despite_a_damage_marker(tmp_path):
     path = tmp_path / "records.sqlite"
     with closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 4")
+        connection.execute("PRAGMA user_version = 5")
     content = path.read_bytes()
     with create_database(tmp_path) as database:
         database.mark_damaged()
-        with pytest.raises(UnsupportedFormat, match="version 4"):
+        with pytest.raises(UnsupportedFormat, match="version 5"):
             database.open()
     assert path.read_bytes() == content

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import encode
-from stickystats.runtime.records import _compute_checksum
+from stickystats.runtime.record_blocks import decode_row, encode_block
 from stickystats.site import commands
 from stickystats.site.audit import AUDIT_PREFIX, AuditEvent, get_chain_hash
 from stickystats.site.audit_check import Anchor, InvalidChain, parse_anchor, verify_chain
@@ -148,16 +148,17 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
 
     name = network.get_followers("site-01")[0]
     path, key = network.get_data_directory(name) / "records.sqlite", AUDIT_PREFIX + (3).to_bytes(8)
-    select = "SELECT revision, value FROM contents WHERE key = ?"
+    select = "SELECT * FROM contents WHERE instr(value, ?)"
     with closing(sqlite3.connect(path)) as database:
-        revision, value = wait_until(lambda: database.execute(select, [key]).fetchone())
+        stored = wait_until(lambda: database.execute(select, [key]).fetchone())
         network.stop_node(name)
         assert f"{name} was not verified" in run_audit(network, "--verify").stderr
-        value = value.replace(b"epsilon=1000", b"epsilon=9000")
-        update = "UPDATE contents SET value = ?, checksum = ? WHERE revision = ?"
+        block = decode_row(*stored)
+        (row,) = (row for row in block.rows if row.key == key)
+        row.value = row.value.replace(b"epsilon=1000", b"epsilon=9000")
         with database:
             database.execute(
-                update, [value, _compute_checksum(revision, key, value, False), revision]
+                "REPLACE INTO contents VALUES (?, ?, ?, ?)", encode_block(stored[0], block)
             )
     network.start_all()
     result = run_audit(network, "--verify", check=False)

@@ -8,7 +8,6 @@ from stickystats.consensus.disk import MAX_KEY_BYTES, ORDINAL_BITS, Database, ge
 from stickystats.consensus.messages import Row
 
 ROW_OVERHEAD_BYTES = 200
-MAX_ABSENT_KEY_COUNT = 4096
 
 
 class Overlay:
@@ -16,23 +15,12 @@ class Overlay:
         self._database = database
         self._active: dict[bytes, Row] = {}
         self._frozen: dict[bytes, Row] = {}  # in the checkpoint that is being written
-        # A site's leader looks a new draw up twice before it applies the entry that creates it.
-        self._absent_keys: set[bytes] = set()
         self.size_bytes = 0
         self._revision = self._end_revision = 0
 
     def get(self, key: bytes) -> bytes | None:
         row = self._active.get(key) or self._frozen.get(key)
-        if row is not None:
-            return row.value
-        if key in self._absent_keys:
-            return None
-        value = self._database.get(key)
-        if value is None:
-            if len(self._absent_keys) >= MAX_ABSENT_KEY_COUNT:
-                self._absent_keys.clear()
-            self._absent_keys.add(key)
-        return value
+        return self._database.get(key) if row is None else row.value
 
     def put(self, key: bytes, value: bytes) -> None:
         if self._revision >= self._end_revision:
@@ -44,7 +32,6 @@ class Overlay:
         if len(key) > MAX_KEY_BYTES:
             raise ValueError(f"a key has at most {MAX_KEY_BYTES} bytes, got {len(key)}")
         self._active[key] = Row(self._revision, key, value)
-        self._absent_keys.discard(key)
         self._revision += 1
         self.size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES
 
@@ -77,4 +64,3 @@ class Overlay:
 
     def clear(self) -> None:
         self._active, self._frozen, self.size_bytes = {}, {}, 0
-        self._absent_keys.clear()

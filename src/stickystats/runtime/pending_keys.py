@@ -7,15 +7,19 @@ it is among the fullest, so that its keys share pages. Each checkpoint stores it
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
+import msgspec
+
 from stickystats.consensus.messages import Compact, Row
+from stickystats.runtime.key_pages import KeyRevisions, PageEnds
 
 PREFIX_BYTES = 2  # The record type, and one byte of what follows it.
 MAX_KEY_COUNT = 50_000  # About 8 MB.
 # Ascending keys fill one bucket and share pages anyway, so they do not wait for `MAX_KEY_COUNT`.
+# A bucket above this size enters `key_pages` if it can.
 MAX_BUCKET_KEY_COUNT = 512
 MAX_BATCH_COUNT = 64
 # A boot decodes every stored batch, including the keys that have been indexed since.
@@ -32,6 +36,7 @@ class KeyBatch(Compact):
     additions: Buckets
     start_numbers: dict[bytes, int]  # By prefix. Its keys in earlier batches have been indexed.
     revision_checksum: int
+    page_ends: PageEnds = msgspec.field(default_factory=dict)
 
 
 class Update(NamedTuple):
@@ -39,7 +44,8 @@ class Update(NamedTuple):
 
     pending: "PendingKeys"
     batch: KeyBatch
-    keys_to_index: list[tuple[bytes, int]]  # With revisions, in key order.
+    keys_to_index: KeyRevisions
+    keys_to_page: dict[bytes, KeyRevisions]  # By the lower bound of their first page.
     superseded_revisions: list[int]
 
 
@@ -57,11 +63,16 @@ class PendingKeys(NamedTuple):
     buckets: Buckets
     start_numbers: dict[bytes, int]
     batch_sizes: dict[int, int]  # The key count of each stored batch, by ascending number.
+    page_ends: PageEnds
 
-    def list_keys(self, first_key: bytes, end_key: bytes, count: int) -> list[tuple[bytes, int]]:
+    def is_in_paged_range(self, key: bytes) -> bool:
+        end = self.page_ends.get(key[:PREFIX_BYTES])
+        return end is not None and key <= end
+
+    def list_keys(self, first_key: bytes, end_key: bytes, count: int) -> KeyRevisions:
         """Return the first `count` keys with `first_key` <= key < `end_key`, with revisions."""
         first_prefix = first_key[:PREFIX_BYTES]
-        items: list[tuple[bytes, int]] = []
+        items: KeyRevisions = []
         for prefix in sorted(prefix for prefix in self.buckets if first_prefix <= prefix < end_key):
             bucket = self.buckets[prefix]
             items += sorted(item for item in bucket.items() if first_key <= item[0] < end_key)
@@ -70,9 +81,16 @@ class PendingKeys(NamedTuple):
         return items[:count]
 
     def add_rows(
-        self, checkpoint_index: int, rows: Sequence[Row], indexes_all: bool = False
+        self,
+        checkpoint_index: int,
+        rows: Sequence[Row],
+        has_indexed_keys: Callable[[bytes, bytes], bool],
+        indexes_all: bool = False,
     ) -> Update:
-        """Plan a checkpoint, whose `rows` have distinct keys."""
+        """Plan a checkpoint, whose `rows` have distinct keys.
+
+        `has_indexed_keys(first_key, end_key)` tells whether the B-trees hold a key in that range.
+        """
         number = max(self.batch_sizes, default=-1) + 1
         additions: Buckets = defaultdict(dict)
         for row in rows:
@@ -83,21 +101,37 @@ class PendingKeys(NamedTuple):
             previous = buckets.get(prefix, {})
             superseded_revisions += [previous[key] for key in added.keys() & previous.keys()]
             buckets[prefix] = previous | added
-        keys_to_index = []
+        keys_to_index, keys_to_page, page_ends = [], {}, dict(self.page_ends)
         due_prefixes = buckets if indexes_all else self._select_due_prefixes(buckets, len(rows))
         for prefix in sorted(due_prefixes):
-            keys_to_index += sorted(buckets.pop(prefix).items())
+            items = sorted(buckets.pop(prefix).items())
             additions.pop(prefix, None)
+            if self._can_page_keys(items, has_indexed_keys):
+                keys_to_page[page_ends[prefix] + b"\0" if prefix in page_ends else prefix] = items
+                page_ends[prefix] = items[-1][0]
+            else:
+                keys_to_index += items
         start_numbers = {prefix: self.start_numbers.get(prefix, number) for prefix in buckets}
         first_number = min(start_numbers.values(), default=number)
         batch_sizes = {item: n for item, n in self.batch_sizes.items() if item >= first_number}
         batch_sizes[number] = _count_keys(additions)
         checksum = _compute_revision_checksum(buckets)
         return Update(
-            PendingKeys(buckets, start_numbers, batch_sizes),
-            KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum),
+            PendingKeys(buckets, start_numbers, batch_sizes, page_ends),
+            KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum, page_ends),
             keys_to_index,
+            keys_to_page,
             superseded_revisions,
+        )
+
+    def _can_page_keys(
+        self, items: KeyRevisions, has_indexed_keys: Callable[[bytes, bytes], bool]
+    ) -> bool:
+        first_key, last_key = items[0][0], items[-1][0]
+        return (
+            len(items) > MAX_BUCKET_KEY_COUNT
+            and not self.is_in_paged_range(first_key)
+            and not has_indexed_keys(first_key, last_key + b"\0")
         )
 
     def _find_last_expired_batch(self, added_count: int) -> int:
@@ -140,4 +174,6 @@ def restore_pending_keys(batches: Iterator[KeyBatch], checkpoint_index: int) -> 
             bucket.update(added)
     if _compute_revision_checksum(buckets) != newest.revision_checksum:
         return None
-    return PendingKeys(buckets, start_numbers, dict(reversed(batch_sizes.items())))
+    return PendingKeys(
+        buckets, start_numbers, dict(reversed(batch_sizes.items())), newest.page_ends
+    )

@@ -1,31 +1,33 @@
 """The checkpoint and its records in SQLite.
 
-`contents` is ordered by revision, so values are appended and a state transfer is a range scan.
-`keys` is a narrow index into it. Rows of `contents` past the checkpoint's index are staged: no key
-refers to them yet. Recent keys are not in `keys` but in `pending_keys`, which takes precedence.
+`contents` is ordered by revision, so values are appended and a state transfer is a range scan. Its
+rows past the checkpoint's index are staged: no key refers to them yet. A key's revision is in the
+first of three indexes that has it: `pending_keys` for recent keys, the B-tree `keys`, and
+`key_pages` for ascending keys.
 
 A checksum catches a changed row, but not a vanished one: a corrupt page header or key hides rows
 without any error, and a draw that seems absent is charged again. So the keys and the revisions are
 each stored in two B-trees, and every read compares them. Pending keys are verified as a whole at
-boot, and then read from memory.
+boot, and then read from memory; `key_filter` is built from both B-trees.
 """
 
 import sqlite3
 import threading
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 import msgspec
-import zstandard
 
 from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.runtime import record_sql
+from stickystats.runtime import record_reader, record_sql
+from stickystats.runtime.key_filter import KeyFilter
+from stickystats.runtime.key_pages import encode_pages, find_paged_revision
 from stickystats.runtime.log import set_aside_file
 from stickystats.runtime.pending_keys import (
     PREFIX_BYTES,
@@ -34,54 +36,32 @@ from stickystats.runtime.pending_keys import (
     Update,
     restore_pending_keys,
 )
+from stickystats.runtime.record_blocks import (
+    Block,
+    CorruptData,
+    encode_block,
+    encode_records,
+    pack_records,
+)
 from stickystats.store.manifest import sync_path
 
 T = TypeVar("T")
 
 DATABASE_NAME = "records.sqlite"
-DATABASE_VERSION = 3  # Version 2 has no pending keys, and is upgraded when it is opened.
+DATABASE_VERSION = 4  # An earlier version lacks only tables, which are created when it is opened.
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
 ROWS_PER_STATEMENT = 128
-SCAN_PAGE_ROWS = 64
-SCAN_PAGE_BYTES = 256 * 1024
-ROW_OVERHEAD_BYTES = 64
-# Compressing smaller values would save another 2% of a site's bytes; see journal/history.md.
-MIN_COMPRESSED_BYTES = 512
-_COMPRESSED_FLAG = 1 << 32  # In the column `checksum`.
+SCAN_KEY_COUNT = 128
 
 # A corrupt cell can change its type.
-_DATABASE_ERRORS = (sqlite3.Error, TypeError, AttributeError, UnicodeDecodeError)
+_DATABASE_ERRORS = (sqlite3.Error, CorruptData, TypeError, AttributeError, UnicodeDecodeError)
 _CORRUPTION_CODES = {
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
     sqlite3.SQLITE_ERROR,  # the statements are fixed, so this means that the schema is not
     sqlite3.SQLITE_CONSTRAINT,
-    None,  # raised by the driver, for a blob that has turned into invalid text
+    None,  # not from SQLite; the driver raises one for a blob that has turned into invalid text
 }
-
-
-def _compute_checksum(revision: int, key: bytes, stored: bytes, is_compressed: bool) -> int:
-    # The flag is also the initial value, so a change to it fails the check.
-    header_checksum = zlib.crc32(revision.to_bytes(8, signed=True) + key, is_compressed)
-    return zlib.crc32(stored, header_checksum) | is_compressed * _COMPRESSED_FLAG
-
-
-def _encode_row(row: Row, compressor: zstandard.ZstdCompressor) -> tuple[int, bytes, int, bytes]:
-    stored = row.value
-    if len(stored) >= MIN_COMPRESSED_BYTES and not stored.startswith(zstandard.FRAME_HEADER):
-        stored = min(stored, compressor.compress(stored), key=len)
-    checksum = _compute_checksum(row.revision, row.key, stored, stored is not row.value)
-    return row.revision, row.key, checksum, stored
-
-
-class _Decompressors(threading.local):
-    """One per thread, since a decompressor is not thread-safe and takes long to create."""
-
-    def __init__(self) -> None:
-        self.decompress = zstandard.ZstdDecompressor().decompress
-
-
-_decompressors = _Decompressors()
 
 
 class RecordDatabase:
@@ -97,7 +77,7 @@ class RecordDatabase:
         self._on_damage = on_damage
         self._connections: list[sqlite3.Connection] = []
         self._checkpoint: Checkpoint | None = None
-        self._pending = PendingKeys({}, {}, {})
+        self._pending = PendingKeys({}, {}, {}, {})
         self._pinned_pending: PendingKeys | None = None
         self._commit_lock = threading.Lock()  # Held while `_pending` may lag the database.
         self._is_open = False
@@ -129,7 +109,7 @@ class RecordDatabase:
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
             writer.execute("PRAGMA temp_store = MEMORY")
             writer.execute("CREATE TEMP TABLE new_keys (key BLOB, revision INTEGER)")
-            self._pending, self._pinned_pending = PendingKeys({}, {}, {}), None
+            self._pending, self._pinned_pending = PendingKeys({}, {}, {}, {}), None
             if version < DATABASE_VERSION:
                 self._upgrade_schema(version)
             # Syncs a transaction that a killed process left in the page cache.
@@ -139,6 +119,8 @@ class RecordDatabase:
             batches = self._read_values(writer, "key_batches", KeyBatch)
             pending = restore_pending_keys(batches, self._get_checkpoint_index())
             self._pending = pending or self._raise_damage("pending keys are missing")
+            self._filter = KeyFilter()
+            self._filter.extend_range(writer)
         sync_path(self._path.parent)
         self._is_open = True
         return self._checkpoint
@@ -146,13 +128,12 @@ class RecordDatabase:
     def _upgrade_schema(self, version: int) -> None:
         with self._writer as writer:
             writer.execute("BEGIN IMMEDIATE")
-            for statement in (
-                *(() if version else record_sql.VERSION_2_SCHEMA),
-                record_sql.CREATE_BATCHES,
-            ):
-                writer.execute(statement)
-            self._checkpoint = self._read_checkpoint()
-            self._store_pending_keys(self._pending.add_rows(self._get_checkpoint_index(), []))
+            for first_version, statements in record_sql.CREATE_STATEMENTS.items():
+                for statement in statements if version < first_version else ():
+                    writer.execute(statement)
+            if version < 3:
+                self._checkpoint = self._read_checkpoint()
+                self._store_update(self._plan_update(self._get_checkpoint_index(), []))
             writer.execute(f"PRAGMA user_version = {DATABASE_VERSION}")
 
     def _read_checkpoint(self) -> Checkpoint | None:
@@ -216,83 +197,38 @@ class RecordDatabase:
         except _DATABASE_ERRORS as error:
             self._translate_error(error)
 
-    def _read_range(
-        self, reader: sqlite3.Connection, first_key: bytes, end_key: bytes, row_count: int
-    ) -> list[tuple[bytes, bytes]]:
-        """Return at most `row_count` verified records with `first_key` <= key < `end_key`."""
-        # Pending keys are read first: a concurrent checkpoint only moves them into the B-trees.
-        revisions = dict(self._get_pending(reader).list_keys(first_key, end_key, row_count))
-        records = dict(self._read_indexed_range(reader, first_key, end_key, row_count))
-        keys = sorted(records.keys() | revisions.keys())[:row_count]
-        for key in revisions.keys() & keys:
-            records[key] = self._read_pending(reader, key, revisions[key])
-        return [(key, records[key]) for key in keys]
-
     def _get_pending(self, reader: sqlite3.Connection) -> PendingKeys:
         return (reader is self._reader and self._pinned_pending) or self._pending
 
-    def _read_pending(self, reader: sqlite3.Connection, key: bytes, revision: int) -> bytes:
-        if (value := self._read_revision(reader, key, revision)) is not None:
-            return value
-        with self._commit_lock:  # A concurrent checkpoint may have overwritten the key.
-            bucket = self._get_pending(reader).buckets.get(key[:PREFIX_BYTES], {})
-            if key in bucket:
-                value = self._read_revision(reader, key, bucket[key])
-            else:
-                value = self._read_indexed(reader, key)
+    def _read_value(
+        self, reader: sqlite3.Connection, key: bytes, revision: int, block: Block | None = None
+    ) -> tuple[bytes, Block]:
+        """Return a value and its block. `block`, from an earlier read, is searched first."""
+        if block is None or (value := block.find_value(revision, key)) is None:
+            _, block = record_reader.read_block(reader, revision)
+            value = block.find_value(revision, key)
         if value is None:
-            self._raise_damage(f"the record of revision {revision} is missing")
-        return value
-
-    def _read_revision(self, reader: sqlite3.Connection, key: bytes, revision: int) -> bytes | None:
-        with self._detect_damage():
-            statement = "SELECT checksum, value FROM contents WHERE revision = ?"
-            rows = reader.execute(statement, (revision,)).fetchall()
-            return self._decode_value(revision, key, *rows[0]) if rows else None
-
-    def _read_indexed(self, reader: sqlite3.Connection, key: bytes) -> bytes | None:
-        try:
-            if not (rows := reader.execute(record_sql.SELECT_KEY, (key,)).fetchall()):
-                return None
-            if [row[0] is None for row in rows] != [False, True]:
-                self._raise_damage("the two key indexes differ")
-            revision, checksum, value = rows[0]
-            return self._decode_value(revision, key, checksum, value)
-        except _DATABASE_ERRORS as error:
-            self._translate_error(error)
-
-    def _read_indexed_range(
-        self, reader: sqlite3.Connection, first_key: bytes, end_key: bytes, row_count: int
-    ) -> list[tuple[bytes, bytes]]:
-        records, copied_keys = [], []
-        try:
-            rows = reader.execute(
-                record_sql.SELECT_RANGE, (first_key, end_key, row_count)
-            ).fetchall()
-            for key, revision, checksum, value in rows:
-                if revision is None:
-                    copied_keys.append(key)
-                else:
-                    records.append((key, self._decode_value(revision, key, checksum, value)))
-        except _DATABASE_ERRORS as error:
-            self._translate_error(error)
-        if copied_keys != [key for key, _ in records]:
-            self._raise_damage("the two key indexes differ")
-        return records
-
-    def _decode_value(
-        self, revision: int, key: bytes, checksum: int, stored: bytes | None
-    ) -> bytes:
-        is_compressed = stored is not None and checksum >= _COMPRESSED_FLAG
-        if stored is None or _compute_checksum(revision, key, stored, is_compressed) != checksum:
-            self._raise_damage(f"the record of revision {revision} fails its checksum")
-        return _decompressors.decompress(stored) if is_compressed else stored
+            with self._commit_lock:  # A concurrent checkpoint may have overwritten the key.
+                revision = record_reader.find_revision(reader, self._get_pending(reader), key) or 0
+                _, block = record_reader.read_block(reader, revision)
+                value = block.find_value(revision, key)
+        if value is None:
+            raise CorruptData(f"the record of revision {revision} is missing")
+        return value, block
 
     def get(self, key: bytes) -> bytes | None:
-        bucket = (self._pinned_pending or self._pending).buckets.get(key[:PREFIX_BYTES])
-        if bucket and key in bucket:
-            return self._read_pending(self._reader, key, bucket[key])
-        return self._read_indexed(self._reader, key)
+        pending, prefix = self._pinned_pending or self._pending, key[:PREFIX_BYTES]
+        if not (
+            key in pending.buckets.get(prefix, ())
+            or prefix in pending.page_ends
+            or self._filter.may_contain(key)
+        ):
+            return None
+        try:
+            revision = record_reader.find_revision(self._reader, pending, key)
+            return None if revision is None else self._read_value(self._reader, key, revision)[0]
+        except _DATABASE_ERRORS as error:
+            self._translate_error(error)
 
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
         return self._scan_records(self._reader, prefix, start)
@@ -310,15 +246,18 @@ class RecordDatabase:
         self, reader: sqlite3.Connection, prefix: bytes, start: bytes
     ) -> Iterator[tuple[bytes, bytes]]:
         end_key = prefix + b"\xff" * (MAX_KEY_BYTES + 1)
-        first_key, row_count = prefix + start, 1
-        while True:
-            page = self._read_range(reader, first_key, end_key, row_count)
-            yield from page
-            if len(page) < row_count:
-                return
-            first_key = page[-1][0] + b"\0"
-            is_small = sum(len(value) for _, value in page) < SCAN_PAGE_BYTES
-            row_count = min(4 * row_count, SCAN_PAGE_ROWS) if is_small else 1
+        first_key, block = prefix + start, None
+        with self._detect_damage():
+            while True:
+                # Pending keys are read first: a concurrent checkpoint only moves them to an index.
+                pending = self._get_pending(reader)
+                items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
+                for key, revision in items:
+                    value, block = self._read_value(reader, key, revision, block)
+                    yield key, value
+                if len(items) < SCAN_KEY_COUNT:
+                    return
+                first_key = items[-1][0] + b"\0"
 
     def set_pinned(self, is_pinned: bool) -> None:
         with self._detect_damage():
@@ -347,18 +286,44 @@ class RecordDatabase:
                 list(chain.from_iterable(batch)),
             )
 
-    def _replace_staged_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
+    def _delete_staged_rows(self, first_revision: int) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
-        compressor = zstandard.ZstdCompressor(level=1)
-        self._insert_rows("contents", (_encode_row(row, compressor) for row in rows))
 
-    def _store_pending_keys(self, update: Update) -> None:
+    def _select_column(self, statement: str, *parameters: object) -> list[Any]:
+        return [value for (value,) in self._writer.execute(statement, parameters)]
+
+    def _delete_records(self, revisions: Iterable[int | None]) -> None:
+        """Delete the records that still exist at `revisions`, and rewrite their blocks."""
+        remaining, row_revision = {item for item in revisions if item is not None}, -1
+        for revision in sorted(remaining):
+            if revision <= row_revision:
+                continue
+            row_revision, block = record_reader.read_block(self._writer, revision)
+            kept = block.exclude_revisions(remaining)
+            if len(kept.rows) < len(block.rows):
+                self._writer.execute("DELETE FROM contents WHERE revision = ?", (row_revision,))
+                if kept.rows:
+                    self._insert_rows("contents", iter([encode_block(row_revision, kept)]))
+
+    def _delete_paged_records(self, keys: Iterable[bytes]) -> None:
+        self._delete_records([find_paged_revision(self._writer, key) for key in keys])
+
+    def _plan_update(self, index: int, rows: Sequence[Row], indexes_all: bool = False) -> Update:
+        def has_indexed_keys(first_key: bytes, end_key: bytes) -> bool:
+            return bool(record_reader.list_indexed_keys(self._writer, first_key, end_key, 1))
+
+        return self._pending.add_rows(index, rows, has_indexed_keys, indexes_all)
+
+    def _store_update(self, update: Update) -> None:
         writer = self._writer
-        if update.superseded_revisions:
-            revisions = ",".join(map(str, update.superseded_revisions))
-            writer.execute(f"DELETE FROM contents WHERE revision IN ({revisions})")
-        if update.keys_to_index:
+        self._delete_records(update.superseded_revisions)
+        for lower_bound, items in update.keys_to_page.items():
+            self._insert_rows("key_pages", encode_pages(lower_bound, items))
+        if keys := [key for key, _ in update.keys_to_index]:
+            self._filter.add_keys(keys)
+            self._delete_paged_records(filter(self._pending.is_in_paged_range, keys))
             self._insert_rows("new_keys", iter(update.keys_to_index))
+            self._delete_records(self._select_column(record_sql.SELECT_REPLACED_BY_NEW_KEYS))
             for statement in record_sql.INDEX_NEW_KEYS:
                 writer.execute(statement)
         writer.execute("DELETE FROM key_batches WHERE id < ?", [min(update.pending.batch_sizes)])
@@ -369,52 +334,41 @@ class RecordDatabase:
         with self._commit_lock:
             self._writer.commit()
             self._checkpoint, self._pending = checkpoint, pending
+        self._filter.extend_range(self._writer)
 
     def write_checkpoint(self, checkpoint: Checkpoint, rows: Sequence[Row]) -> None:
-        update = self._pending.add_rows(checkpoint.index, rows)
         with self._write_transaction():
-            self._replace_staged_rows(self._get_first_staged_revision(), rows)
-            self._store_pending_keys(update)
+            update = self._plan_update(checkpoint.index, rows)
+            self._delete_staged_rows(self._get_first_staged_revision())
+            self._insert_rows("contents", pack_records(rows))
+            self._store_update(update)
             self._commit_checkpoint(checkpoint, update.pending)
 
     def stage_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         with self._write_transaction():
-            self._replace_staged_rows(first_revision, rows)
+            self._delete_staged_rows(first_revision)
+            self._insert_rows("contents", encode_records(rows))
 
     def install_checkpoint(self, checkpoint: Checkpoint) -> None:
-        update = self._pending.add_rows(checkpoint.index, [], indexes_all=True)
+        first_revision = self._get_first_staged_revision()
         with self._write_transaction():
-            self._store_pending_keys(update)
+            update = self._plan_update(checkpoint.index, [], indexes_all=True)
+            self._store_update(update)
+            self._filter.clear_range()
+            for bounds in update.pending.page_ends.items():
+                keys = self._select_column(record_sql.SELECT_STAGED_KEYS, first_revision, *bounds)
+                self._delete_paged_records(keys)
+            statement = record_sql.SELECT_REPLACED_BY_STAGED_ROWS
+            self._delete_records(self._select_column(statement, first_revision))
             for statement in (*record_sql.PUBLISH_STAGED_ROWS, record_sql.DELETE_SUPERSEDED_ROWS):
-                self._writer.execute(statement, (self._get_first_staged_revision(),))
+                self._writer.execute(statement, (first_revision,))
             self._commit_checkpoint(checkpoint, update.pending)
 
     def read_chunk(
         self, first_revision: int, max_bytes: int
     ) -> tuple[list[Row], Checkpoint | None]:
-        rows: list[Row] = []
-        size_bytes = 0
-        end_revision, checkpoint = self._get_first_staged_revision(), self._checkpoint
         with self._detect_damage():
-            cursor = self._writer.execute(
-                "SELECT * FROM contents NOT INDEXED "
-                "WHERE revision >= ? AND revision < ? ORDER BY revision",
-                (first_revision, end_revision),
+            rows, is_partial = record_reader.read_revisions(
+                self._writer, first_revision, self._get_first_staged_revision(), max_bytes
             )
-            for revision, key, checksum, value in cursor:
-                value = self._decode_value(revision, key, checksum, value)
-                rows.append(Row(revision, key, value))
-                size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES
-                if size_bytes >= max_bytes:
-                    end_revision, checkpoint = revision + 1, None
-                    break
-            cursor.close()
-            expected = self._writer.execute(
-                "SELECT count(*), coalesce(sum(revision % 1000003), 0) "
-                "FROM contents INDEXED BY revisions_copy WHERE revision >= ? AND revision < ?",
-                (first_revision, end_revision),
-            ).fetchone()
-        # The sum catches a corrupt cell pointer, which repeats one row in place of another.
-        if expected != (len(rows), sum(row.revision % 1000003 for row in rows)):
-            self._raise_damage(f"records from revision {first_revision} on are missing")
-        return rows, checkpoint
+        return rows, None if is_partial else self._checkpoint

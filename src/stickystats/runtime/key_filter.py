@@ -1,0 +1,71 @@
+"""A Bloom filter of the keys in the B-trees of `records`, so that a new key needs no query.
+
+It is never stored, and so cannot be stale. It is built from both B-trees, one range at boot and one
+after each checkpoint, and answers only for the keys below the end of that range. Its size is fixed:
+12% of the absent keys still need a query at 3 million keys, and most of them at 15 million.
+"""
+
+import sqlite3
+import struct
+from collections.abc import Iterable
+
+from stickystats.consensus.disk import MAX_KEY_BYTES
+from stickystats.runtime.record_blocks import CorruptData
+
+FILTER_BYTES = 1 << 21
+KEYS_PER_EXTENSION = 32_768
+MAX_SCANNED_KEY_COUNT = 8 * FILTER_BYTES
+
+# The four bytes after the record type are the hash: a key that is looked up while absent is a
+# digest. The low bits select a byte of the filter, and the high byte selects two of its bits.
+_MASKS = bytes(1 << (value & 7) | 1 << (value >> 3 & 7) for value in range(256))
+# One result row, because SQLite releases the GIL once per row.
+_SELECT_HASHES = """
+SELECT max(key), coalesce(group_concat(substr(hex(key) || '0000000000', 3, 8), ''), '')
+FROM (SELECT key FROM {} WHERE key >= ? ORDER BY key LIMIT ?)
+"""
+_PAST_ALL_KEYS = b"\xff" * (MAX_KEY_BYTES + 1)
+
+
+class KeyFilter:
+    """Any thread may call `may_contain`. Bits are set before the keys are committed."""
+
+    def __init__(self) -> None:
+        self._bits = bytearray(FILTER_BYTES)
+        self._end_key = b""
+        self._scanned_count = 0
+
+    def may_contain(self, key: bytes) -> bool:
+        if key >= self._end_key:
+            return True
+        key_hash = int.from_bytes(key[1:5], "little")
+        mask = _MASKS[key_hash >> 24]
+        return self._bits[key_hash % FILTER_BYTES] & mask == mask
+
+    def add_keys(self, keys: Iterable[bytes]) -> None:
+        self._add_hashes([int.from_bytes(key[1:5], "little") for key in keys])
+
+    def clear_range(self) -> None:
+        """Answer for no key, because keys are about to be indexed without `add_keys`."""
+        self._end_key, self._scanned_count = b"", 0
+
+    def extend_range(self, writer: sqlite3.Connection) -> None:
+        if self._end_key == _PAST_ALL_KEYS or self._scanned_count >= MAX_SCANNED_KEY_COUNT:
+            return
+        parameters = (self._end_key, KEYS_PER_EXTENSION)
+        result, copied_result = (
+            writer.execute(_SELECT_HASHES.format(table), parameters).fetchone()
+            for table in ("keys", "keys_copy")
+        )
+        if result != copied_result:
+            raise CorruptData("the two key indexes differ")
+        last_key, text = result
+        hashes = struct.unpack(f"<{len(text) // 8}I", bytes.fromhex(text))
+        self._add_hashes(hashes)
+        self._scanned_count += len(hashes)
+        self._end_key = last_key + b"\0" if len(hashes) == KEYS_PER_EXTENSION else _PAST_ALL_KEYS
+
+    def _add_hashes(self, hashes: Iterable[int]) -> None:
+        bits = self._bits
+        for key_hash in hashes:
+            bits[key_hash % FILTER_BYTES] |= _MASKS[key_hash >> 24]
