@@ -23,16 +23,17 @@ class Overlay:
         return self._database.get(key) if row is None else row.value
 
     def put(self, key: bytes, value: bytes) -> None:
-        if self._revision >= self._end_revision:
+        revision = self._revision
+        if revision >= self._end_revision:
             raise RuntimeError(
                 f"put is valid only inside apply, at most {1 << ORDINAL_BITS} times per entry"
             )
-        if not (isinstance(key, bytes) and isinstance(value, bytes)):
+        if not (type(key) is type(value) is bytes):
             raise TypeError(f"key and value must be bytes, got {type(key)} and {type(value)}")
         if len(key) > MAX_KEY_BYTES:
             raise ValueError(f"a key has at most {MAX_KEY_BYTES} bytes, got {len(key)}")
-        self._active[key] = Row(self._revision, key, value)
-        self._revision += 1
+        self._active[key] = Row(revision, key, value)
+        self._revision = revision + 1
         self.size_bytes += len(key) + len(value) + ROW_OVERHEAD_BYTES
 
     def scan(self, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
@@ -48,7 +49,7 @@ class Overlay:
 
     def begin_entry(self, index: int) -> None:
         self._revision = get_first_revision(index)
-        self._end_revision = get_first_revision(index + 1)
+        self._end_revision = self._revision + (1 << ORDINAL_BITS)
 
     def end_entry(self) -> None:
         self._end_revision = 0

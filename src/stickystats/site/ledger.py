@@ -14,6 +14,7 @@ Values leave the site only for a committed attempt, so only while their draw is 
 """
 
 from collections.abc import Iterable, Iterator
+from operator import attrgetter
 from typing import Literal
 
 import msgspec
@@ -55,8 +56,20 @@ class Draw(msgspec.Struct, array_like=True, gc=False):
     values_key: bytes
 
 
-SavedDraws = dict[bytes, Draw | None]  # By the id of each requested draw.
+RequestedDraws = dict[bytes, tuple[RequestedDraw, Draw | None]]  # With their records, by id.
+_get_draw_id, _get_definition = attrgetter("draw_id"), attrgetter("definition")
 _decode_draw = msgspec.msgpack.Decoder(Draw).decode
+
+
+def _add_reservation(dataset: Dataset, cost: int, day: int) -> None:
+    dataset.reserved += cost
+    if day not in dataset.spending_by_day:
+        dataset.spending_by_day = {
+            when: spent
+            for when, spent in dataset.spending_by_day.items()
+            if when > day - SPENDING_HISTORY_DAYS
+        } | {day: 0}
+    dataset.spending_by_day[day] += cost
 
 
 class Ledger:
@@ -76,9 +89,6 @@ class Ledger:
         record = self._records.get(DRAW_PREFIX + draw_id)
         return None if record is None else _decode_draw(record)
 
-    def read_draws(self, entry: PrepareAttempt) -> SavedDraws:
-        return {draw.draw_id: self.get_draw(draw.draw_id) for draw in entry.draws}
-
     def scan_draws(self, start: bytes = b"") -> Iterator[tuple[bytes, Draw]]:
         for key, record in self._records.scan(DRAW_PREFIX, start):
             yield key[1:], _decode_draw(record)
@@ -86,7 +96,8 @@ class Ledger:
     def read_values(self, draw_ids: Iterable[bytes], requires_charge: bool = True) -> bytes:
         """Return the draws' values, concatenated. Only charged values may leave the site."""
         parts = []
-        for draw in map(self.get_draw, draw_ids):
+        for draw_id in draw_ids:
+            draw = self.get_draw(draw_id)
             assert draw is not None and (draw.state == "charged" or not requires_charge)
             values = self._records.get(draw.values_key)
             assert values is not None
@@ -108,19 +119,25 @@ class Ledger:
             if attempt is not None
         )
 
+    def read_request(self, entry: PrepareAttempt) -> tuple[RequestedDraws, int]:
+        """Return the distinct draws of `entry`, and the cost of those not reserved or charged."""
+        draws: RequestedDraws = {}
+        added_cost = 0
+        for requested in entry.draws:
+            draws[requested.draw_id] = requested, self.get_draw(requested.draw_id)
+        for requested, draw in draws.values():
+            if draw is None or draw.state == "refunded":
+                added_cost += parse_amount(requested.cost)
+        return draws, added_cost
+
     def check_request(
-        self, dataset: Dataset, entry: PrepareAttempt, saved: SavedDraws
+        self, dataset: Dataset, entry: PrepareAttempt, added_cost: int
     ) -> Refusal | None:
         """Check everything but drift, against the state as it is now."""
         if entry.roster_id not in dataset.roster_versions:
             return UNPINNED_ROSTER_REFUSAL
         if dataset.snapshots[entry.snapshot].is_retired:
             return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
-        added_cost = 0
-        for draw_id, cost in {draw.draw_id: draw.cost for draw in entry.draws}.items():
-            draw = saved[draw_id]
-            if draw is None or draw.state == "refunded":
-                added_cost += parse_amount(cost)
         day = self._state.get_day()
         return check_policy(dataset, entry.draws, added_cost, day) or check_budget(
             dataset, added_cost
@@ -131,22 +148,17 @@ class Ledger:
         # what an earlier one has aborted elsewhere.
         if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
             return
-        saved = self.read_draws(entry)
-        refusal = self._decide_vote(dataset, entry, saved)
-        cost = 0
-        if refusal is None:
-            requested = {draw.draw_id: draw for draw in entry.draws}
-            self._hold_draws(requested)
-            for index, (draw_id, draw) in enumerate(requested.items()):
-                cost += self._reserve(dataset, entry, draw, saved[draw_id], index)
+        draws, added_cost = self.read_request(entry)
+        refusal = self._decide_vote(dataset, entry, added_cost)
+        cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
         dataset.attempts[entry.attempt] = Attempt(
             "prepared" if refusal is None else "aborted",
             entry.release_id,
             entry.roster_id,
             entry.snapshot,
-            tuple([draw.draw_id for draw in entry.draws]),
+            tuple(map(_get_draw_id, entry.draws)),
             refusal,
-            any(map(dataset.is_attempt_charged, entry.supersedes)),
+            bool(entry.supersedes) and any(map(dataset.is_attempt_charged, entry.supersedes)),
         )
         self._audit.append(
             AuditEvent(
@@ -160,7 +172,7 @@ class Ledger:
                 entry.analyst,
                 entry.purpose,
                 entry.snapshot,
-                tuple([draw.definition for draw in entry.draws]),
+                tuple(map(_get_definition, entry.draws)),
             )
         )
         for number in entry.supersedes:
@@ -175,9 +187,7 @@ class Ledger:
         if attempt is None or not self._can_finish(attempt):
             return
         attempt.state = "committed"
-        cost = 0
-        for draw_id, draw in self._release_draws(attempt.draw_ids):
-            cost += self._charge(dataset, draw_id, draw)
+        cost = self._charge_draws(dataset, self._release_draws(attempt.draw_ids))
         self._append_outcome("commit", entry.dataset, entry.attempt, attempt, cost, "")
         if entry.attempt in dataset.in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
@@ -191,7 +201,7 @@ class Ledger:
     def restore_charge(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> int:
         """Mark a draw as charged, whatever the total, and return the amount that this adds."""
         draw = self._restore_draw(dataset_name, draw_id, snapshot, cost)
-        return self._charge(self._state.datasets[dataset_name], draw_id, draw)
+        return self._charge_draws(self._state.datasets[dataset_name], [(draw_id, draw)])
 
     def restore_open_attempts(self, attempts: dict[int, RestoreCharges]) -> None:
         """Make `attempts` the only ones in doubt, and reserve their draws, whatever the total."""
@@ -209,7 +219,8 @@ class Ledger:
             for charge in attempt.charges
         }
         for draw_id, cost in costs.items():
-            self._put_draw(draw_id, self._restore_draw(name, draw_id, snapshot, cost))
+            draw = self._restore_draw(name, draw_id, snapshot, cost)
+            self._records.put(DRAW_PREFIX + draw_id, encode(draw))
         self._hold_draws(costs)
         dataset.in_doubt_draws[number] = tuple(costs)
         definitions = tuple(charge.definition for charge in attempt.charges)
@@ -221,7 +232,8 @@ class Ledger:
     def _restore_draw(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> Draw:
         draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", 0, b"")
         if draw.state == "refunded":
-            self._mark_reserved(self._state.datasets[dataset_name], draw)
+            draw.state, draw.day = "reserved", self._state.get_day()
+            _add_reservation(self._state.datasets[dataset_name], parse_amount(draw.cost), draw.day)
         return draw
 
     def _inherit_doubt(self, entry: PrepareAttempt, predecessor: int) -> None:
@@ -234,12 +246,10 @@ class Ledger:
 
     def _resolve_doubt(self, dataset_name: str, number: int, keeps_charge: bool) -> None:
         dataset = self._state.datasets[dataset_name]
-        charged = 0
-        for draw_id, draw in self._release_draws(dataset.in_doubt_draws.pop(number)):
-            if keeps_charge:
-                charged += self._charge(dataset, draw_id, draw)
-            elif self._is_refundable(draw_id, draw):
-                self._refund(dataset, draw_id, draw)
+        draws = self._release_draws(dataset.in_doubt_draws.pop(number))
+        charged = self._charge_draws(dataset, draws) if keeps_charge else 0
+        if not keeps_charge:
+            self._refund_draws(dataset, draws)
         if keeps_charge and number in dataset.attempts:
             dataset.attempts[number].is_charge_inherited = True
         # Also for a refund, so that a second rollback which loses it is detected.
@@ -249,13 +259,15 @@ class Ledger:
         )
 
     def _decide_vote(
-        self, dataset: Dataset, entry: PrepareAttempt, saved: SavedDraws
+        self, dataset: Dataset, entry: PrepareAttempt, added_cost: int
     ) -> Refusal | None:
-        if self.inherits_vote(dataset, entry):
+        if entry.supersedes and self.inherits_vote(dataset, entry):
             return None
         if entry.refusal is not None:
             return entry.refusal
-        return DRIFT_REFUSAL if dataset.drifted_hosts else self.check_request(dataset, entry, saved)
+        if dataset.drifted_hosts:
+            return DRIFT_REFUSAL
+        return self.check_request(dataset, entry, added_cost)
 
     def _can_finish(self, attempt: Attempt) -> bool:
         # Commit and abort exclude each other. Otherwise a cheating coordinator could abort for the
@@ -270,10 +282,7 @@ class Ledger:
         if attempt is None or not self._can_finish(attempt):
             return
         attempt.state, attempt.refusal = "aborted", ABORTED_REFUSAL
-        cost = 0
-        for draw_id, draw in self._release_draws(attempt.draw_ids):
-            if self._is_refundable(draw_id, draw):
-                cost += self._refund(dataset, draw_id, draw)
+        cost = self._refund_draws(dataset, self._release_draws(attempt.draw_ids))
         self._append_outcome("abort", dataset_name, number, attempt, cost, detail)
 
     def _is_refundable(self, draw_id: bytes, draw: Draw) -> bool:
@@ -285,66 +294,63 @@ class Ledger:
         if floor <= dataset.floor:
             return
         # A refusal would have asked this site, so an attempt that closed without it was published.
-        for number in [number for number in dataset.in_doubt_draws if number < floor]:
+        is_closed = floor.__gt__
+        for number in list(filter(is_closed, dataset.in_doubt_draws)):
             self._resolve_doubt(dataset_name, number, keeps_charge=True)
-        for number in [number for number in dataset.attempts if number < floor]:
+        for number in list(filter(is_closed, dataset.attempts)):
             # An attempt is still prepared here only if the coordinator lost it or this site missed
             # a roster. Its values never left, so the refund is safe.
-            self._abort(dataset_name, number, "closed by the coordinator")
+            if dataset.attempts[number].state == "prepared":
+                self._abort(dataset_name, number, "closed by the coordinator")
             del dataset.attempts[number]
         dataset.floor = floor
 
-    def _reserve(
-        self,
-        dataset: Dataset,
-        entry: PrepareAttempt,
-        requested: RequestedDraw,
-        draw: Draw | None,
-        index: int,
-    ) -> int:
-        if draw is None:
-            draw = Draw(entry.dataset, entry.snapshot, requested.cost, "refunded", 0, b"")
-        elif draw.state != "refunded" and draw.values_key:
-            return 0
-        if not draw.values_key:
-            assert requested.values is not None
-            draw.values_key = VALUES_PREFIX + self._state.sequence.to_bytes(8) + index.to_bytes(2)
-            self._records.put(draw.values_key, requested.values)
-        cost = self._mark_reserved(dataset, draw) if draw.state == "refunded" else 0
-        self._put_draw(requested.draw_id, draw)
+    def _reserve_draws(self, dataset: Dataset, entry: PrepareAttempt, draws: RequestedDraws) -> int:
+        """Hold `draws`, save the values that are new, and return the amount that this reserves."""
+        self._hold_draws(draws)
+        put_record, day = self._records.put, self._state.get_day()
+        values_prefix = VALUES_PREFIX + self._state.sequence.to_bytes(8)
+        costs = []
+        for index, (requested, draw) in enumerate(draws.values()):
+            if draw is None:
+                draw = Draw(entry.dataset, entry.snapshot, requested.cost, "refunded", 0, b"")
+            elif draw.state != "refunded" and draw.values_key:
+                continue
+            if not draw.values_key:
+                assert requested.values is not None
+                draw.values_key = values_prefix + index.to_bytes(2)
+                put_record(draw.values_key, requested.values)
+            if draw.state == "refunded":
+                draw.state, draw.day = "reserved", day
+                costs.append(parse_amount(draw.cost))
+            put_record(DRAW_PREFIX + requested.draw_id, encode(draw))
+        cost = sum(costs)
+        if costs:
+            _add_reservation(dataset, cost, day)
         return cost
 
-    def _mark_reserved(self, dataset: Dataset, draw: Draw) -> int:
-        cost, day = parse_amount(draw.cost), self._state.get_day()
-        draw.state, draw.day = "reserved", day
-        dataset.reserved += cost
-        if day not in dataset.spending_by_day:
-            dataset.spending_by_day = {
-                when: spent
-                for when, spent in dataset.spending_by_day.items()
-                if when > day - SPENDING_HISTORY_DAYS
-            } | {day: 0}
-        dataset.spending_by_day[day] += cost
-        return cost
-
-    def _charge(self, dataset: Dataset, draw_id: bytes, draw: Draw) -> int:
-        if draw.state != "reserved":
-            return 0
-        cost = parse_amount(draw.cost)
-        draw.state = "charged"
+    def _charge_draws(self, dataset: Dataset, draws: list[tuple[bytes, Draw]]) -> int:
+        cost = 0
+        for draw_id, draw in draws:
+            if draw.state == "reserved":
+                draw.state = "charged"
+                cost += parse_amount(draw.cost)
+                self._records.put(DRAW_PREFIX + draw_id, encode(draw))
         dataset.reserved -= cost
         dataset.charged += cost
-        self._put_draw(draw_id, draw)
         return cost
 
-    def _refund(self, dataset: Dataset, draw_id: bytes, draw: Draw) -> int:
-        cost = parse_amount(draw.cost)
-        draw.state = "refunded"
-        dataset.reserved -= cost
-        if draw.day in dataset.spending_by_day:
-            dataset.spending_by_day[draw.day] -= cost
-        self._put_draw(draw_id, draw)
-        return cost
+    def _refund_draws(self, dataset: Dataset, draws: list[tuple[bytes, Draw]]) -> int:
+        total = 0
+        for draw_id, draw in draws:
+            if self._is_refundable(draw_id, draw):
+                draw.state, cost = "refunded", parse_amount(draw.cost)
+                total += cost
+                if draw.day in dataset.spending_by_day:
+                    dataset.spending_by_day[draw.day] -= cost
+                self._records.put(DRAW_PREFIX + draw_id, encode(draw))
+        dataset.reserved -= total
+        return total
 
     def _hold_draws(self, draw_ids: Iterable[bytes]) -> None:
         for draw_id in draw_ids:
@@ -361,9 +367,6 @@ class Ledger:
             assert draw is not None
             draws.append((draw_id, draw))
         return draws
-
-    def _put_draw(self, draw_id: bytes, draw: Draw) -> None:
-        self._records.put(DRAW_PREFIX + draw_id, encode(draw))
 
     def _append_outcome(
         self, kind: str, dataset_name: str, number: int, attempt: Attempt, cost: int, detail: str

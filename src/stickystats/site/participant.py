@@ -379,14 +379,14 @@ class Participant:
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):
             return self._propose(entry)
         # Checked again when the entry is applied. Here it only saves a scan.
-        saved = ledger.read_draws(entry)
-        refusal = entry.refusal or ledger.check_request(dataset, entry, saved)
+        saved, added_cost = ledger.read_request(entry)
+        refusal = entry.refusal or ledger.check_request(dataset, entry, added_cost)
         if refusal is not None:
             return self._propose(replace(entry, refusal=refusal))
         missing = {
             draw.draw_id: statistic
             for draw, statistic in zip(entry.draws, statistics, strict=True)
-            if (record := saved[draw.draw_id]) is None or not record.values_key
+            if (record := saved[draw.draw_id][1]) is None or not record.values_key
         }
         fingerprint = dataset.snapshots[entry.snapshot].fingerprint
         if missing and not fingerprint:
