@@ -1,6 +1,7 @@
 import asyncio
 import socket
 from contextlib import ExitStack
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -36,3 +37,25 @@ def test_waiting_connections_are_accepted_within_a_few_iterations():
     assert len(protocols) == 100
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(address)
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 6))
+def test_close_leaves_no_protocol_with_an_unusable_transport(iteration_count):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = probe.getsockname()
+    protocol = Mock(asyncio.Protocol)
+
+    async def close_while_accepting():
+        listener = Listener(lambda: protocol, None)
+        listener.listen(*address)
+        with socket.create_connection(address):
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            listener.close()
+            for _ in range(5):
+                await asyncio.sleep(0)
+            for call in protocol.connection_made.call_args_list:
+                call.args[0].write(b"response")
+                call.args[0].close()
+
+    uvloop.run(close_while_accepting())

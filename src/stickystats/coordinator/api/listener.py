@@ -41,7 +41,9 @@ class Listener:
 
     def close(self) -> None:
         self._resources.close()
-        for task in self._handshakes:
+        # Without TLS a task ends within two iterations. If it were cancelled, uvloop would close
+        # the transport with no `connection_lost`, and the protocol's next write would raise.
+        for task in self._handshakes if self._tls_context else ():
             task.cancel()
 
     def _start_accepting(self, server: socket.socket) -> None:
