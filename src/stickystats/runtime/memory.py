@@ -12,7 +12,8 @@ MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
 
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_libc = ctypes.CDLL(None)
+_malloc_trim, _mallopt = getattr(_libc, "malloc_trim", None), getattr(_libc, "mallopt", None)
 
 
 def trim_heap() -> None:
@@ -23,8 +24,8 @@ def trim_heap() -> None:
 
 def use_single_arena() -> None:
     """Call before any thread starts. `trim_heap` leaves up to 64 MB in each thread's own arena."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_ARENA_MAX, 1)
+    if _mallopt is not None:
+        _mallopt(_M_ARENA_MAX, 1)
 
 
 def release_memory() -> None:
@@ -41,9 +42,9 @@ async def trim_heap_periodically() -> None:
 
 def retain_freed_memory(max_retained_bytes: int = TRIM_THRESHOLD_BYTES) -> None:
     """Make glibc reuse freed buffers, instead of unmapping them and faulting them in again."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, max_retained_bytes)
+    if _mallopt is not None:
+        _mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
+        _mallopt(_M_TRIM_THRESHOLD, max_retained_bytes)
 
 
 @contextmanager
