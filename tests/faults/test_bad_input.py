@@ -147,11 +147,14 @@ def build_nested_where(source, size_bytes):
         ("POST", "/v1/releases?wait=5", REQUEST),
         ("POST", "/v1/estimates", REQUEST),
         ("POST", "/v1/analysts", {"name": "a", "quota": {"patients": "1"}}),
-        ("PUT", "/v1/analysts/a/quota", {"patients": "1"}),
+        ("PUT", "/v1/analysts/quota-holder/quota", {"patients": "1"}),
     ],
 )
 def test_mutated_bodies_get_no_server_error(network, method, path, valid_body):
     source, statuses = random.Random(1), set()
+    if method == "PUT":
+        analyst = {"name": "quota-holder", "quota": {"patients": "1"}}
+        assert network.call_api("POST", "/v1/analysts", analyst).status == 200
     assert network.call_api(method, path, valid_body).status == 200
     for _ in range(400):
         for body in (
