@@ -14,6 +14,7 @@ import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack
 from itertools import pairwise
 from pathlib import Path
@@ -93,11 +94,18 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     return options
 
 
+def run_uninterrupted(function: Callable[..., object], *arguments: object) -> None:
+    """Ignore SIGINT and SIGTERM during a cleanup step, in its child processes too."""
+    with ExitStack() as handlers:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            handlers.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
+        function(*arguments)
+
+
 def open_session(options: argparse.Namespace, cleanup: ExitStack) -> Session:
-    is_temporary = options.directory is None
-    if is_temporary:
+    if options.directory is None:
         options.directory = Path(tempfile.mkdtemp(prefix="stickystats-benchmark-"))
-        cleanup.callback(shutil.rmtree, options.directory)
+        cleanup.callback(run_uninterrupted, shutil.rmtree, options.directory)
     options.directory = options.directory.resolve()
     options.directory.mkdir(parents=True, exist_ok=True)
     state = build.State.load(options.directory)
@@ -114,10 +122,9 @@ def open_session(options: argparse.Namespace, cleanup: ExitStack) -> Session:
     if is_local:
         log(f"starting {options.sites} sites in {options.directory}")
         build.initialize_network(deployment, options)
-        if is_temporary:
-            cleanup.callback(remove_witnesses, deployment.cluster_directory)
         if not options.keep_running:
-            cleanup.callback(deployment.run_cluster_command, "down")
+            cleanup.callback(run_uninterrupted, remove_witnesses, deployment.cluster_directory)
+            cleanup.callback(run_uninterrupted, deployment.run_cluster_command, "down")
         deployment.run_cluster_command("up")
     if is_local or options.publish:
         build.publish_sites(deployment, options, state)
