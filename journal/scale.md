@@ -137,17 +137,18 @@ separated: those to the large histogram, resends that do not wait for a batch, a
 
 In the first set of machines, two lost a third of their CPU time to the hypervisor. They had 13 of
 the 200 leaders, but answered last in 74% of the prepares and 55% of the commits, and caused nearly
-all rounds over 350 ms. So a leader now hands over when its machine's steal time is high.
+all rounds over 350 ms. So a leader of version 0.2.0 hands over when its machine's steal time is high.
 
 **No gain in p50 or p99 has been isolated**, because the two later sets had no such machine while the
 hand-over was off. It does empty one, and the final runs passed on a set that had two or three. It
-is kept for that case, with two corrections:
+prevented no failure either, and each hand-over is an election, so it was removed (`903c337` has
+`runtime/steal.py`). It had needed two corrections:
 
 - Selecting the peer by steal time alone left 15 leaders on one machine, against a mean of 6. That
-  machine then answered last, and saturated at 150 a second. The peer must now be 40% idle.
-- A threshold of 12% moved 22 leaders, with no gain. It is now 25%.
+  machine then answered last, and saturated at 150 a second. The peer then had to be 40% idle.
+- A threshold of 12% moved 22 leaders, with no gain. It was raised to 25%.
 
-It does not cover a machine that is slow without steal time. In the third set, one used twice the
+It did not cover a machine that is slow without steal time. In the third set, one used twice the
 median CPU time for the mean number of rows, and held a replica of the last site in over 80% of the
 prepares. Round trips would show that, but they also rise on whichever machine receives the leaders.
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import itertools
 import math
 import os
 import shutil
@@ -19,7 +18,6 @@ from stickystats.cluster.ports import allocate_ports
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.settings import Settings
 from stickystats.runtime import host as host_module
-from stickystats.runtime import steal
 from stickystats.runtime.certificates import create_authority
 from stickystats.runtime.config import load_group_config, load_node_config
 from stickystats.runtime.host import Host
@@ -275,25 +273,3 @@ async def test_leadership_is_handed_over_on_request_and_on_shutdown(group):
     host = group.hosts[second_leader]
     await group.stop(second_leader)
     assert host.group.leader_name in group.hosts
-
-
-@pytest.fixture
-def stolen_cpu_time(monkeypatch):
-    counter = itertools.count(step=100)
-    monkeypatch.setattr(steal, "CHECK_INTERVAL_S", 0.01)
-    monkeypatch.setattr(steal, "read_cpu_ticks", lambda: steal.CpuTicks(*[next(counter)] * 3))
-
-
-@pytest.mark.usefixtures("stolen_cpu_time")
-@use_group
-async def test_leadership_moves_to_the_only_replica_without_steal_time(group):
-    leader_name = await group.get_leader()
-    name = next(name for name in group.hosts if name != leader_name)
-    counter = itertools.count()
-
-    async def report_ticks(_):
-        return msgspec.msgpack.encode((steal.CpuTicks(0, 0, next(counter)), []))
-
-    group.hosts[name]._transport.register_method(steal.METHOD_NAME, report_ticks)
-    await wait_until(lambda: group.hosts[name].get_state() == "leader")
-    await group.commit([b"after the hand-over"])

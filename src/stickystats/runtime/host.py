@@ -20,12 +20,10 @@ from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.config import NodeConfig
-from stickystats.runtime.leadership import LeadershipControl
-from stickystats.runtime.reachability import ReachabilityMonitor
+from stickystats.runtime.reachability import LeadershipControl, ReachabilityMonitor
 from stickystats.runtime.records import RecordDatabase
 from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.scrub import Scrubber
-from stickystats.runtime.steal import StealMonitor
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.transport import Transport
 
@@ -102,9 +100,7 @@ class Host(Generic[A]):
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
             self._resources.callback(Scrubber(self._disk.database, self._report_error).close)
-        control = self._create_leadership_control()
-        self._reachability = ReachabilityMonitor(transport, control)
-        self._monitors = (self._reachability, StealMonitor(transport, control))
+        self._reachability = ReachabilityMonitor(transport, self._create_leadership_control())
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.on_failure = self._stop_with_error
@@ -120,8 +116,7 @@ class Host(Generic[A]):
         try:
             await self._transport.start(self)
             self.wake()
-            for monitor in self._monitors:
-                self._resources.callback(asyncio.create_task(monitor.run()).cancel)
+            self._resources.callback(asyncio.create_task(self._reachability.run()).cancel)
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error

@@ -18,16 +18,16 @@ groups could repair the path, only the site's leadership moves.
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.connection import PING_FRAME, PONG_FRAME
-from stickystats.runtime.leadership import LeadershipControl
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport, get_target
 
@@ -50,6 +50,13 @@ MAX_CHECK_COUNT = 32  # A target past this bound is checked after the next resen
 MAX_STATUS_GAP_S = 1.5  # A site's leader reports every second, also when it gets no calls.
 
 _decode_names = msgspec.msgpack.Decoder(set[str]).decode
+
+
+class LeadershipControl(NamedTuple):
+    peer_names: Sequence[str]
+    is_leader: Callable[[], bool]
+    get_leader_name: Callable[[], str | None]
+    transfer_leadership: Callable[[str], None]
 
 
 @dataclass(slots=True)
