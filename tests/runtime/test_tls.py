@@ -110,3 +110,17 @@ def test_incomplete_handshake_times_out_before_reaching_the_protocol(run_session
         assert session.protocol.mock_calls == []
 
     run_session(wait_for_abort)
+
+
+def test_connection_ends_at_the_usage_limit_of_its_key(run_session, monkeypatch):
+    monkeypatch.setattr(tls, "MAX_ENCRYPTED_BYTES", 1000)
+
+    async def write_past_limit(session):
+        session.start_handshake()
+        session.server.data_received(session.outgoing.read())
+        session.server.write(bytes(900))
+        session.tcp.abort.assert_not_called()
+        session.server.write(bytes(100))
+        session.tcp.abort.assert_called_once()
+
+    run_session(write_past_limit)

@@ -16,6 +16,9 @@ LISTEN_BACKLOG = 4096
 MAX_RECORD_BYTES = 16 * 2**10  # Of plaintext, so one read always consumes a whole record.
 # A memory BIO never shrinks, so large inputs pass through it in parts.
 MAX_PART_BYTES = 64 * 2**10
+# One AES-GCM key may encrypt 2**38.5 bytes (RFC 8446, section 5.5). OpenSSL does not update keys by
+# itself and `ssl` cannot request it, so the connection ends here, and its dialer opens another.
+MAX_ENCRYPTED_BYTES = 2**38
 
 
 class TlsTransport(asyncio.Protocol, asyncio.Transport):
@@ -39,6 +42,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._protocol = protocol
         self._handshake = handshake
         self._is_established = False
+        self._encrypted_bytes = 0
         self._error: Exception | None = None
         self._tcp: asyncio.Transport
 
@@ -93,7 +97,10 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         try:
             while remaining and not self._tcp.is_closing():
                 remaining = remaining[self._tls.write(remaining[:MAX_PART_BYTES]) :]
+                self._encrypted_bytes += self._outgoing.pending
                 self._tcp.write(self._outgoing.read())
+                if self._encrypted_bytes >= MAX_ENCRYPTED_BYTES:
+                    raise ssl.SSLError(0, f"the key has encrypted {self._encrypted_bytes} bytes")
         except ssl.SSLError as error:
             self._abort_with_error(error)
 
