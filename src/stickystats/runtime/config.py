@@ -95,6 +95,10 @@ def parse_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise ValueError(f"address must be HOST:PORT with a port in 1..65535, got {address!r}")
+    try:
+        host.encode("idna")  # As `getaddrinfo` and `ssl` do; their error is not an `OSError`.
+    except UnicodeError:
+        raise ValueError(f"address {address!r} has an invalid host name") from None
     return host.strip("[]"), int(port)
 
 
