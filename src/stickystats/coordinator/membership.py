@@ -26,7 +26,7 @@ class MembershipServer:
         state = self._backend.machine.state
         invitations = state.invitations.values()
         self._join_server.certificate_hashes = {item.certificate_hash for item in invitations}
-        self._transport.add_invitation_authorities(item.authority for item in invitations)
+        self._transport.trust.add_invitation_authorities(item.authority for item in invitations)
         self._transport.set_site_authorities(
             {name: site.authority for name, site in state.sites.items() if site.authority}
         )

@@ -10,7 +10,7 @@ import logging
 import random
 import socket
 import ssl
-from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from functools import partial
 from typing import Protocol
 
@@ -25,20 +25,16 @@ from stickystats.runtime.connection import (
     Channel,
     Connection,
     HandshakeError,
-    Identity,
     create_socket,
     create_tls_context,
     dial_connection,
 )
 from stickystats.runtime.joining import JoinServer
-from stickystats.runtime.revocations import (
-    REVOCATION_FRAME_PREFIX,
-    REVOCATION_METHOD,
-    RevocationStore,
-)
+from stickystats.runtime.revocations import REVOCATION_FRAME_PREFIX, REVOCATION_METHOD
 from stickystats.runtime.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
 from stickystats.runtime.site_port import SitePort
 from stickystats.runtime.tls import create_tls_server
+from stickystats.runtime.trust import TrustStore
 
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
@@ -76,14 +72,11 @@ class Transport:
         self._group_server: asyncio.Server | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._is_closed = False
-        self._site_authorities: dict[str, bytes] = {}
-        self._invitation_authorities: set[bytes] = set()
         # Called if a task that dials or accepts ends with an exception; nothing restarts it.
         self.on_failure: Callable[[Exception], None] = partial(logger.error, "a task failed: %r")
         self.on_ping: Callable[[Peer], None] = lambda peer: None
         self.join_server: JoinServer | None = None  # Set by a coordinator.
-        self._revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
-        self._revoked_serials: Mapping[str, Collection[int]] = self._revocations.get_all_serials()
+        self.trust = TrustStore(config, lambda pem: self._get_site_port().trust_authority(pem))
         self._group_context = self._create_context(is_server=False)
         self._site_port = (
             SitePort(config, partial(self._create_inbound_connection, self._accept_site))
@@ -94,7 +87,7 @@ class Transport:
         self.register_method("connections", self._report_connections)
         self.register_method(REVOCATION_METHOD, self._exchange_revocations)
         self._rpc_client = RpcClient(config.group, config.peers, self._group_context)
-        self._rpc_client.is_revoked = self._is_revoked
+        self._rpc_client.is_revoked = self.trust.is_revoked
 
     async def start(self, listener: Listener) -> None:
         """Bind the ports and start dialing. Raises `ConfigError` if a port cannot be bound."""
@@ -193,7 +186,7 @@ class Transport:
     def get_unreachable_names(self) -> set[str]:
         """Return the coordinator replicas, or on a coordinator the sites, with no connection."""
         is_site = self._config.role == "site"
-        targets = self._config.coordinators if is_site else self._site_authorities
+        targets = self._config.coordinators if is_site else self.trust.site_authorities
         return targets.keys() - map(get_target, self.get_connected_peers())
 
     def register_method(self, name: str, handler: Handler) -> None:
@@ -209,38 +202,19 @@ class Transport:
 
     def set_site_authorities(self, authorities: Mapping[str, bytes]) -> None:
         """Accept, for each site, the leaves issued by its PEM authority; disconnect the rest."""
-        from stickystats.runtime.certificates import check_authority
-
-        assert self._site_port is not None
-        previous, self._site_authorities = self._site_authorities, {}
-        for group, authority in authorities.items():
-            if previous.get(group) != authority:
-                try:
-                    check_authority(authority, group)
-                    # A context cannot forget an authority, so `_check_site` is the real check.
-                    self._site_port.trust_authority(authority)
-                except (ValueError, ssl.SSLError) as error:
-                    logger.error("invalid authority", extra={"group": group, "reason": error})
-                    continue
-            self._site_authorities[group] = authority
-        self._site_port.set_site_count(len(self._site_authorities))
+        changed_sites = self.trust.set_site_authorities(authorities)
+        self._get_site_port().set_site_count(len(self.trust.site_authorities))
         for peer in self.get_connected_peers():
-            if previous.get(peer.group) != self._site_authorities.get(peer.group):
-                self._recheck_connection(self._links[peer], self._check_site)
+            if peer.group in changed_sites:
+                self._recheck_connection(self._links[peer], self.trust.check_site)
 
-    def add_invitation_authorities(self, authorities: Iterable[bytes]) -> None:
-        """Let their leaves finish the TLS handshake. Only `join_server` may then accept them."""
+    def _get_site_port(self) -> SitePort:
         assert self._site_port is not None
-        for authority in set(authorities) - self._invitation_authorities:
-            self._invitation_authorities.add(authority)
-            try:
-                self._site_port.trust_authority(authority)
-            except (ValueError, ssl.SSLError) as error:
-                logger.error("invalid invitation authority", extra={"reason": error})
+        return self._site_port
 
     def set_revoked_serials(self, serials: Mapping[str, Collection[int]]) -> None:
         """Refuse and disconnect the certificates with these serial numbers, listed by group."""
-        self._revoked_serials = serials
+        self.trust.revoked_serials = serials
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
             self._recheck_connection(connection, self._check_revocation)
@@ -250,7 +224,7 @@ class Transport:
             self._update_revocations(self._config.group, pem)
         except (ValueError, OSError) as error:
             raise RpcError(str(error)) from error
-        return self._revocations.get_pem(self._config.group)
+        return self.trust.revocations.get_pem(self._config.group)
 
     def _receive_revocations(self, peer: Peer, frame: bytes) -> None:
         group, _, pem = frame.removeprefix(REVOCATION_FRAME_PREFIX).partition(b"\n")
@@ -261,24 +235,15 @@ class Transport:
             logger.warning("ignored a revocation list", extra={"peer": peer, "reason": error})
 
     def _update_revocations(self, group: str, pem: bytes) -> None:
-        config = self._config
-        if group == config.group:
-            authority = config.authority_file.read_bytes()
-        elif config.coordinator_authority_file is not None:
-            authority = config.coordinator_authority_file.read_bytes()
-        else:
-            authority = self._site_authorities.get(group, b"")
-        if self._revocations.update_list(group, pem, authority):
+        if self.trust.update_revocations(group, pem):
             logger.info("updated a revocation list", extra={"group": group})
-            self.set_revoked_serials(self._revocations.get_all_serials())
+            self.set_revoked_serials(self.trust.revocations.get_all_serials())
             for peer in list(self._links):
                 self._send_revocations(peer, {group})
 
     def _send_revocations(self, peer: Peer, groups: Collection[str]) -> None:
-        # A group also gets its own list back, in case it was restored from an older backup.
-        for group in {self._config.group, peer.group}.intersection(groups):
-            header = REVOCATION_FRAME_PREFIX + f"{group}\n".encode()
-            self.send_to_peer(peer, header + self._revocations.get_pem(group))
+        for frame in self.trust.create_revocation_frames(peer.group, groups):
+            self.send_to_peer(peer, frame)
 
     async def _report_connections(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(self.get_connected_peers())
@@ -382,30 +347,17 @@ class Transport:
     def _accept_site(self, connection: Connection) -> None:
         if connection.channel == "join" and self.join_server:
             return self.join_server.accept_connection(connection)
-        self._check_site(connection)
+        self.trust.check_site(connection)
         group, name, _ = connection.identity
         others = sum(peer.group == group and peer.replica != name for peer in self._links)
         if others >= MAX_CONNECTIONS_PER_SITE:
             raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")
         self._attach_link(connection)
 
-    def _check_site(self, connection: Connection) -> None:
-        from stickystats.runtime.certificates import is_issued_by
-
-        group, name, _ = connection.identity
-        if connection.channel != "peer" or name == ADMIN_NAME or group == self._config.group:
-            raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
-        authority = self._site_authorities.get(group)
-        if authority is None or not is_issued_by(connection.certificate, authority):
-            raise HandshakeError(f"{group}/{name} is not certified by the authority of {group}")
-
-    def _is_revoked(self, identity: Identity) -> bool:
-        return identity.serial in self._revoked_serials.get(identity.group, ())
-
     def _check_revocation(self, connection: Connection) -> None:
         if self._is_closed:
             raise HandshakeError("the transport is closed")
-        if self._is_revoked(connection.identity):
+        if self.trust.is_revoked(connection.identity):
             raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
 
     def _recheck_connection(
@@ -446,7 +398,7 @@ class Transport:
             self._links[peer] = connection
             connection.on_close = remove_link
             logger.info("connected", extra=extra)
-            self._send_revocations(peer, self._revocations.lists)
+            self._send_revocations(peer, self.trust.revocations.lists)
             notify(True)
 
         def remove_link() -> None:
