@@ -71,13 +71,14 @@ class Ledger:
                 continue
             quota += cost
             uncharged[sites] += cost
-            holders = self._holders.get((request.dataset, statistic_id), {})
-            others = (
-                self._archive.get_network(network_id)
-                for release_id, network_id in holders.items()
-                if release_id != request.release_id
-            )
-            unreserved[_remove_shared(sites, network, others)] += cost
+            if holders := self._holders.get((request.dataset, statistic_id)):
+                others = [
+                    self._archive.get_network(network_id)
+                    for release_id, network_id in holders.items()
+                    if release_id != request.release_id
+                ]
+                sites = _remove_shared(sites, network, others)
+            unreserved[sites] += cost
         return Demand(_sum_by_site(uncharged), _sum_by_site(unreserved), quota)
 
     def reserve(self, request: Request, demand: Demand) -> None:

@@ -28,6 +28,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
     Pooling,
+    ReleaseRequest,
     decode_request,
     define_statistics,
     read_expected_count,
@@ -41,6 +42,9 @@ MAX_INLINE_BODY_BYTES = 1024
 # In a body of a few statistics, a repeated `where` does not count, because it is parsed once.
 MAX_INLINE_REPEATS = 7
 MAX_INLINE_STEPS = 2000
+# An idle loop also takes baseline tables and code lists; see journal/baseline-tables.md.
+MAX_IDLE_INLINE_BODY_BYTES = 32 << 10
+MAX_IDLE_INLINE_STEPS = 10_000
 HEAVY_BODY_BYTES = 16 << 10
 # A larger body can take seconds, for which it must not compete with the event loop for the GIL.
 MAX_LOCAL_JOB_BYTES = 64 << 10
@@ -138,16 +142,21 @@ _decode_schema = lru_cache(maxsize=16)(decode_schema)
 def canonicalize_body(
     body: bytes, schema: bytes, pooling: Pooling, max_step_count: int = MAX_CANONICALIZATION_STEPS
 ) -> CanonicalRequest:
-    request = decode_request(body)
+    return _define_request(decode_request(body), schema, pooling, max_step_count)
+
+
+def _define_request(
+    request: ReleaseRequest, schema: bytes, pooling: Pooling, max_step_count: int
+) -> CanonicalRequest:
     pairs = define_statistics(request, _decode_schema(schema), pooling, max_step_count)
     statistics, definitions = zip(*pairs, strict=True)
     return CanonicalRequest(
         request.purpose,
         definitions,
         tuple(map(get_statistic_id, definitions)),
-        tuple(format_cost(statistic.cost) for statistic in statistics),
+        tuple([format_cost(statistic.cost) for statistic in statistics]),
         tuple(map(read_expected_count, request.statistics)),
-        sum(statistic.value_count for statistic in statistics),
+        sum([statistic.value_count for statistic in statistics]),
     )
 
 
@@ -208,21 +217,27 @@ async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool, *attachments: by
     return result
 
 
-def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
+def canonicalize_inline(
+    body: bytes, schema: bytes, pooling: Pooling, is_idle: bool = False
+) -> CanonicalRequest | None:
     """Return None if `body` is too costly for the event loop. Raises `InvalidRequest`."""
-    if len(body) > MAX_INLINE_BODY_BYTES * (1 + MAX_INLINE_REPEATS):
+    max_size_bytes = MAX_IDLE_INLINE_BODY_BYTES if is_idle else MAX_INLINE_BODY_BYTES
+    if len(body) > max(max_size_bytes, MAX_INLINE_BODY_BYTES * (1 + MAX_INLINE_REPEATS)):
         return None
-    statistics = decode_request(body).statistics
-    where = statistics[0].get("where")
-    repeat_count = [fields.get("where") for fields in statistics[1:]].count(where)
-    repeated_bytes = len(where) * min(repeat_count, MAX_INLINE_REPEATS) if type(where) is str else 0
+    request = decode_request(body)
+    statistics = request.statistics
+    if len(body) > max_size_bytes:
+        where = statistics[0].get("where")
+        repeat_count = [fields.get("where") for fields in statistics[1:]].count(where)
+        where_size = len(where) if type(where) is str else 0
+        if len(body) - where_size * min(repeat_count, MAX_INLINE_REPEATS) > max_size_bytes:
+            return None
     # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
-    if len(body) - repeated_bytes > MAX_INLINE_BODY_BYTES or any(
-        fields.get("margin") is not None for fields in statistics
-    ):
+    if any([fields.get("margin") is not None for fields in statistics]):
         return None
     try:
-        return canonicalize_body(body, schema, pooling, MAX_INLINE_STEPS)
+        max_step_count = MAX_IDLE_INLINE_STEPS if is_idle else MAX_INLINE_STEPS
+        return _define_request(request, schema, pooling, max_step_count)
     except TooLarge:
         return None
 

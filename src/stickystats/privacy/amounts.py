@@ -63,6 +63,7 @@ def format_amount(amount: int) -> str:
     return f"-{text}" if amount < 0 else text
 
 
+@lru_cache(maxsize=256)
 def parse_cost(text: str) -> Cost:
     """Parse "epsilon=AMOUNT" or "rho=AMOUNT". Raise ValueError otherwise."""
     unit, separator, amount_text = text.partition("=")
@@ -71,6 +72,7 @@ def parse_cost(text: str) -> Cost:
     return Cost("rho" if unit == "rho" else "epsilon", parse_amount(amount_text))
 
 
+@lru_cache(maxsize=256)
 def format_cost(cost: Cost) -> str:
     """Return the text that `parse_cost` reads, such as "rho=1"."""
     return f"{cost.unit}={format_amount(cost.amount)}"

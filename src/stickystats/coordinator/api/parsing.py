@@ -1,5 +1,6 @@
 """Turns the body of a release request into its `Admit` command, through a cache of bodies."""
 
+import time
 from dataclasses import dataclass
 from functools import partial
 from hashlib import sha256
@@ -27,6 +28,10 @@ from stickystats.query.request import Pooling, decode_request
 CACHE_BYTES = 12 << 20
 ENTRY_OVERHEAD_BYTES = 400
 STATISTIC_OVERHEAD_BYTES = 200
+# The loop counts as idle with at most this many open requests, and only while canonicalization
+# under that rule has taken at most this share of its time.
+MAX_IDLE_OPEN_REQUESTS = 2
+MAX_IDLE_INLINE_SHARE = 0.05
 
 
 class _Target(msgspec.Struct):
@@ -85,6 +90,7 @@ class BodyParser:
         self._backend = backend
         self._pool = pool
         self._queues = queues
+        self._next_idle_time_s = 0.0
         self.cache: SizedCache[bytes, ParsedBody] = SizedCache(CACHE_BYTES)
 
     def is_cached(self, body: Body) -> bool:
@@ -134,6 +140,18 @@ class BodyParser:
     async def _canonicalize_body(
         self, caller: Caller, body: bytes, schema: bytes, pooling: Pooling
     ) -> CanonicalRequest:
-        return canonicalize_inline(body, schema, pooling) or await self._queues.run_job(
+        return self._canonicalize_inline(body, schema, pooling) or await self._queues.run_job(
             caller.name, len(body), partial(run_canonicalization, self._pool, body, schema, pooling)
         )
+
+    def _canonicalize_inline(
+        self, body: bytes, schema: bytes, pooling: Pooling
+    ) -> CanonicalRequest | None:
+        start_s = time.monotonic()
+        open_count = len(self._backend.machine.state.requests)
+        if open_count > MAX_IDLE_OPEN_REQUESTS or start_s < self._next_idle_time_s:
+            return canonicalize_inline(body, schema, pooling)
+        try:
+            return canonicalize_inline(body, schema, pooling, is_idle=True)
+        finally:
+            self._next_idle_time_s = start_s + (time.monotonic() - start_s) / MAX_IDLE_INLINE_SHARE
