@@ -15,7 +15,7 @@ import msgspec
 from stickystats.consensus.messages import Compact
 from stickystats.runtime.record_blocks import CorruptData
 
-PAGE_KEY_COUNT = 256
+PAGE_KEY_COUNT = 180  # With keys of up to 11 bytes, this fills one page of 4 KiB.
 
 KeyRevisions = list[tuple[bytes, int]]  # In key order.
 PageEnds = dict[bytes, bytes]  # The last paged key, by prefix.

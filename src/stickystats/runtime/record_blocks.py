@@ -16,12 +16,13 @@ import zstandard
 
 from stickystats.consensus.messages import Compact, Row
 
-# A point read decodes a whole block. A smaller block leaves more of its last page unused.
-BLOCK_BYTES = 8192
-MIN_UNPACKED_BYTES = 4096
+# Fills one page of 4 KiB, so a point read, which decodes a whole block, needs no overflow page.
+BLOCK_BYTES = 4030
 # Compressing smaller values would save another 2% of a site's bytes; see journal/history.md.
 MIN_COMPRESSED_BYTES = 512
-_RECORD_OVERHEAD_BYTES = 32  # The revision, the framing and a typical key.
+# For smaller values, building the Huffman table is half of the time, and saves a tenth of the size.
+MIN_ENTROPY_CODED_BYTES = 8192
+_RECORD_OVERHEAD_BYTES, _REVISION_BYTES = 15, 9  # In MessagePack.
 _COMPRESSED, _BLOCK = 1, 2  # The high 32 bits of the column `checksum`.
 
 ContentsRow = tuple[int, bytes, int, bytes]  # revision, key, checksum, value
@@ -75,11 +76,16 @@ def _compute_checksum(revision: int, key: bytes, stored: bytes, flags: int) -> i
     return zlib.crc32(stored, header_checksum) | flags << 32
 
 
-def _compress_value(value: bytes, compressor: zstandard.ZstdCompressor) -> bytes:
-    """Return `value` itself unless compression shortens it."""
-    if len(value) < MIN_COMPRESSED_BYTES or value.startswith(zstandard.FRAME_HEADER):
-        return value
-    return min(value, compressor.compress(value), key=len)
+class _Compressor:
+    def __init__(self) -> None:
+        self._small, self._large = (zstandard.ZstdCompressor(level=level) for level in (-1, 1))
+
+    def compress_value(self, value: bytes) -> bytes:
+        """Return `value` itself unless compression shortens it."""
+        if len(value) < MIN_COMPRESSED_BYTES or value.startswith(zstandard.FRAME_HEADER):
+            return value
+        compressor = self._small if len(value) < MIN_ENTROPY_CODED_BYTES else self._large
+        return min(value, compressor.compress(value), key=len)
 
 
 def _encode_record(row: Row, stored: bytes) -> ContentsRow:
@@ -94,30 +100,32 @@ def encode_block(revision: int, block: Block) -> ContentsRow:
 
 def encode_records(rows: Iterable[Row]) -> Iterator[ContentsRow]:
     """Yield one row per record, so that SQL can index their keys."""
-    compressor = zstandard.ZstdCompressor(level=1)
-    return (_encode_record(row, _compress_value(row.value, compressor)) for row in rows)
+    compressor = _Compressor()
+    return (_encode_record(row, compressor.compress_value(row.value)) for row in rows)
 
 
 def pack_records(rows: Iterable[Row]) -> Iterator[ContentsRow]:
     """Yield blocks, and a row of its own for each large record. `rows` are in revision order."""
-    compressor = zstandard.ZstdCompressor(level=1)
+    compressor = _Compressor()
     block, size_bytes = Block([], []), 0
     for row in rows:
-        stored = row.value
+        stored, row_bytes = row.value, len(row.key) + _RECORD_OVERHEAD_BYTES
         if len(stored) >= MIN_COMPRESSED_BYTES:
-            stored = _compress_value(stored, compressor)
-        is_large = len(stored) >= MIN_UNPACKED_BYTES
-        if size_bytes and (is_large or size_bytes >= BLOCK_BYTES):
-            yield encode_block(block.rows[-1].revision, block)
-            block, size_bytes = Block([], []), 0
-        if is_large:
-            yield _encode_record(row, stored)
-            continue
+            stored = compressor.compress_value(stored)
+            row_bytes += _REVISION_BYTES
+        row_bytes += len(stored)
+        if size_bytes + row_bytes > BLOCK_BYTES:
+            if size_bytes:
+                yield encode_block(block.rows[-1].revision, block)
+                block, size_bytes = Block([], []), 0
+            if row_bytes > BLOCK_BYTES:
+                yield _encode_record(row, stored)
+                continue
         if stored is not row.value:
             block.compressed_revisions.append(row.revision)
             row = Row(row.revision, row.key, stored)
         block.rows.append(row)
-        size_bytes += len(stored) + _RECORD_OVERHEAD_BYTES
+        size_bytes += row_bytes
     if size_bytes:
         yield encode_block(block.rows[-1].revision, block)
 
