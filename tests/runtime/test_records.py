@@ -162,7 +162,7 @@ def test_overwrites_and_transfers_match_a_dictionary(database, tmp_path, monkeyp
     monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 30)
     monkeypatch.setattr(pending_keys, "MAX_BUCKET_KEY_COUNT", 8)
     monkeypatch.setattr(key_pages, "PAGE_KEY_COUNT", 4)
-    monkeypatch.setattr(key_filter, "KEYS_PER_EXTENSION", 100)
+    monkeypatch.setattr(key_filter, "MIN_EXTENSION_KEY_COUNT", 100)
     monkeypatch.setattr(record_blocks, "BLOCK_BYTES", 500)
     random, expected, follower_index = Random(seed), {}, 0
     with create_database(tmp_path / "follower") as follower:
@@ -212,7 +212,7 @@ def test_missing_page_of_keys_is_damage(database, tmp_path, page_number):
 
 def test_absent_key_needs_no_query_once_the_filter_covers_it(database, monkeypatch):
     monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
-    monkeypatch.setattr(key_filter, "KEYS_PER_EXTENSION", 100)
+    monkeypatch.setattr(key_filter, "MIN_EXTENSION_KEY_COUNT", 100)
     random = Random(0)
     keys = [b"d" + random.randbytes(32) for _ in range(500)]
     write_records(database, 1, dict.fromkeys(keys[:250], b"value"))

@@ -13,7 +13,10 @@ from stickystats.consensus.disk import MAX_KEY_BYTES
 from stickystats.runtime.record_blocks import CorruptData
 
 FILTER_BYTES = 1 << 21
-KEYS_PER_EXTENSION = 32_768
+# A key takes about 1 microsecond. Scanning in proportion to the rows written bounds that cost per
+# release, and leaves a lightly loaded replica, which gains little, almost undisturbed.
+MIN_EXTENSION_KEY_COUNT = 1024
+EXTENSION_KEYS_PER_ROW = 2
 MAX_SCANNED_KEY_COUNT = 8 * FILTER_BYTES
 
 # The four bytes after the record type are the hash: a key that is looked up while absent is a
@@ -21,7 +24,8 @@ MAX_SCANNED_KEY_COUNT = 8 * FILTER_BYTES
 _MASKS = bytes(1 << (value & 7) | 1 << (value >> 3 & 7) for value in range(256))
 # One result row, because SQLite releases the GIL once per row.
 _SELECT_HASHES = """
-SELECT max(key), coalesce(group_concat(substr(hex(key) || '0000000000', 3, 8), ''), '')
+SELECT max(key), coalesce(group_concat(CASE WHEN length(key) >= 5 THEN hex(substr(key, 2, 4))
+    ELSE substr(hex(key) || '0000000000', 3, 8) END, ''), '')
 FROM (SELECT key FROM {} WHERE key >= ? ORDER BY key LIMIT ?)
 """
 _PAST_ALL_KEYS = b"\xff" * (MAX_KEY_BYTES + 1)
@@ -49,12 +53,12 @@ class KeyFilter:
         """Answer for no key, because keys are about to be indexed without `add_keys`."""
         self._end_key, self._scanned_count = b"", 0
 
-    def extend_range(self, writer: sqlite3.Connection) -> None:
+    def extend_range(self, writer: sqlite3.Connection, written_row_count: int = 0) -> None:
         if self._end_key == _PAST_ALL_KEYS or self._scanned_count >= MAX_SCANNED_KEY_COUNT:
             return
-        parameters = (self._end_key, KEYS_PER_EXTENSION)
+        key_count = max(MIN_EXTENSION_KEY_COUNT, EXTENSION_KEYS_PER_ROW * written_row_count)
         result, copied_result = (
-            writer.execute(_SELECT_HASHES.format(table), parameters).fetchone()
+            writer.execute(_SELECT_HASHES.format(table), (self._end_key, key_count)).fetchone()
             for table in ("keys", "keys_copy")
         )
         if result != copied_result:
@@ -63,7 +67,7 @@ class KeyFilter:
         hashes = struct.unpack(f"<{len(text) // 8}I", bytes.fromhex(text))
         self._add_hashes(hashes)
         self._scanned_count += len(hashes)
-        self._end_key = last_key + b"\0" if len(hashes) == KEYS_PER_EXTENSION else _PAST_ALL_KEYS
+        self._end_key = last_key + b"\0" if len(hashes) == key_count else _PAST_ALL_KEYS
 
     def _add_hashes(self, hashes: Iterable[int]) -> None:
         bits = self._bits

@@ -334,7 +334,6 @@ class RecordDatabase:
         with self._commit_lock:
             self._writer.commit()
             self._checkpoint, self._pending = checkpoint, pending
-        self._filter.extend_range(self._writer)
 
     def write_checkpoint(self, checkpoint: Checkpoint, rows: Sequence[Row]) -> None:
         with self._write_transaction():
@@ -343,6 +342,7 @@ class RecordDatabase:
             self._insert_rows("contents", pack_records(rows))
             self._store_update(update)
             self._commit_checkpoint(checkpoint, update.pending)
+            self._filter.extend_range(self._writer, len(rows))
 
     def stage_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
         with self._write_transaction():
