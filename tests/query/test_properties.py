@@ -8,7 +8,9 @@ from hypothesis import strategies as st
 
 from stickystats.query.description import format_where, get_axis_labels
 from stickystats.query.predicate import FALSE, TRUE, And, CategorySet, Constant, HasCode, Or
+from stickystats.query.request import ReleaseRequest, define_statistics
 from stickystats.query.schema import normalize_code, parse_schema
+from stickystats.query.screening import is_likely_invalid
 from stickystats.query.statistic import (
     CasesAxis,
     ValuesAxis,
@@ -163,3 +165,28 @@ def test_excluded_middle_holds_only_without_nulls(data):
     assert build_statistic(schema, where=f"{text} AND NOT {text}").where == FALSE
     assume(not any(column.nullable and column.name in text.lower() for column in schema.columns))
     assert build_statistic(schema, where=f"{text} OR NOT {text}").where == TRUE
+
+
+@property_settings
+@given(st.data())
+def test_valid_expression_passes_the_syntax_screen(data):
+    schema = data.draw(strategies.schemas())
+    assert not is_likely_invalid(data.draw(strategies.where_texts(schema)), schema)
+
+
+@property_settings
+@given(st.data())
+def test_statistics_that_share_conjuncts_equal_those_requested_alone(data):
+    schema = data.draw(strategies.schemas())
+    cohort, *criteria = data.draw(
+        st.lists(strategies.where_texts(schema, 3), min_size=2, max_size=4)
+    )
+    texts = [cohort, *(f"{cohort} AND {criterion}" for criterion in criteria)]
+    statistics = [{"kind": "count", "epsilon": "0.1", "where": text} for text in texts]
+    request = ReleaseRequest(dataset=schema.dataset, statistics=statistics)
+    for text, (statistic, definition) in zip(
+        texts, define_statistics(request, schema), strict=True
+    ):
+        assert statistic == decode_statistic(definition) == build_statistic(schema, where=text)
+        # The disjunction keeps this spelling from being simplified by column.
+        assert statistic == build_statistic(schema, where=f"({text}) OR FALSE")

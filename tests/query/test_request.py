@@ -275,3 +275,25 @@ def test_last_statistic_is_refused_before_any_condition_is_parsed(monkeypatch, f
 )
 def test_only_nested_conditions_and_code_patterns_count_toward_their_limits(where):
     assert canonicalize_body(encode_body([COUNT | {"where": where}]))[0].where
+
+
+@pytest.mark.parametrize(
+    ("where", "message"),
+    [
+        ("smoker AND", "the expression ends"),
+        ("(smoker OR age > 1", "expected AND, OR or '\\)'"),
+        ("age BETWEEN 1 OR 2", "expected AND, but found 'OR'"),
+        ("height > 1", "unknown column 'height'"),
+    ],
+)
+def test_large_request_is_refused_for_its_last_syntax_error_first(monkeypatch, where, message):
+    monkeypatch.delattr("stickystats.query.request.parse_where")
+    statistics = [COUNT | {"where": f"age > {index}".ljust(40_000)} for index in range(2)]
+    with pytest.raises(InvalidRequest, match=rf"statistics\[2\]: where: .*{message}"):
+        canonicalize_body(encode_body([*statistics, COUNT | {"where": where}]))
+
+
+def test_wrong_guess_of_a_syntax_error_refuses_nothing(monkeypatch):
+    monkeypatch.setattr("stickystats.query.request.is_likely_invalid", lambda text, schema: True)
+    statistics = [COUNT | {"where": f"age > {index}".ljust(40_000)} for index in range(2)]
+    assert len(canonicalize_body(encode_body(statistics))) == 2

@@ -12,8 +12,8 @@ Each rule returns both the rows where it is true and those where it is false, so
 the result is two-valued with no negation left.
 """
 
-import re
 from collections.abc import Sequence
+from contextlib import suppress
 
 from stickystats.query import limits
 from stickystats.query.comparisons import (
@@ -27,20 +27,22 @@ from stickystats.query.comparisons import (
     build_membership_test,
     build_null_test,
 )
-from stickystats.query.errors import InvalidRequest, check_limit, quote_input
-from stickystats.query.predicate import KEYWORDS, And, Or, Predicate
-from stickystats.query.schema import Column
+from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
+from stickystats.query.predicate import KEYWORDS, And, Compound, Or, Predicate
+from stickystats.query.schema import Column, Schema
 from stickystats.query.simplify import Simplifier
 from stickystats.query.tokens import (
     END,
+    NUMBER_START,
     get_token_offset,
     get_where_size,
+    is_quoted,
     split_conjuncts,
     tokenize_where,
+    unquote_token,
 )
 from stickystats.query.units import parse_date, parse_number
 
-_NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
 _TRUTH_VALUES = {"TRUE": True, "FALSE": False}
 _HINTS = {
     "'": "this string has no closing quote",
@@ -82,6 +84,12 @@ def parse_where(
     return simplifier.simplify_predicate(predicate)
 
 
+def check_syntax(text: str, schema: Schema) -> None:
+    """Raise the InvalidRequest that `parse_where` would, unless it is for a limit."""
+    with suppress(TooLarge):
+        _Parser(text, Simplifier(schema)).parse_expression()
+
+
 def _parse_conjuncts(text: str, simplifier: Simplifier, parsed: ParsedConjuncts) -> list[Predicate]:
     """Return no terms unless `text` is a valid conjunction."""
     terms: list[Predicate] = []
@@ -106,6 +114,7 @@ class _Parser:
         self._simplifier = simplifier
         self._index = 0
         self._operands: dict[str, Operand] = {}  # Literals and columns, by token.
+        self._comparisons: dict[tuple[str, ...], tuple[Condition, int]] = {}
 
     def parse_expression(self) -> Condition:
         condition = self._parse_disjunction()
@@ -141,9 +150,25 @@ class _Parser:
             condition = self._parse_truth_test(condition)
         elif keyword == "HAS_CODE" and self._peek_token(1) == "(":
             condition = self._parse_truth_test(self._parse_has_code())
+        elif self._keywords[self._index + 1] in OPERATORS:
+            condition = self._parse_binary_comparison()
         else:
             condition = self._parse_comparison(self._parse_operand())
         return condition.negate() if is_negated else condition
+
+    def _parse_binary_comparison(self) -> Condition:
+        """A long expression repeats its comparisons, so each is built once, and charged always."""
+        start, simplifier = self._index, self._simplifier
+        key = tuple(self._tokens[start : start + 4])  # The fourth token is the lookahead.
+        if (entry := self._comparisons.get(key)) is not None:
+            self._index += 3
+            simplifier.add_steps(entry[1])
+            return entry[0]
+        initial_step_count = simplifier.step_count
+        condition = self._parse_comparison(self._parse_operand())
+        if self._index == start + 3:
+            self._comparisons[key] = (condition, simplifier.step_count - initial_step_count)
+        return condition
 
     def _parse_truth_test(self, condition: Condition) -> Condition:
         keyword = self._keywords[self._index]
@@ -225,7 +250,7 @@ class _Parser:
             raise self._build_syntax_error("a code pattern in single quotes, such as 'E11*'")
         self._expect_token(")", "',' or ')'")
         self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(pattern_tokens))
-        # `_unquote_token` for all at once. An expression has no NUL.
+        # `unquote_token` for all at once. An expression has no NUL.
         joined = "\0".join(pattern_tokens)[1:-1].replace("'\0'", "\0").replace("''", "'")
         return build_code_test(column, joined.split("\0"))
 
@@ -246,20 +271,20 @@ class _Parser:
     def _parse_bare_operand(self, subject: Operand | None) -> Operand:
         token, keyword = self._tokens[self._index], self._peek_token()
         operand: Operand
-        if _is_quoted(token, "'"):
-            operand = Value("string", _unquote_token(token))
-        elif _NUMBER_START.match(token):
+        if is_quoted(token, "'"):
+            operand = Value("string", unquote_token(token))
+        elif NUMBER_START.match(token):
             operand = Value("number", parse_number(token))
         elif keyword in _TRUTH_VALUES:
             operand = Value("boolean", _TRUTH_VALUES[keyword])
-        elif keyword == "DATE" and _is_quoted(self._peek_token(1), "'"):
+        elif keyword == "DATE" and is_quoted(self._peek_token(1), "'"):
             self._index += 1
-            operand = Value("date", _unquote_token(self._tokens[self._index]))
+            operand = Value("date", unquote_token(self._tokens[self._index]))
             parse_date(operand.content)
         elif keyword == "NULL":
             raise InvalidRequest("a comparison with NULL is never true; use IS NULL or IS NOT NULL")
-        elif _is_quoted(token, '"'):
-            operand = self._get_column(_unquote_token(token), subject)
+        elif is_quoted(token, '"'):
+            operand = self._get_column(unquote_token(token), subject)
         elif keyword not in KEYWORDS and (token[:1].isalpha() or token[:1] == "_"):
             if self._peek_token(1) == "(":
                 raise InvalidRequest(
@@ -324,15 +349,6 @@ class _Parser:
         )
 
 
-def _is_quoted(token: str, quote: str) -> bool:
-    return len(token) > 1 and token[0] == quote
-
-
-def _unquote_token(token: str) -> str:
-    quote = token[0]
-    return token[1:-1].replace(quote + quote, quote)
-
-
 def _conjoin_conditions(conditions: Sequence[Condition]) -> Condition:
     if len(conditions) == 1:
         return conditions[0]
@@ -354,6 +370,6 @@ def _check_depth(predicate: Predicate) -> None:
     """Bound the recursion of every later pass, without recursing."""
     depth = 0
     level = [predicate]
-    while level := [term for node in level if isinstance(node, And | Or) for term in node.terms]:
+    while level := [term for node in level if isinstance(node, Compound) for term in node.terms]:
         depth += 1
     check_limit("the nesting depth of AND and OR", depth, limits.MAX_PREDICATE_DEPTH)

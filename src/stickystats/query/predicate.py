@@ -60,6 +60,8 @@ class Or(msgspec.Struct, frozen=True):
 
 
 Predicate = Constant | RangeSet | CategorySet | HasCode | And | Or
+# For `isinstance`, where `And | Or` would create a new union in each call.
+Compound = And | Or
 
 TRUE = Constant(True)
 FALSE = Constant(False)
@@ -70,7 +72,7 @@ def iterate_leaves(predicate: Predicate) -> Iterator[RangeSet | CategorySet | Ha
     stack = [predicate]
     while stack:
         node = stack.pop()
-        if isinstance(node, And | Or):
+        if isinstance(node, Compound):
             stack.extend(reversed(node.terms))
         elif not isinstance(node, Constant):
             yield node
@@ -82,7 +84,7 @@ def count_nodes(predicates: list[Predicate]) -> int:
     node_count = 0
     while level:
         node_count += len(level)
-        level = [term for node in level if isinstance(node, And | Or) for term in node.terms]
+        level = [term for node in level if isinstance(node, Compound) for term in node.terms]
     return node_count
 
 

@@ -30,11 +30,13 @@ from stickystats.query.limits import (
     MAX_PURPOSE_LENGTH,
     MAX_REQUEST_DEFINITION_BYTES,
     MAX_STATISTICS,
+    MAX_WHERE_BYTES,
 )
 from stickystats.query.margins import resolve_cost
-from stickystats.query.parser import ParsedConjuncts, parse_where
+from stickystats.query.parser import ParsedConjuncts, check_syntax, parse_where
 from stickystats.query.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.schema import Column, Schema
+from stickystats.query.screening import is_likely_invalid
 from stickystats.query.simplify import Simplifier
 from stickystats.query.statistic import (
     COST_DECIMAL_PLACES,
@@ -126,6 +128,7 @@ def define_statistics(
         check_limit("the request's cell count", cell_count, MAX_CELLS)
     for index, draft in enumerate(drafts):
         _call_at(_LOCATIONS[index], canonicalizer.check_conditions, draft)
+    canonicalizer.screen_conditions(drafts)
     for index, draft in enumerate(drafts):
         results.append(_call_at(_LOCATIONS[index], canonicalizer.define_statistic, draft))
         size_bytes += len(results[-1].definition)
@@ -203,6 +206,18 @@ class _Canonicalizer:
             if text not in self._checked_texts:
                 _call_at(location, check_where_tokens, text)
                 self._checked_texts.add(text)
+
+    def screen_conditions(self, drafts: list[_Draft]) -> None:
+        """In a large request, parse the first expression that seems invalid before the others."""
+        if sum(map(len, self._checked_texts)) <= MAX_WHERE_BYTES:
+            return
+        unscreened = set(self._checked_texts)
+        for index, draft in enumerate(drafts):
+            for location, text in draft.texts_by_location.items():
+                if text in unscreened and is_likely_invalid(text, self._schema):
+                    check_text = partial(check_syntax, schema=self._schema)
+                    return _call_at(f"{_LOCATIONS[index]}: {location}", check_text, text)
+                unscreened.discard(text)
 
     def define_statistic(self, draft: _Draft) -> _Result:
         statistic, texts, margin, expected_count = draft

@@ -77,6 +77,9 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
     def _columns_by_name(self) -> dict[str, Column]:
         return {column.name.lower(): column for column in self.columns}
 
+    def has_column(self, name: str) -> bool:
+        return name.lower() in self._columns_by_name
+
     def get_column(self, name: str) -> Column:
         """Look up a column, ignoring case. Raises InvalidRequest with a suggestion."""
         column = self._columns_by_name.get(name.lower())

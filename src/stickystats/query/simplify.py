@@ -18,6 +18,7 @@ from stickystats.query.predicate import (
     TRUE,
     And,
     CategorySet,
+    Compound,
     Constant,
     HasCode,
     Or,
@@ -85,7 +86,7 @@ class Simplifier:
 
     def negate_predicate(self, node: Predicate) -> Predicate:
         """Return the predicate that matches exactly the rows that `node` does not."""
-        if isinstance(node, And | Or):
+        if isinstance(node, Compound):
             return _get_dual(type(node))(tuple(map(self.negate_predicate, node.terms)))
         if isinstance(node, Constant):
             return Constant(not node.value)
@@ -94,7 +95,7 @@ class Simplifier:
 
     def name_categories(self, node: Predicate) -> Predicate:
         """Replace category indexes with names. This is the last step of canonicalization."""
-        if isinstance(node, And | Or):
+        if isinstance(node, Compound):
             return type(node)(tuple(map(self.name_categories, node.terms)))
         if not (isinstance(node, RangeSet) and node.type == "category"):
             return node
@@ -122,12 +123,12 @@ class Simplifier:
         return And(tuple(terms))
 
     def _merge_tree(self, node: Predicate) -> Predicate:
-        if isinstance(node, And | Or):
+        if isinstance(node, Compound):
             return self._merge_terms(type(node), list(map(self._merge_tree, node.terms)))
         return self._fold_leaf(node)
 
     def _reduce_tree(self, node: Predicate) -> Predicate:
-        if not isinstance(node, And | Or):
+        if not isinstance(node, Compound):
             return node
         terms = tuple(map(self._reduce_tree, node.terms))
         return self._reduce_node(
@@ -149,14 +150,21 @@ class Simplifier:
 
     def _merge_terms(self, operator: _Operator, terms: Iterable[Predicate]) -> Predicate:
         """Apply pass 1 to one node, whose `terms` are already merged."""
-        identity = Constant(operator is And)
-        flat_terms = [inner for term in terms for inner in _get_operands(operator, term)]
+        identity, absorbing = (TRUE, FALSE) if operator is And else (FALSE, TRUE)
+        flat_terms: list[Predicate] = []
+        for term in terms:
+            flat_terms += term.terms if isinstance(term, operator) else (term,)
         self.add_steps(_STEPS_PER_NODE * len(flat_terms))
-        merged: set[Predicate] = {term for term in flat_terms if not isinstance(term, Leaf)}
-        for name, leaves in _group_leaves(flat_terms).items():
+        merged: set[Predicate] = set()
+        leaves_by_column: _Facts = {}
+        for term in flat_terms:
+            if isinstance(term, Leaf):
+                leaves_by_column.setdefault(term.column, []).append(term)
+            else:
+                merged.add(term)
+        for name, leaves in leaves_by_column.items():
             merged.update(self._merge_leaves(operator, name, leaves) if leaves[1:] else leaves)
         merged.discard(identity)
-        absorbing = Constant(operator is Or)
         if absorbing in merged:
             return absorbing
         if len(merged) < 2:
@@ -175,13 +183,13 @@ class Simplifier:
             return (0, node.column, node.ranges, node.includes_null)
         if isinstance(node, HasCode):
             return (0, node.column, node.negated, node.codes, node.prefixes)
-        assert isinstance(node, And | Or)
+        assert isinstance(node, Compound)
         self.add_steps(len(node.terms))
         return (1, *map(self._get_sort_key, node.terms))
 
     def _reduce_node(self, node: Predicate) -> Predicate:
         """Apply pass 2 to one merged node, whose terms are already reduced."""
-        while isinstance(node, And | Or):
+        while isinstance(node, Compound):
             terms = self._apply_siblings(node)
             if terms == node.terms:
                 terms = self._factor_terms(node)
@@ -190,7 +198,7 @@ class Simplifier:
             node = self._merge_terms(type(node), terms)
         return node
 
-    def _apply_siblings(self, node: And | Or) -> tuple[Predicate, ...]:
+    def _apply_siblings(self, node: Compound) -> tuple[Predicate, ...]:
         """A term matters only if its sibling leaves are all true (AND) or all false (OR)."""
         siblings = _group_leaves(node.terms)
         if len(siblings) == len(node.terms):
@@ -215,7 +223,7 @@ class Simplifier:
     def _apply_facts(self, node: Predicate, facts: _Facts) -> Predicate:
         if isinstance(node, Leaf):
             return self._decide_leaf(node, facts.get(node.column, ()))
-        if not isinstance(node, And | Or):
+        if not isinstance(node, Compound):
             return node
         self.add_steps(_STEPS_PER_NODE * len(node.terms))
         terms = tuple([self._apply_facts(term, facts) for term in node.terms])
@@ -243,10 +251,10 @@ class Simplifier:
             self.add_steps(_STEPS_PER_NODE + item_count + fact_step_count)
         return leaf
 
-    def _factor_terms(self, node: And | Or) -> tuple[Predicate, ...]:
+    def _factor_terms(self, node: Compound) -> tuple[Predicate, ...]:
         """Rewrite (A AND B) OR (A AND C) as A AND (B OR C), and its dual."""
         operator, dual = type(node), _get_dual(type(node))
-        nested = [term for term in node.terms if isinstance(term, And | Or)]
+        nested = [term for term in node.terms if isinstance(term, Compound)]
         if len(nested) < 2:
             return node.terms
         common = set(nested[0].terms).intersection(*(term.terms for term in nested[1:]))
@@ -262,7 +270,7 @@ class Simplifier:
     def _build_node(self, operator: _Operator, terms: Sequence[Predicate]) -> Predicate:
         return self._reduce_node(self._merge_terms(operator, terms))
 
-    def _fold_by_truth_table(self, node: And | Or) -> Predicate:
+    def _fold_by_truth_table(self, node: Compound) -> Predicate:
         if isinstance(node.terms[-1], Leaf):  # Nested terms sort last.
             return node
         leaves = list(islice(iterate_leaves(node), MAX_LEAVES + 1))

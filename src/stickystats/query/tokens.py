@@ -19,10 +19,13 @@ _TOKEN = re.compile(
     re.VERBOSE,
 )
 END = ""
+NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
 _INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
 
 _MAX_CONJUNCT_DEPTH = 6  # Of parentheses. An expression with a deeper conjunct is not split.
 _QUOTED = r"""'[^']*+'|"[^"]*+\""""
+_QUOTED_TEXT = re.compile(_QUOTED)
+_OTHER_BYTES = bytes(set(range(256)) - set(b"()"))
 _GROUP = (
     rf"""\((?:[^'"()]++|{_QUOTED}|""" * _MAX_CONJUNCT_DEPTH + "(?!)" + r")*\)" * _MAX_CONJUNCT_DEPTH
 )
@@ -48,8 +51,22 @@ def check_where_tokens(text: str) -> None:
     """Check the characters, the depth of parentheses and the number of code patterns."""
     if ("\0" in text or not text.isascii()) and (invalid := _INVALID_CHARACTER.search(text)):
         raise InvalidRequest(f"invalid character {invalid[0]!r} at position {invalid.start() + 1}")
-    if text.count("(") > limits.MAX_PARENTHESIS_DEPTH or text.count(",") > limits.MAX_CODE_PATTERNS:
+    if _may_exceed_depth(text) or (
+        text.count(",") > limits.MAX_CODE_PATTERNS and "HAS_CODE" in text.upper()
+    ):
         _check_parentheses(list(map(str.upper, tokenize_where(text))))
+
+
+def _may_exceed_depth(text: str) -> bool:
+    """Unlike `_check_parentheses`, this counts every parenthesis, and needs no tokens."""
+    if text.count("(") <= limits.MAX_PARENTHESIS_DEPTH:
+        return False
+    parentheses = _QUOTED_TEXT.sub("", text).encode().translate(None, _OTHER_BYTES)
+    for _ in range(limits.MAX_PARENTHESIS_DEPTH):
+        parentheses = parentheses.replace(b"()", b"")  # Removes the innermost level.
+        if not parentheses:
+            return False
+    return True
 
 
 def tokenize_where(text: str) -> list[str]:
@@ -60,6 +77,15 @@ def tokenize_where(text: str) -> list[str]:
 
 def get_token_offset(text: str, token_index: int) -> int:
     return next(islice(_TOKEN.finditer(text), token_index, None)).start(1)
+
+
+def is_quoted(token: str, quote: str) -> bool:
+    return len(token) > 1 and token[0] == quote
+
+
+def unquote_token(token: str) -> str:
+    quote = token[0]
+    return token[1:-1].replace(quote + quote, quote)
 
 
 def split_conjuncts(text: str) -> list[str]:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import reduce
 from operator import and_, or_
 
-from stickystats.query.predicate import And, Constant, HasCode, Or, Predicate, RangeSet
+from stickystats.query.predicate import And, Compound, Constant, HasCode, Predicate, RangeSet
 from stickystats.query.schema import Column, Schema
 from stickystats.query.sets import Leaf, contains_code, has_prefix, overlaps_range
 
@@ -42,7 +42,7 @@ def find_constant(
 
 
 def _evaluate_table(node: Predicate, tables: dict[Predicate, int]) -> int:
-    if isinstance(node, And | Or):
+    if isinstance(node, Compound):
         term_tables = [_evaluate_table(term, tables) for term in node.terms]
         table: int = reduce(and_ if isinstance(node, And) else or_, term_tables)
         return table
