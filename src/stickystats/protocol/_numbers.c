@@ -26,6 +26,7 @@ typedef struct {
     Py_ssize_t column_count;
     Py_ssize_t max_row_size_bytes;
     int is_plain_integer;
+    int value_size_bytes; /* 4 or 8. */
 } RowFormat;
 
 /* One member of every object: a name, and that object's rows of a table. */
@@ -87,15 +88,29 @@ static inline char *write_number(char *output, int64_t value, int places, uint64
     return output;
 }
 
+static inline int64_t read_value(const char *table, int value_size_bytes) {
+    int32_t narrow_value;
+    int64_t value;
+    if (value_size_bytes == sizeof narrow_value) {
+        memcpy(&narrow_value, table, sizeof narrow_value);
+        return narrow_value;
+    }
+    memcpy(&value, table, sizeof value);
+    return value;
+}
+
 /* Writes a comma after every integer. */
-static char *write_integers(char *output, const char *table, Py_ssize_t count) {
+static inline char *write_integers(char *output, const char *table, Py_ssize_t count,
+                                   int value_size_bytes) {
+#pragma GCC unroll 4
     for (Py_ssize_t index = 0; index < count; index++) {
-        int64_t value;
-        memcpy(&value, table + index * sizeof value, sizeof value);
+        int64_t value = read_value(table + index * value_size_bytes, value_size_bytes);
         uint64_t small_index = (uint64_t)value - SMALL_MINIMUM;
-        if (small_index < SMALL_COUNT) {
+        if (__builtin_expect(small_index < SMALL_COUNT, 1)) {
+            /* Read before the store, which may alias the table as far as the processor knows. */
+            uint8_t size_bytes = small_integers[small_index][WORD_SIZE_BYTES - 1];
             memcpy(output, small_integers[small_index], WORD_SIZE_BYTES);
-            output += small_integers[small_index][WORD_SIZE_BYTES - 1];
+            output += size_bytes;
         } else {
             output = write_number(output, value, 0, 1);
             *output++ = ',';
@@ -108,16 +123,17 @@ static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
                         const RowFormat *format) {
     *output++ = '[';
     if (format->is_plain_integer && row_count > 0) {
-        output = write_integers(output, table, row_count);
+        output = format->value_size_bytes == sizeof(int32_t)
+                     ? write_integers(output, table, row_count, sizeof(int32_t))
+                     : write_integers(output, table, row_count, sizeof(int64_t));
         output[-1] = ']';
         return output;
     }
     for (Py_ssize_t row = 0; row < row_count; row++) {
         if (row > 0) *output++ = ',';
         for (Py_ssize_t column = 0; column < format->column_count; column++) {
-            int64_t value;
-            memcpy(&value, table, sizeof value);
-            table += sizeof value;
+            int64_t value = read_value(table, format->value_size_bytes);
+            table += format->value_size_bytes;
             output = write_literal(output, format->literals[column]);
             output = write_number(output, value, format->places[column], format->divisors[column]);
         }
@@ -160,7 +176,9 @@ invalid:
 static int prepare_field(Field *field, Literal template, Literal places, Py_ssize_t object_count,
                          Py_ssize_t *max_size_bytes) {
     if (parse_format(template, places, &field->format) < 0) return -1;
-    Py_ssize_t unit_bytes = object_count * field->format.column_count * sizeof(int64_t);
+    int value_size_bytes = field->table.itemsize == sizeof(int32_t) ? 4 : 8;
+    field->format.value_size_bytes = value_size_bytes;
+    Py_ssize_t unit_bytes = object_count * field->format.column_count * value_size_bytes;
     if (unit_bytes == 0 || field->table.len % unit_bytes) {
         PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
                      field->table.len, unit_bytes);
@@ -259,7 +277,7 @@ release_tables:
 }
 
 static PyMethodDef methods[] = {
-    {"format_rows", format_rows, METH_VARARGS, "Render an int64 table as JSON; see _numbers.pyi."},
+    {"format_rows", format_rows, METH_VARARGS, "Render a table as JSON; see _numbers.pyi."},
     {"format_objects", format_objects, METH_VARARGS, "Render keyed tables; see _numbers.pyi."},
     {NULL, NULL, 0, NULL},
 };

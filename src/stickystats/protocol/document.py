@@ -34,7 +34,8 @@ from stickystats.query.statistic import Statistic, decode_statistic, decode_with
 DOCUMENT_FORMAT = 1
 _MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
 _MIN_THREADED_VALUES = 4096  # Per site.
-# Decryption and hashing take the GIL once per site, and more threads would queue for it.
+_MAX_TAG_CHECKED_VALUES = 2048  # Per site. Up to here, opening without the tag is no faster.
+# Hashing takes the GIL once per site, and more threads would queue for it.
 _MAX_SITE_THREAD_COUNT = 3
 _VALUE_TYPE = np.dtype("<i8")
 
@@ -119,13 +120,17 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     # Every site has validated the definitions, and the document only copies their filters.
     statistics = list(map(decode_without_filter, job.definitions))
     value_count = sum(statistic.value_count for statistic in statistics)
-    site_thread_count = _get_site_thread_count(value_count, thread_count)
-    opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
-    with _render_signed_document(
-        release, statistics, *opened, verify_with_tables, thread_count
-    ) as fragments:
-        is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
-        stored = compress_fragments(fragments, thread_count if is_large else 1)
+    open_all = partial(open_replies, job.roster, job.release_id, job.replies, value_count)
+    opened = open_all(checks_tags=value_count <= _MAX_TAG_CHECKED_VALUES)
+    is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
+    try:
+        with _render_signed_document(
+            release, statistics, *opened, verify_with_tables, thread_count
+        ) as fragments:
+            stored = compress_fragments(fragments, thread_count if is_large else 1)
+    except InvalidReply:
+        open_all(checks_tags=True)  # After a wrong share, the signer is not the one at fault.
+        raise
     return stored
 
 

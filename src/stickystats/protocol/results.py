@@ -115,9 +115,9 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
 
 
 def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: AnyIntArray) -> bytes:
-    table = np.ascontiguousarray(values, np.int64)
     if (measure := statistic.measure) is None:
-        return format_objects(site_keys, (b'"values"', table, b"%", b"\0"))
+        return format_objects(site_keys, (b'"values"', np.ascontiguousarray(values), b"%", b"\0"))
+    table = np.ascontiguousarray(values, np.int64)
     width, sum_count = measure.upper - measure.lower, statistic.values_per_cell
     sums = table.reshape(len(table), -1, sum_count)
     if statistic.kind == "variance":

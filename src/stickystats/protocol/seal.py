@@ -22,11 +22,11 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member
-from stickystats.protocol.parallel import map_in_threads
 from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -35,6 +35,9 @@ NARROW_SEAL_FORMAT = 2
 SHARE_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
 _TAG_SIZE_BYTES = 16
+# RFC 5297, section 2.6: the second half of the key and the tag, less two bits, set up counter mode.
+_CMAC_KEY_SIZE_BYTES = 16
+_COUNTER_MASK = 2**128 - 1 - 2**63 - 2**31
 _HEADER = bytes([SEAL_FORMAT])
 _NARROW_HEADER = bytes([NARROW_SEAL_FORMAT])
 _VALUE_TYPES: dict[int, np.dtype[np.integer]] = {
@@ -116,9 +119,9 @@ class Sealer:
         lower, higher = shares[:offset], shares[offset:]
         combined = reduce(xor, map(int.from_bytes, lower[::2] + higher[1::2]), 0)
         outgoing_shares = b"".join((*lower[1::2], bytes(SHARE_SIZE_BYTES), *higher[::2]))
-        cipher = _create_cipher(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
+        key = _derive_site_key(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
-        return PreparedSeal(outgoing_shares, cipher, self._signing_key.sign(message))
+        return PreparedSeal(outgoing_shares, AESSIV(key), self._signing_key.sign(message))
 
 
 def get_signed_message(
@@ -146,11 +149,12 @@ def open_replies(
     release_id: bytes,
     replies: Sequence[Buffer],
     value_count: int,
-    thread_count: int = 1,
+    checks_tags: bool = True,
 ) -> tuple[list[bytes], NDArray[np.integer]]:
     """Return the sites' signatures, which the caller verifies, and one row of values per site.
 
-    `replies` are in roster order. The values are int32 if every reply is narrow.
+    `replies` are in roster order. The values are int32 if every reply is narrow. A tag takes
+    90% of a large reply's time. Without `checks_tags`, only its signature shows a wrong plaintext.
     """
     site_names = roster.site_names
     site_count = len(site_names)
@@ -163,13 +167,13 @@ def open_replies(
     matrix = np.empty((site_count, value_count), _VALUE_TYPES[matrix_format])
     # An assignment to the array would release the GIL, which costs more than the copy.
     matrix_bytes, row_size_bytes = matrix.data.cast("B"), matrix[0].nbytes
-
-    def open_reply(index: int) -> bytes:
-        name, reply = site_names[index], memoryview(replies[index])
+    decrypt = _decrypt_with_tag if checks_tags else _decrypt_without_tag
+    signatures = []
+    for index, (name, reply) in enumerate(zip(site_names, map(memoryview, replies), strict=True)):
         share = combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
-        cipher = _create_cipher(release_id, name, share)
+        key = _derive_site_key(release_id, name, share)
         try:
-            plaintext = cipher.decrypt(reply[ciphertext_offset:], [reply[: len(_HEADER)]])
+            plaintext = decrypt(key, reply[: len(_HEADER)], reply[ciphertext_offset:])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
@@ -177,14 +181,24 @@ def open_replies(
                 "is invalid",
                 site_names,
             ) from None
+        signatures.append(plaintext[:SIGNATURE_SIZE_BYTES])
         values = memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
         if reply[0] == matrix_format:
             matrix_bytes[index * row_size_bytes : (index + 1) * row_size_bytes] = values
         else:
             matrix[index] = np.frombuffer(values, _VALUE_TYPES[reply[0]])
-        return plaintext[:SIGNATURE_SIZE_BYTES]
+    return signatures, matrix
 
-    return map_in_threads(open_reply, range(site_count), thread_count), matrix
+
+def _decrypt_with_tag(key: bytes, header: memoryview, ciphertext: memoryview) -> bytes:
+    return AESSIV(key).decrypt(ciphertext, [header])
+
+
+def _decrypt_without_tag(key: bytes, _header: memoryview, ciphertext: memoryview) -> bytes:
+    counter = int.from_bytes(ciphertext[:_TAG_SIZE_BYTES]) & _COUNTER_MASK
+    mode = modes.CTR(counter.to_bytes(_TAG_SIZE_BYTES))
+    decryptor = Cipher(algorithms.AES(key[_CMAC_KEY_SIZE_BYTES:]), mode).decryptor()
+    return decryptor.update(ciphertext[_TAG_SIZE_BYTES:])
 
 
 def _check_sizes(site_names: list[str], replies: Sequence[Buffer], value_count: int) -> None:
@@ -218,5 +232,5 @@ def _derive_pair_key(
     return hash_fields("seal-pair-key", secret, roster_id, *(name.encode() for name in names))
 
 
-def _create_cipher(release_id: bytes, site_name: str, combined_share: bytes) -> AESSIV:
-    return AESSIV(hash_fields("seal-key", combined_share, release_id, site_name.encode()))
+def _derive_site_key(release_id: bytes, site_name: str, combined_share: bytes) -> bytes:
+    return hash_fields("seal-key", combined_share, release_id, site_name.encode())
