@@ -17,6 +17,7 @@ from typing import Any
 
 import msgspec
 
+from stickystats.coordinator.local_assembly import LocalAssembler
 from stickystats.coordinator.pool import WorkerError, WorkerPool
 from stickystats.coordinator.worker import run_assembly
 from stickystats.protocol.document import AssemblyJob
@@ -99,6 +100,7 @@ class ReplyCollector:
 class Assembler:
     def __init__(self, pool: WorkerPool, transport: Transport) -> None:
         self.collector = ReplyCollector()
+        self.local = LocalAssembler(pool)
         self.document_count = 0  # Assembled by this replica.
         self._pool = pool
         self._transport = transport
@@ -152,7 +154,7 @@ class Assembler:
             await asyncio.sleep(EXCLUSION_S)
 
     async def _run_assembly(self, job: AssemblyJob) -> bytes:
-        document = await run_assembly(self._pool, job)
+        document = await self.local.assemble_document(job) or await run_assembly(self._pool, job)
         self.document_count += 1
         return document
 

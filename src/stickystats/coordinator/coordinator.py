@@ -78,6 +78,7 @@ class Coordinator:
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
         self.on_admission: Callable[[commands.Admit], None] = lambda command: None
+        self.on_attempt: Callable[[Request], None] = lambda request: None
         self.driver: Driver | None = None  # Present while this replica leads.
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
@@ -145,6 +146,7 @@ class Coordinator:
     def on_reserved(self, request: Request) -> None:
         if self.driver is not None:
             self.driver.add(request)
+        self.on_attempt(request)
 
     def on_closed(self, request: Request) -> None:
         self._closed_ids.append(request.release_id)

@@ -102,10 +102,8 @@ class WorkerPool:
 
     async def run_job(self, *buffers: bytes, is_heavy: bool, needs_worker: bool = False) -> bytes:
         """The job is the concatenation of `buffers`. `needs_worker` keeps it off this process."""
-        previous_time_s, self._last_job_time_s = self._last_job_time_s, time.monotonic()
+        self.record_demand()
         if not self._ready_count and not needs_worker and self._handle_job is not None:
-            if self._last_job_time_s - previous_time_s < POOL_IDLE_TIMEOUT_S:
-                self.start_workers()
             async with self._local_lock:
                 if not self._ready_count:
                     return await asyncio.to_thread(self._handle_job, b"".join(buffers))
@@ -116,6 +114,12 @@ class WorkerPool:
         self.start_workers()
         self._dispatch_jobs()
         return await job.result
+
+    def record_demand(self) -> None:
+        """Count one job, wherever it runs. Two within the idle timeout start the workers."""
+        previous_time_s, self._last_job_time_s = self._last_job_time_s, time.monotonic()
+        if self._last_job_time_s - previous_time_s < POOL_IDLE_TIMEOUT_S:
+            self.start_workers()
 
     def start_workers(self) -> None:
         """Start the minimum number of workers, if they are not running."""

@@ -5,6 +5,7 @@ import logging
 import os
 import time
 from collections.abc import Coroutine, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -21,14 +22,16 @@ from stickystats.coordinator.assembly import Assembler
 from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.coordinator.health import CoordinatorHealth
+from stickystats.coordinator.local_assembly import MAX_OPEN_REQUESTS
 from stickystats.coordinator.membership import MembershipServer
 from stickystats.coordinator.pool import WorkerError
+from stickystats.coordinator.state import Request
 from stickystats.coordinator.worker import create_pool
 from stickystats.protocol.document import AssemblyJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
-from stickystats.runtime.memory import trim_heap_periodically
+from stickystats.runtime.memory import retain_freed_memory, trim_heap_periodically
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.transport import Transport
@@ -65,6 +68,7 @@ class CoordinatorService:
 
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
+        retain_freed_memory()
         index = CatalogueIndex(self._backend, self._pool, self._config.data_directory)
         application, caches = create_application(self._backend, self._transport, self._pool, index)
         application.add_routes(extra_routes)
@@ -103,7 +107,14 @@ class CoordinatorService:
         coordinator.on_registry_change = lambda: loop.call_soon(update_site_authorities)
         coordinator.select_assembler = self._assembler.select_follower
         coordinator.on_follower_replies = self._assembler.collector.add_replies
+        coordinator.on_attempt = partial(self._prepare_assembly, coordinator)
         return coordinator
+
+    def _prepare_assembly(self, coordinator: Coordinator, request: Request) -> None:
+        machine = coordinator.machine
+        if len(machine.state.requests) <= MAX_OPEN_REQUESTS:
+            site_count = len(machine.archive.get_network(request.network_snapshot_id).record.sites)
+            self._assembler.local.prepare_assembly(request, site_count, bool(coordinator.driver))
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
         command = _decode_command(payload)

@@ -20,8 +20,10 @@ from stickystats.protocol.parallel import map_in_threads, split_sites, start_tas
 from stickystats.protocol.results import (
     AnyIntArray,
     IntArray,
+    ResultPlan,
     decode_integers,
     get_value_limit,
+    plan_result,
     render_result,
 )
 from stickystats.protocol.roster import Roster, get_roster_id
@@ -103,10 +105,18 @@ class _Release(NamedTuple):
     release_id: bytes
 
 
-def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
+def plan_definition(definition: bytes, site_count: int) -> ResultPlan:
+    """`definition` must be valid. The document only copies its filter, so that is not decoded."""
+    return plan_result(definition, decode_without_filter(definition), site_count)
+
+
+def assemble_document(
+    job: AssemblyJob, thread_count: int = 1, plans: Sequence[ResultPlan] = ()
+) -> bytes:
     """Open and verify the replies, and return the document in its stored (compressed) form.
 
-    Raises InvalidReply, which names the sites to ask again.
+    `plans`, if given, are those of `job.definitions`. Raises InvalidReply, which names the sites to
+    ask again.
     """
     release = _identify_release(job.roster, job.snapshots, job.as_of, job.definitions)
     if (release.network_snapshot_id, release.release_id) != (
@@ -117,15 +127,14 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
             f"release_id {job.release_id.hex()} or network_snapshot_id does not follow from the "
             "job's roster, snapshots and definitions"
         )
-    # Every site has validated the definitions, and the document only copies their filters.
-    statistics = list(map(decode_without_filter, job.definitions))
-    value_count = sum(statistic.value_count for statistic in statistics)
+    plans = plans or [plan_definition(item, len(job.snapshots)) for item in job.definitions]
+    value_count = sum(plan.statistic.value_count for plan in plans)
     open_all = partial(open_replies, job.roster, job.release_id, job.replies, value_count)
     opened = open_all(checks_tags=value_count <= _MAX_TAG_CHECKED_VALUES)
     is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
     try:
         with _render_signed_document(
-            release, statistics, *opened, verify_with_tables, thread_count
+            release, plans, *opened, verify_with_tables, thread_count
         ) as fragments:
             stored = compress_fragments(fragments, thread_count if is_large else 1)
     except InvalidReply:
@@ -150,8 +159,10 @@ def verify_document(document: bytes, roster: Roster) -> None:
         statistics = list(map(decode_statistic, release.definitions))
         signatures = [bytes.fromhex(site.signature) for site in fields.sites]
         rows = [_extract_values(name, fields.statistics, statistics) for name in roster.site_names]
+        plan_all = partial(plan_result, site_count=len(rows))
+        plans = list(map(plan_all, release.definitions, statistics))
         with _render_signed_document(
-            release, statistics, signatures, np.stack(rows), verify_signatures
+            release, plans, signatures, np.stack(rows), verify_signatures
         ) as fragments:
             expected = b"".join(fragments)
     except InvalidDocument:
@@ -188,7 +199,7 @@ def _get_site_thread_count(value_count: int, thread_count: int) -> int:
 @contextmanager
 def _render_signed_document(
     release: _Release,
-    statistics: Sequence[Statistic],
+    plans: Sequence[ResultPlan],
     signatures: Sequence[bytes],
     matrix: AnyIntArray,
     verify_items: Callable[[Sequence[Item]], list[bool]],
@@ -211,8 +222,8 @@ def _render_signed_document(
         return verify_items(list(items))
 
     get_results = start_task(verify_sites, is_background=site_thread_count > 1)
-    tables = _split_values(release.roster, statistics, matrix)
-    yield _render_document(release, signatures, statistics, tables, thread_count)
+    tables = _split_values(release.roster, [plan.statistic for plan in plans], matrix)
+    yield _render_document(release, signatures, plans, tables, thread_count)
     _reject_sites(
         release.roster,
         [not is_valid for is_valid in get_results()],
@@ -251,7 +262,7 @@ def _split_values(
 def _render_document(
     release: _Release,
     signatures: Sequence[bytes],
-    statistics: Sequence[Statistic],
+    plans: Sequence[ResultPlan],
     tables: Sequence[AnyIntArray],
     thread_count: int,
 ) -> Iterator[bytes]:
@@ -266,9 +277,9 @@ def _render_document(
     )
     site_keys = tuple(map(msgspec.json.encode, site_names))
     yield msgspec.json.encode(header).removesuffix(b"}")
-    for index, (definition, table) in enumerate(zip(release.definitions, tables, strict=True)):
+    for index, (plan, table) in enumerate(zip(plans, tables, strict=True)):
         yield b"," if index else b',"statistics":['
-        yield from render_result(definition, statistics[index], site_keys, table, thread_count)
+        yield from render_result(plan, site_keys, table, thread_count)
     yield b"]}"
 
 

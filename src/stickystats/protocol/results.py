@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from stickystats.privacy import intervals
 from stickystats.privacy.intervals import Estimates, FloatArray
+from stickystats.privacy.tails import get_sum_margin
 from stickystats.protocol._numbers import format_objects, format_rows
 from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
 from stickystats.query.description import get_axis_labels
@@ -32,6 +33,13 @@ _POOLED_TEMPLATE = b"{" + _INTERVAL + b"}"
 _POOLED_VARIANCE_TEMPLATE = (
     b"{" + _INTERVAL + b',"standard_deviation":' + _POOLED_TEMPLATE + b',"mean":'
 ) + (_POOLED_TEMPLATE + b"}")
+
+
+class ResultPlan(NamedTuple):
+    """The part of a result that depends on no value."""
+
+    statistic: Statistic
+    prefix: bytes
 
 
 class _FixedPoint(NamedTuple):
@@ -74,22 +82,23 @@ def get_value_limit(statistic: Statistic, site_count: int) -> int:
     return 2**62 // site_count if statistic.measure is None else 2**63 - 1
 
 
+def plan_result(definition: bytes, statistic: Statistic, site_count: int) -> ResultPlan:
+    get_sum_margin(statistic.cost, statistic.sensitivity, site_count)  # Cached for `render_result`.
+    axes = msgspec.json.encode(get_axis_labels(statistic))
+    return ResultPlan(statistic, b'{"definition":%b,"axes":%b,"sites":{' % (definition, axes))
+
+
 def render_result(
-    definition: bytes,
-    statistic: Statistic,
-    site_keys: tuple[bytes, ...],
-    values: AnyIntArray,
-    thread_count: int = 1,
+    plan: ResultPlan, site_keys: tuple[bytes, ...], values: AnyIntArray, thread_count: int = 1
 ) -> Iterator[bytes]:
     """Yield the JSON object in fragments.
 
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """
-    groups = split_sites(*values.shape)
+    statistic, groups = plan.statistic, split_sites(*values.shape)
     is_threaded = thread_count > 1 and len(groups) > 1
     get_pooled = start_task(partial(_render_pooled, statistic, values), is_background=is_threaded)
-    axes = msgspec.json.encode(get_axis_labels(statistic))
-    yield b'{"definition":%b,"axes":%b,"sites":{' % (definition, axes)
+    yield plan.prefix
 
     def render_group(sites: slice) -> bytes:
         return _render_sites(statistic, site_keys[sites], values[sites])
