@@ -176,6 +176,28 @@ def test_tasks_and_threads_change_no_byte_and_skip_no_signature(monkeypatch, thr
         assert error.value.sites == [name]
 
 
+@pytest.mark.parametrize("is_narrow", [False, True])
+@pytest.mark.parametrize("thread_count", [1, 8])
+def test_large_histogram_verifies_and_each_fault_names_its_sites(is_narrow, thread_count):
+    axis = EdgesAxis("age", "integer", 0, tuple(range(20_001)), False)
+    statistic = Statistic("histogram", parse_cost("rho=0.1"), axes=(axis,))
+    values = np.random.default_rng(0).integers(-300, 5000, (11, statistic.value_count))
+    job = create_assembly_job([statistic], values, is_narrow)
+    document = expand_document(assemble_document(job, thread_count))
+    verify_document(document, job.roster)
+    sites = json.loads(document)["statistics"][0]["sites"].values()
+    assert [site["values"] for site in sites] == values.tolist()
+    with pytest.raises(InvalidReply, match="signature") as error:
+        assemble_document(replace(job, as_of=[None, *job.as_of[1:]]), thread_count)
+    assert error.value.sites == ["site-001"]
+    for offset in (20, 1 + 11 * 16, 1 + 12 * 16, -1):  # A share, the tag, the signature, a value.
+        reply = bytearray(job.replies[0])
+        reply[offset] ^= 1
+        with pytest.raises(InvalidReply, match="does not decrypt") as error:
+            assemble_document(replace(job, replies=[bytes(reply), *job.replies[1:]]), thread_count)
+        assert error.value.sites == job.roster.site_names
+
+
 def test_signature_over_another_as_of_names_its_site():
     job = replace(create_assembly_job(STATISTICS, SITE_VALUES), as_of=[None, None])
     with pytest.raises(InvalidReply, match="signature") as error:

@@ -54,7 +54,8 @@ class LocalAssembler:
         plans = self._plans.pop(job.release_id, None)
         if plans is None:
             return None
-        if len(job.replies) * sum(plan.statistic.value_count for plan in plans) <= MAX_INLINE_VALUES:
+        value_count = sum(plan.statistic.value_count for plan in plans)
+        if len(job.replies) * value_count <= MAX_INLINE_VALUES:
             return _run_assembly(job, 1, plans)
         if self._thread_lock.locked():
             return None

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from stickystats.protocol.compression import compress_fragments
+from stickystats.protocol.compression import compress_digits, compress_fragments
 from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
 from stickystats.protocol.results import (
     AnyIntArray,
@@ -39,6 +39,7 @@ _MIN_THREADED_VALUES = 4096  # Per site.
 _MAX_TAG_CHECKED_VALUES = 2048  # Per site. Up to here, opening without the tag is no faster.
 # Hashing takes the GIL once per site, and more threads would queue for it.
 _MAX_SITE_THREAD_COUNT = 3
+_LAST_POOLED_INDEX = -3  # Among the fragments: the ends of its result and of the document follow.
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -136,7 +137,10 @@ def assemble_document(
         with _render_signed_document(
             release, plans, *opened, verify_with_tables, thread_count
         ) as fragments:
-            stored = compress_fragments(fragments, thread_count if is_large else 1)
+            if is_large and len(plans) == 1:
+                stored = compress_digits(list(fragments), _LAST_POOLED_INDEX, thread_count)
+            else:
+                stored = compress_fragments(fragments, thread_count if is_large else 1)
     except InvalidReply:
         open_all(checks_tags=True)  # After a wrong share, the signer is not the one at fault.
         raise
@@ -211,22 +215,20 @@ def _render_signed_document(
     """
     site_thread_count = _get_site_thread_count(matrix.shape[1], thread_count)
 
-    def verify_sites() -> list[bool]:
-        groups = map_in_threads(
-            lambda sites: _get_signed_messages(release, matrix, sites),
-            split_sites(*matrix.shape),
-            site_thread_count,
-        )
-        keys = [member.signing_key for member in release.roster.members]
-        items = zip(signatures, chain.from_iterable(groups), keys, strict=True)
-        return verify_items(list(items))
+    def verify_sites(sites: slice) -> list[bool]:
+        keys = [member.signing_key for member in release.roster.members[sites]]
+        messages = _get_signed_messages(release, matrix, sites)
+        return verify_items(list(zip(signatures[sites], messages, keys, strict=True)))
 
-    get_results = start_task(verify_sites, is_background=site_thread_count > 1)
+    get_results = start_task(
+        partial(map_in_threads, verify_sites, split_sites(*matrix.shape), site_thread_count),
+        is_background=site_thread_count > 1,
+    )
     tables = _split_values(release.roster, [plan.statistic for plan in plans], matrix)
     yield _render_document(release, signatures, plans, tables, thread_count)
     _reject_sites(
         release.roster,
-        [not is_valid for is_valid in get_results()],
+        [not is_valid for is_valid in chain.from_iterable(get_results())],
         "the signature does not match the snapshot, as_of and values",
     )
 

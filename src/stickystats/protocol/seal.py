@@ -119,9 +119,9 @@ class Sealer:
         lower, higher = shares[:offset], shares[offset:]
         combined = reduce(xor, map(int.from_bytes, lower[::2] + higher[1::2]), 0)
         outgoing_shares = b"".join((*lower[1::2], bytes(SHARE_SIZE_BYTES), *higher[::2]))
-        key = _derive_site_key(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
+        cipher = _create_cipher(release_id, self._site_name, combined.to_bytes(SHARE_SIZE_BYTES))
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
-        return PreparedSeal(outgoing_shares, AESSIV(key), self._signing_key.sign(message))
+        return PreparedSeal(outgoing_shares, cipher, self._signing_key.sign(message))
 
 
 def get_signed_message(
@@ -154,7 +154,7 @@ def open_replies(
     """Return the sites' signatures, which the caller verifies, and one row of values per site.
 
     `replies` are in roster order. The values are int32 if every reply is narrow. A tag takes
-    90% of a large reply's time. Without `checks_tags`, only its signature shows a wrong plaintext.
+    most of a large reply's time. Without `checks_tags`, only its signature shows a wrong plaintext.
     """
     site_names = roster.site_names
     site_count = len(site_names)
@@ -167,13 +167,16 @@ def open_replies(
     matrix = np.empty((site_count, value_count), _VALUE_TYPES[matrix_format])
     # An assignment to the array would release the GIL, which costs more than the copy.
     matrix_bytes, row_size_bytes = matrix.data.cast("B"), matrix[0].nbytes
-    decrypt = _decrypt_with_tag if checks_tags else _decrypt_without_tag
     signatures = []
-    for index, (name, reply) in enumerate(zip(site_names, map(memoryview, replies), strict=True)):
+    for index, name in enumerate(site_names):
+        reply = memoryview(replies[index])
         share = combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
-        key = _derive_site_key(release_id, name, share)
+        header, ciphertext = reply[: len(_HEADER)], reply[ciphertext_offset:]
         try:
-            plaintext = decrypt(key, reply[: len(_HEADER)], reply[ciphertext_offset:])
+            if checks_tags:
+                plaintext = _create_cipher(release_id, name, share).decrypt(ciphertext, [header])
+            else:
+                plaintext = _apply_keystream(_derive_site_key(release_id, name, share), ciphertext)
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
@@ -190,11 +193,8 @@ def open_replies(
     return signatures, matrix
 
 
-def _decrypt_with_tag(key: bytes, header: memoryview, ciphertext: memoryview) -> bytes:
-    return AESSIV(key).decrypt(ciphertext, [header])
-
-
-def _decrypt_without_tag(key: bytes, _header: memoryview, ciphertext: memoryview) -> bytes:
+def _apply_keystream(key: bytes, ciphertext: memoryview) -> bytes:
+    """Decrypt AES-SIV without checking its tag."""
     counter = int.from_bytes(ciphertext[:_TAG_SIZE_BYTES]) & _COUNTER_MASK
     mode = modes.CTR(counter.to_bytes(_TAG_SIZE_BYTES))
     decryptor = Cipher(algorithms.AES(key[_CMAC_KEY_SIZE_BYTES:]), mode).decryptor()
@@ -230,6 +230,10 @@ def _derive_pair_key(
         raise ValueError(f"the exchange_key of {member.name} is not a valid X25519 key") from None
     names = sorted((site_name, member.name))
     return hash_fields("seal-pair-key", secret, roster_id, *(name.encode() for name in names))
+
+
+def _create_cipher(release_id: bytes, site_name: str, combined_share: bytes) -> AESSIV:
+    return AESSIV(_derive_site_key(release_id, site_name, combined_share))
 
 
 def _derive_site_key(release_id: bytes, site_name: str, combined_share: bytes) -> bytes:
