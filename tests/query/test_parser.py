@@ -33,6 +33,13 @@ def parse_text(text, parsed_conjuncts=None):
     return parse_where(text, Simplifier(PATIENTS), parsed_conjuncts)
 
 
+def parse_or_describe(text, parsed_conjuncts):
+    try:
+        return parse_text(text, parsed_conjuncts)
+    except InvalidRequest as error:
+        return str(error)
+
+
 def build_alternation(depth):
     text = "smoker"
     for index in range(depth):
@@ -172,17 +179,11 @@ CONTINUATIONS += ["AND", " and", "' AND ", ") AND ("]
 
 @given(st.lists(st.tuples(st.sampled_from(TERMS), st.sampled_from(CONTINUATIONS)), max_size=5))
 def test_shared_terms_change_no_predicate_and_no_error(parts):
-    def parse_or_describe(text, parsed_terms):
-        try:
-            return parse_text(text, parsed_terms)
-        except InvalidRequest as error:
-            return str(error)
-
-    parsed_terms = {}
+    parsed_conjuncts = {}
     for count in range(len(parts) + 1):
         for term in TERMS:
             text = "".join(map("".join, parts[:count])) + term
-            assert parse_or_describe(text, parsed_terms) == parse_or_describe(text, None)
+            assert parse_or_describe(text, parsed_conjuncts) == parse_or_describe(text, None)
 
 
 @pytest.mark.parametrize(
@@ -209,3 +210,12 @@ def test_cohort_is_parsed_once_for_the_expressions_that_extend_it():
     parse_text(f"{cohort} AND smoker", parsed_conjuncts)
     assert len(parsed_conjuncts) == 3
     assert all(parsed_conjuncts[text] is terms for text, terms in cohort_conjuncts.items())
+
+
+@given(
+    st.sampled_from(["has_code(diagnoses, ", "NOT has_code(DIAGNOSES,", "has_code(age, "]),
+    st.lists(st.sampled_from(["'", "'A'", "'A*'", "B", ", ", ",", "', '", "''", ")"]), max_size=7),
+)
+def test_code_test_has_the_same_outcome_with_and_without_tokens(start, parts):
+    text = f"{start}{''.join(parts)})"
+    assert parse_or_describe(text, {}) == parse_or_describe(text, None)

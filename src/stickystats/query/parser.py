@@ -37,6 +37,7 @@ from stickystats.query.tokens import (
     get_token_offset,
     get_where_size,
     is_quoted,
+    match_code_test,
     split_conjuncts,
     tokenize_where,
     unquote_token,
@@ -97,13 +98,22 @@ def _parse_conjuncts(text: str, simplifier: Simplifier, parsed: ParsedConjuncts)
     for part in split_conjuncts(text):
         if part not in parsed:
             try:
-                predicate = _Parser(part, simplifier).parse_conjunct().when_true
+                predicate = _parse_conjunct(part, simplifier)
             except InvalidRequest:  # The error must describe the expression, not a part.
                 simplifier.step_count = step_count
                 return []
             parsed[part] = predicate.terms if isinstance(predicate, And) else (predicate,)
         terms += parsed[part]
     return terms
+
+
+def _parse_conjunct(text: str, simplifier: Simplifier) -> Predicate:
+    if (code_test := match_code_test(text)) is None:
+        return _Parser(text, simplifier).parse_conjunct().when_true
+    is_negated, name, patterns = code_test
+    simplifier.add_steps(_STEPS_PER_COMPARISON + len(patterns))
+    condition = build_code_test(simplifier.schema.get_column(name), patterns)
+    return condition.when_false if is_negated else condition.when_true
 
 
 class _Parser:

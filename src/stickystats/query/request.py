@@ -248,8 +248,7 @@ class _Canonicalizer:
     def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)
         if predicate is None:
-            parsed_conjuncts = self._parsed_conjuncts if len(self._checked_texts) > 1 else None
-            predicate = parse_where(text, self._simplifier, parsed_conjuncts)
+            predicate = parse_where(text, self._simplifier, self._parsed_conjuncts)
             self._predicates_by_text[text] = predicate
         if measure is not None:
             column = self._schema.get_column(measure.column)

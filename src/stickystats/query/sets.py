@@ -7,6 +7,7 @@ leaf is a RangeSet or a HasCode.
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from functools import partial
+from itertools import permutations, starmap
 from operator import itemgetter
 
 from stickystats.query.predicate import HasCode, RangeSet
@@ -124,6 +125,16 @@ def are_disjoint(first: Leaf, second: Leaf) -> bool:
     if first.includes_null and second.includes_null:
         return False
     return not any(overlaps_range(first, low, high) for low, high in second.ranges)
+
+
+def are_independent_code_sets(leaves: Sequence[Leaf]) -> bool:
+    """Return whether `leaves` are code sets that a conjunction neither merges nor decides."""
+    code_sets = [leaf for leaf in leaves if isinstance(leaf, HasCode)]
+    return (
+        len(code_sets) == len(leaves)
+        and sum([leaf.negated for leaf in code_sets]) < 2
+        and not any(starmap(covers_patterns, permutations(code_sets, 2)))
+    )
 
 
 def covers_patterns(outer: HasCode, inner: HasCode) -> bool:

@@ -30,6 +30,7 @@ from stickystats.query.schema import Column, Schema
 from stickystats.query.sets import (
     Leaf,
     are_disjoint,
+    are_independent_code_sets,
     build_range_set,
     complement_leaf,
     count_items,
@@ -47,6 +48,8 @@ _Facts = dict[str, list[Leaf]]
 # Each leaf is compared with each fact on its column, so a column with more facts contributes
 # none. This limit is part of the canonical form.
 _MAX_FACTS_PER_COLUMN = 32
+# Up to this many leaves are compared in pairs without counting steps.
+_MAX_PAIRWISE_LEAVES = 4
 # The cost of visiting a node, relative to visiting one of its ranges or code patterns.
 _STEPS_PER_NODE = 4
 
@@ -61,7 +64,7 @@ class Simplifier:
         self.step_count = 0
         self._max_step_count = max_step_count
         self._step_limit = min(limits.BASE_CANONICALIZATION_STEPS, max_step_count)
-        self._conjunctions: dict[tuple[Predicate, ...], tuple[Predicate, ...]] = {}
+        self._conjunctions: dict[tuple[Leaf, ...], tuple[Predicate, ...]] = {}
 
     def raise_step_limit(self, step_count: int) -> None:
         self._step_limit = min(self._step_limit + step_count, self._max_step_count)
@@ -112,15 +115,25 @@ class Simplifier:
         for _, leaves in sorted(_group_leaves(node.terms).items()):
             key = tuple(leaves)
             if (column_terms := self._conjunctions.get(key)) is None:
-                result = self._reduce_node(self._merge_tree(And(key) if key[1:] else key[0]))
-                if isinstance(result, Constant) and not result.value:
-                    return FALSE
-                column_terms = () if isinstance(result, Constant) else _get_operands(And, result)
-                self._conjunctions[key] = column_terms
+                column_terms = self._conjunctions[key] = self._simplify_column(key)
+            if column_terms and column_terms[0] is FALSE:
+                return FALSE
             terms += column_terms
         if len(terms) < 2:
             return terms[0] if terms else TRUE
         return And(tuple(terms))
+
+    def _simplify_column(self, leaves: tuple[Leaf, ...]) -> tuple[Predicate, ...]:
+        """Return the terms of the conjunction of `leaves`: none for TRUE, and FALSE as itself."""
+        if len(leaves) == 1:
+            result = self._fold_leaf(leaves[0])
+        elif len(leaves) <= _MAX_PAIRWISE_LEAVES and are_independent_code_sets(leaves):
+            return tuple(sorted(leaves, key=self._get_sort_key))
+        else:
+            result = self._reduce_node(self._merge_tree(And(leaves)))
+        if isinstance(result, Constant):
+            return () if result.value else (FALSE,)
+        return _get_operands(And, result)
 
     def _merge_tree(self, node: Predicate) -> Predicate:
         if isinstance(node, Compound):

@@ -5,6 +5,7 @@ from itertools import islice
 
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest, check_limit
+from stickystats.query.predicate import KEYWORDS
 
 _TOKEN = re.compile(
     r"""\s*+(
@@ -21,6 +22,8 @@ _TOKEN = re.compile(
 END = ""
 NUMBER_START = re.compile(r"[+-]?\.?[0-9]")
 _INVALID_CHARACTER = re.compile("[\0\ud800-\udfff]")
+_CODE_TEST_START = re.compile(r"(NOT )?has_code\(([A-Za-z_]\w*), ?'")
+_RESERVED_WORDS = KEYWORDS | {"DATE"}
 
 _MAX_CONJUNCT_DEPTH = 6  # Of parentheses. An expression with a deeper conjunct is not split.
 _QUOTED = r"""'[^']*+'|"[^"]*+\""""
@@ -86,6 +89,21 @@ def is_quoted(token: str, quote: str) -> bool:
 def unquote_token(token: str) -> str:
     quote = token[0]
     return token[1:-1].replace(quote + quote, quote)
+
+
+def match_code_test(text: str) -> tuple[bool, str, list[str]] | None:
+    """Read `[NOT] has_code(name, 'A', 'B')`, in its usual spelling, without a token per pattern.
+
+    Return whether it is negated, the column's name and the patterns; or None for any other text.
+    """
+    match = _CODE_TEST_START.match(text)
+    if match is None or not text.endswith("')", match.end()):
+        return None
+    joined = text[match.end() : -2]
+    patterns = joined.split("', '" if "', '" in joined else "','")
+    if joined.count("'") != 2 * (len(patterns) - 1) or match[2].upper() in _RESERVED_WORDS:
+        return None
+    return bool(match[1]), match[2], patterns
 
 
 def split_conjuncts(text: str) -> list[str]:
