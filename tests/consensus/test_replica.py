@@ -68,6 +68,25 @@ def test_closed_connection_elects_leader_in_one_term_without_timeout(replica_cou
     assert cluster.nodes[cluster.get_leader()].raft.term == term + 1
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_round_trip_longer_than_the_retry_timeout_causes_no_split_vote(seed):
+    cluster = start_group(seed=seed)
+    cluster.delay_ms = (80, 80)
+    cluster.run_for(1000)
+    term = cluster.nodes["a"].raft.term
+    cluster.blocked_links = {("a", "b"), ("a", "c")}
+    assert cluster.run_until(lambda: cluster.get_leader("bc"), 1700)
+    assert cluster.nodes[cluster.get_leader("bc")].raft.term == term + 1
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_candidate_that_cannot_receive_does_not_prevent_an_election(seed):
+    cluster = start_group(5, seed=seed)
+    cluster.blocked_links = {(name, "e") for name in "abcd"}
+    cluster.crash("a")
+    assert cluster.run_until(lambda: cluster.get_leader("bcd"), 1500)
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_cut_off_leader_is_replaced_and_steps_down(seed):
     cluster = start_group(seed=seed)

@@ -25,6 +25,7 @@ class Election:
         self._lease_end_ms = raft.now_ms  # pre-votes are refused until then
         self._retry_timeout_ms = raft.settings.retry_timeout_ms
         self._stall_extension_count = 0
+        self._has_yielded = False
         # Voter name -> trust, while a round is open. A candidate that times out keeps collecting
         # votes during its next pre-vote, so that slow disks cannot starve elections.
         self._pre_votes: dict[str, bool] | None = None
@@ -32,6 +33,7 @@ class Election:
 
     def cancel_campaign(self) -> None:
         self._pre_votes = self._votes = None
+        self._has_yielded = False
 
     def postpone(self) -> None:
         timeout_ms = self._raft.settings.election_timeout_ms
@@ -108,10 +110,21 @@ class Election:
             raft.log.get_last_position(),
         )
         if is_granted and (position, sender) > (own_position, raft.name):
-            # Followers notice a closed connection together; a tie-break avoids a split vote.
-            self._pre_votes = None
+            self._yield_to_candidate()
         elif not has_leader and position < own_position:
             self._start_pre_vote()
+
+    def _yield_to_candidate(self) -> None:
+        """Followers notice a failure together; a tie-break avoids a split vote.
+
+        A retry within the round trip would reopen this pre-vote, and count a grant in flight. It is
+        postponed once per term, since a candidate that cannot receive repeats its request forever.
+        """
+        self._pre_votes = None
+        if not self._has_yielded:
+            self._has_yielded = True
+            timeout_ms = self._raft.settings.election_timeout_ms / 2
+            self.deadline_ms = max(self.deadline_ms, self._raft.now_ms + timeout_ms)
 
     def receive_pre_vote_reply(self, sender: str, reply: PreVoteReply) -> None:
         is_current = reply.candidate_term == self._raft.term
