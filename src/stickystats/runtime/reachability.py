@@ -11,12 +11,15 @@ TCP takes seconds to time out, so leaders test a link as soon as it is silent:
    of the sender's group, so one that only a peer receives proves that the path is at fault, and not
    a busy or paused process. The leader then hands over to that peer.
 
+A leader with no connection to the other end runs step 3 every second.
+
 A *target* is a coordinator replica at a site, and a whole site at the coordinator. So where both
 groups could repair the path, only the site's leadership moves.
 """
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
@@ -39,12 +42,15 @@ CHECK_METHOD = "check_target"
 CHECK_INTERVAL_S = 1.0
 CALL_TIMEOUT_S = 1.0
 # After a restart of the other end, the replicas reconnect at slightly different times.
-CONFIRMATION_COUNT = 2
 MIN_CONNECTION_AGE_S = 2.0
 # Silence is counted in polls. A process that was stalled reads its sockets between any two.
-POLL_INTERVAL_S = 0.05
+SILENCE_POLL_INTERVAL_S = 0.05
 PING_POLL_COUNT = 3
-PEER_PING_POLL_COUNT = 12
+CHECK_POLL_COUNT = 5
+# A check pings at every second poll, since TCP detects a loss soonest from the segments after it.
+PONG_POLL_INTERVAL_S = 0.025
+LOCAL_POLL_COUNT = 2  # Before the peers are asked.
+PEER_POLL_COUNT = 24
 GRACE_POLL_COUNT = 6
 MAX_CHECK_COUNT = 32  # A target past this bound is checked after the next resend.
 MAX_STATUS_GAP_S = 1.5  # A site's leader reports every second, also when it gets no calls.
@@ -80,7 +86,7 @@ class ReachabilityMonitor:
 
     async def run(self) -> None:
         try:
-            await asyncio.gather(self._compare_connections(), self._poll_silences())
+            await asyncio.gather(self._poll_idle_links(), self._poll_silences())
         finally:
             for task in self._checks.values():
                 task.cancel()
@@ -103,7 +109,7 @@ class ReachabilityMonitor:
 
     async def _poll_silences(self) -> None:
         while await self._has_silences.wait():
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(SILENCE_POLL_INTERVAL_S)
             for peer, silence in list(self._silences.items()):
                 silence.poll_count += 1
                 if (
@@ -113,7 +119,7 @@ class ReachabilityMonitor:
                     del self._silences[peer]
                 elif silence.poll_count == PING_POLL_COUNT:
                     self._transport.send_control_frame(peer, PING_FRAME)
-                elif silence.poll_count == 2 * PING_POLL_COUNT:
+                elif silence.poll_count == CHECK_POLL_COUNT:
                     del self._silences[peer]
                     self._send_times_s.pop(peer, None)
                     self._start_check(get_target(peer), self._check_target)
@@ -146,28 +152,39 @@ class ReachabilityMonitor:
             self._start_check(target.decode(), self._check_target)
         return b""
 
-    def _ping_target(self, target: str) -> float:
-        for peer in self._transport.get_target_connections(target):
-            self._transport.send_control_frame(peer, PING_FRAME)
-        return time.monotonic()
-
     async def _wait_for_input(self, target: str, start_s: float, poll_count: int) -> bool:
-        for _ in range(poll_count):
-            await asyncio.sleep(POLL_INTERVAL_S)
+        """Ping `target`, and return whether anything arrives from it after `start_s`."""
+        for poll_index in range(poll_count):
+            for peer in () if poll_index % 2 else self._transport.get_target_connections(target):
+                self._transport.send_control_frame(peer, PING_FRAME)
+            await asyncio.sleep(PONG_POLL_INTERVAL_S)
             connections = self._transport.get_target_connections(target).values()
             if any(connection.input_time_s > start_s for connection in connections):
                 return True
         return False
 
+    def _ignores_pings(self, target: str) -> bool:
+        """Return whether `target` runs version 0.1.0, so that only TCP's timeout tests its path."""
+        connections = self._transport.get_target_connections(target).values()
+        return bool(connections) and not any(connection.accepts_pings for connection in connections)
+
     async def _check_target(self, target: str) -> None:
-        start_s = self._ping_target(target)
-        if await self._wait_for_input(target, start_s, PING_POLL_COUNT):
+        start_s = time.monotonic()
+        if self._ignores_pings(target):
             return
+        if await self._wait_for_input(target, start_s, LOCAL_POLL_COUNT):
+            return
+        # Only now, so that a pong on a short path saves the peers' calls and pings.
         call_time_s = time.monotonic()
-        if (successor := await self._find_peer_with_path(target)) is None:
+        input_task = asyncio.create_task(self._wait_for_input(target, start_s, PEER_POLL_COUNT))
+        try:
+            successor = await self._find_peer_with_path(target)
+        finally:
+            input_task.cancel()
+        if successor is None:
             return
-        # Add the peer's response time, since a long or busy path has more jitter.
-        poll_count = GRACE_POLL_COUNT + int((time.monotonic() - call_time_s) / POLL_INTERVAL_S)
+        # Add the peer's response time, since a retransmission on a long path takes longer.
+        poll_count = GRACE_POLL_COUNT + int((time.monotonic() - call_time_s) / PONG_POLL_INTERVAL_S)
         has_input = await self._wait_for_input(target, start_s, poll_count)
         if not has_input and self._control.is_leader():
             # Otherwise this replica would claim the path until TCP times out.
@@ -177,7 +194,10 @@ class ReachabilityMonitor:
             self._control.transfer_leadership(successor)
 
     async def _find_peer_with_path(self, target: str) -> str | None:
-        """Return a peer that receives from `target` and reaches all that this replica does."""
+        """Return a peer that receives from `target` and reaches all that this replica does.
+
+        It reaches strictly more, so leadership cannot move in a cycle.
+        """
 
         async def call_peer(name: str) -> str | None:
             with suppress(RpcError):  # Version 0.1.0 lacks the method.
@@ -199,42 +219,33 @@ class ReachabilityMonitor:
                 task.cancel()
 
     async def _report_ping(self, payload: bytes) -> bytes:
-        target = payload.decode()
-        start_s = self._ping_target(target)
+        target, start_s = payload.decode(), time.monotonic()
         connections = self._transport.get_target_connections(target).values()
         is_reachable = any(
             start_s - connection.open_time_s >= MIN_CONNECTION_AGE_S for connection in connections
-        ) and await self._wait_for_input(target, start_s, PEER_PING_POLL_COUNT)
+        ) and (
+            self._ignores_pings(target)
+            or await self._wait_for_input(target, start_s, PEER_POLL_COUNT)
+        )
         names = self._transport.get_unreachable_names()
         return msgspec.msgpack.encode(names if is_reachable else names | {target})
 
-    async def _compare_connections(self) -> None:
-        """Also covers peers of version 0.1.0, and a leader that was elected without a path."""
-        confirmation_count = 0
+    async def _poll_idle_links(self) -> None:
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
+            if not self._control.is_leader():
+                self._send_times_s.clear()
+                continue
             min_time_s = time.monotonic() - MAX_STATUS_GAP_S
             for peer, time_s in list(self._send_times_s.items()):
-                if self._transport.get_input_time_s(peer) > time_s or not self._control.is_leader():
+                if self._transport.get_input_time_s(peer) > time_s:
                     del self._send_times_s[peer]
                 elif time_s < min_time_s:
                     self.watch_peer(peer)
-            successor = await self._find_successor() if self._control.is_leader() else None
-            confirmation_count = 0 if successor is None else confirmation_count + 1
-            if successor is not None and confirmation_count >= CONFIRMATION_COUNT:
-                logger.warning("handing leadership to %s, which has more connections", successor)
-                self._control.transfer_leadership(successor)
-
-    async def _find_successor(self) -> str | None:
-        """Return a peer that reaches strictly more, so that leadership cannot move in a cycle."""
-        for name in self._control.peer_names if self._transport.get_unreachable_names() else ():
-            with suppress(RpcError):
-                reply = await self._transport.call_replica(
-                    name, UNREACHABLE_METHOD, b"", CALL_TIMEOUT_S
-                )
-                if _decode_names(reply) < self._transport.get_unreachable_names():
-                    return name
-        return None
+            names = list(self._transport.get_unreachable_names())
+            for target in random.sample(names, min(len(names), MAX_CHECK_COUNT // 2)):
+                self._start_check(target, self._check_target)
 
     async def _report_unreachable(self, _: bytes) -> bytes:
+        """Only a leader of version 0.2.0 or earlier calls this."""
         return msgspec.msgpack.encode(self._transport.get_unreachable_names())
