@@ -9,6 +9,7 @@ import base64
 import contextlib
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -45,6 +46,7 @@ _OPTIONAL_TCP_OPTIONS: dict[int, int | bytes] = {
     _TCP_RTO_MAX_MS: 1000,
     _TCP_RTO_MIN_US: 50_000,
 }
+_TCP_INFO = struct.Struct("=68xI48xQ")  # `tcpi_rtt` and `tcpi_bytes_acked` of Linux's `tcp_info`.
 
 Channel = Literal["replica", "peer", "rpc", "join"]
 
@@ -62,6 +64,11 @@ class Identity(NamedTuple):
     group: str
     name: str
     serial: int
+
+
+class TcpInfo(NamedTuple):
+    round_trip_us: int
+    acknowledged_bytes: int
 
 
 class HandshakeError(ConnectionError):
@@ -151,6 +158,18 @@ class Connection(FrameReceiver):
         self._settled.set()
         if self.on_close:
             self.on_close()
+
+    def read_tcp_info(self) -> TcpInfo:
+        """Return zeros if the connection is closing, or if a relay process holds its socket."""
+        transport = self._transport
+        if (
+            transport
+            and not transport.is_closing()
+            and (stream := transport.get_extra_info("socket"))
+        ):
+            data = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            return TcpInfo(*_TCP_INFO.unpack(data.ljust(_TCP_INFO.size, b"\0")))
+        return TcpInfo(0, 0)
 
     async def wait_established(self) -> None:
         await self._settled.wait()

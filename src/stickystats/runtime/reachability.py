@@ -30,7 +30,7 @@ import msgspec
 
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import COORDINATOR_GROUP
-from stickystats.runtime.connection import PING_FRAME, PONG_FRAME
+from stickystats.runtime.connection import PING_FRAME, PONG_FRAME, Connection, TcpInfo
 from stickystats.runtime.rpc import RpcError
 from stickystats.runtime.transport import Transport, get_target
 
@@ -52,6 +52,7 @@ PONG_POLL_INTERVAL_S = 0.025
 LOCAL_POLL_COUNT = 2  # Before the peers are asked.
 PEER_POLL_COUNT = 24
 GRACE_POLL_COUNT = 6
+RECOVERY_ROUND_TRIP_COUNT = 12  # Covers three retransmissions of one segment, with their backoff.
 MAX_CHECK_COUNT = 32  # A target past this bound is checked after the next resend.
 MAX_STATUS_GAP_S = 1.5  # A site's leader reports every second, also when it gets no calls.
 
@@ -69,6 +70,24 @@ class LeadershipControl(NamedTuple):
 class _Silence:
     start_s: float
     poll_count: int = 0
+
+
+def _count_recovery_polls(earlier_infos: dict[Connection, TcpInfo]) -> int:
+    """Return how much longer to wait if TCP has acknowledged bytes since `earlier_infos`.
+
+    The path then works, and the pongs wait for a retransmission. A proxy acknowledges bytes that it
+    cannot deliver, but its short round trip adds little.
+    """
+    infos = [(connection.read_tcp_info(), earlier) for connection, earlier in earlier_infos.items()]
+    round_trip_us = max(
+        (
+            it.round_trip_us
+            for it, earlier in infos
+            if it.acknowledged_bytes > earlier.acknowledged_bytes
+        ),
+        default=0,
+    )
+    return int(RECOVERY_ROUND_TRIP_COUNT * round_trip_us / 1e6 / PONG_POLL_INTERVAL_S)
 
 
 class ReachabilityMonitor:
@@ -176,6 +195,8 @@ class ReachabilityMonitor:
             return
         # Only now, so that a pong on a short path saves the peers' calls and pings.
         call_time_s = time.monotonic()
+        connections = self._transport.get_target_connections(target).values()
+        tcp_infos = {connection: connection.read_tcp_info() for connection in connections}
         input_task = asyncio.create_task(self._wait_for_input(target, start_s, PEER_POLL_COUNT))
         try:
             successor = await self._find_peer_with_path(target)
@@ -186,6 +207,10 @@ class ReachabilityMonitor:
         # Add the peer's response time, since a retransmission on a long path takes longer.
         poll_count = GRACE_POLL_COUNT + int((time.monotonic() - call_time_s) / PONG_POLL_INTERVAL_S)
         has_input = await self._wait_for_input(target, start_s, poll_count)
+        if not has_input:
+            has_input = await self._wait_for_input(
+                target, start_s, _count_recovery_polls(tcp_infos)
+            )
         if not has_input and self._control.is_leader():
             # Otherwise this replica would claim the path until TCP times out.
             for connection in self._transport.get_target_connections(target).values():
@@ -238,9 +263,8 @@ class ReachabilityMonitor:
                 continue
             min_time_s = time.monotonic() - MAX_STATUS_GAP_S
             for peer, time_s in list(self._send_times_s.items()):
-                if self._transport.get_input_time_s(peer) > time_s:
+                if max(time_s, self._transport.get_input_time_s(peer)) < min_time_s:
                     del self._send_times_s[peer]
-                elif time_s < min_time_s:
                     self.watch_peer(peer)
             names = list(self._transport.get_unreachable_names())
             for target in random.sample(names, min(len(names), MAX_CHECK_COUNT // 2)):

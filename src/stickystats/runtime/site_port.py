@@ -159,6 +159,7 @@ class _RelayProcess:
 
 class _RelayedTransport(asyncio.WriteTransport):
     def __init__(self, process: _RelayProcess, number: int) -> None:
+        super().__init__()
         self._process = process
         self._channel = process.channel
         self._number = number

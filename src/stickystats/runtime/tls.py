@@ -9,7 +9,7 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Callable
-from typing import cast
+from typing import Any, cast
 
 HANDSHAKE_TIMEOUT_S = 15.0
 LISTEN_BACKLOG = 4096
@@ -38,7 +38,6 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._tls = context.wrap_bio(
             self._incoming, self._outgoing, handshake is None, server_hostname
         )
-        super().__init__({"ssl_object": self._tls})
         self._protocol = protocol
         self._handshake = handshake
         self._is_established = False
@@ -103,6 +102,9 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
                     raise ssl.SSLError(0, f"the key has encrypted {self._encrypted_bytes} bytes")
         except ssl.SSLError as error:
             self._abort_with_error(error)
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._tls if name == "ssl_object" else self._tcp.get_extra_info(name, default)
 
     def get_write_buffer_size(self) -> int:
         return self._tcp.get_write_buffer_size()
