@@ -191,6 +191,7 @@ class Coordinator:
             # A waiting request gets its number with no submission, and so with no new origin.
             self._skip_attempts(max(machine.state.last_attempt, machine.state.time_ms * 1000))
         for link in self._links.values():
+            link.last_acknowledgement = None
             self._skip_site_attempts(link)
         self.driver = Driver(
             machine,
@@ -319,7 +320,8 @@ class Coordinator:
                     settlement.lower_floors(site, floors),
                     link.get_status_delay_ms(self._now_ms),
                 )
-                output.append((link.peer, encode(acknowledgement)))
+                if link.record_acknowledgement(acknowledgement, self._now_ms):
+                    output.append((link.peer, encode(acknowledgement)))
                 if site.unsettled_attempts:
                     aborts = settlement.create_aborts(state, site)
                     calls = messages.Calls(acknowledgement.position, aborts)

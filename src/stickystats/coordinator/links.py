@@ -2,8 +2,10 @@
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from stickystats.consensus.interface import Peer
-from stickystats.protocol.messages import Position, Status
+from stickystats.protocol.messages import Acknowledgement, Position, Status
 
 # A leader sends a status every second.
 SILENCE_TIMEOUT_MS = 3500.0
@@ -12,6 +14,9 @@ LOWER_TERM_TIMEOUT_MS = 1500.0
 # Sites report in groups: few enough wake-ups for an idle replica, and short enough for a release.
 STATUS_GROUP_SIZE = 20
 STATUS_GROUP_OFFSET_MS = 100
+# An acknowledgement that says nothing new only aligns those groups, so it is sent this rarely.
+ACKNOWLEDGEMENT_INTERVAL_MS = 5000
+MAX_STATUS_GAP_MS = 1500
 INITIAL_RESEND_TIMEOUT_MS = 100.0
 MIN_RESEND_MARGIN_MS = 1.5
 MAX_RESEND_TIMEOUT_MS = 1000.0
@@ -59,6 +64,8 @@ class Link:
     commit_estimate: RoundTripEstimate = field(default_factory=RoundTripEstimate)  # With a sync.
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
     log_credit_ms: float = 0.0
+    # With the number of its interval. Unset by a status that is not routine.
+    last_acknowledgement: tuple[Acknowledgement, float] | None = None
 
     def is_up(self, now_ms: float) -> bool:
         return (
@@ -72,6 +79,8 @@ class Link:
         is_contested = self.peer not in (None, peer) and status.term < self.term
         if is_contested and now_ms - self.heard_ms < LOWER_TERM_TIMEOUT_MS:
             return False
+        if not status.is_routine or peer != self.peer or now_ms - self.heard_ms > MAX_STATUS_GAP_MS:
+            self.last_acknowledgement = None
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.heard_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt = status.last_attempt
@@ -82,6 +91,14 @@ class Link:
         """Return the time, from 100 to 1,100 ms, until this site's group is due to report."""
         phase_ms = self.index // STATUS_GROUP_SIZE * STATUS_GROUP_OFFSET_MS
         return 100 + int((phase_ms - now_ms) % 1000)
+
+    def record_acknowledgement(self, acknowledgement: Acknowledgement, now_ms: float) -> bool:
+        """Return False if the site already has an equal one, from the current interval."""
+        previous, self.last_acknowledgement = (
+            self.last_acknowledgement,
+            (replace(acknowledgement, status_delay_ms=0), now_ms // ACKNOWLEDGEMENT_INTERVAL_MS),
+        )
+        return previous != self.last_acknowledgement or acknowledgement.offers is not None
 
     def record_position(self, position: Position) -> None:
         if self.position is None or position.sequence > self.position.sequence:

@@ -231,6 +231,7 @@ class Status(Message, frozen=True, tag=2):
     charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
     last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
     accepts_compression: bool = False  # Version 0.1.0 does not.
+    is_routine: bool = False  # Nothing at the site waits for an acknowledgement.
 
 
 Section = Literal["view", "open", "catalogue"]

@@ -46,6 +46,7 @@ class Reporter:
             if position is None or not machine.audit.is_missing(position):
                 views = {name: dataset.get_view() for name, dataset in state.datasets.items()}
                 event = SiteEvent(state.event_number, machine.audit.get_position(), views)
+        is_routine = not (is_pending or self._event_waiters or self.deadline_ms == -math.inf)
         self.deadline_ms = now_ms + (
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
         )
@@ -61,6 +62,7 @@ class Reporter:
             charged,
             last_attempt,
             accepts_compression=True,
+            is_routine=is_routine,
         )
 
     def receive(
