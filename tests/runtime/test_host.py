@@ -273,3 +273,24 @@ async def test_leadership_is_handed_over_on_request_and_on_shutdown(group):
     host = group.hosts[second_leader]
     await group.stop(second_leader)
     assert host.group.leader_name in group.hosts
+
+
+@pytest.fixture
+def short_idle_interval(monkeypatch):
+    monkeypatch.setattr("stickystats.runtime.host.IDLE_CHECK_INTERVAL_S", 0.01)
+
+
+@pytest.mark.usefixtures("short_idle_interval")
+@use_group
+async def test_idle_group_drops_its_retained_log_and_a_stopped_follower_catches_up(group):
+    leader_name = await group.get_leader()
+    name = next(name for name in group.hosts if name != leader_name)
+    await group.stop(name)
+    await group.commit([b"during the outage"])
+    for host in group.hosts.values():
+        log = host._replica.raft.log
+        await wait_until(
+            lambda host=host, log=log: host.request_checkpoint() or log.base_index == log.last_index
+        )
+    group.start(name)
+    await group.commit([b"after the outage"])

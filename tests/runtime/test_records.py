@@ -374,3 +374,15 @@ def test_newer_format_is_unmodified_despite_a_damage_marker(tmp_path):
         with pytest.raises(UnsupportedFormat, match="version 5"):
             database.open()
     assert path.read_bytes() == content
+
+
+def test_verification_reads_only_the_records_below_its_end_revision(database, tmp_path):
+    for index in (1, 2):
+        write_records(database, index, {b"key %d" % index: b"value"})
+    statement = (
+        f"UPDATE contents SET checksum = checksum + 1 WHERE revision = {get_first_revision(2)}"
+    )
+    execute_statement(tmp_path / "data", statement)
+    list(database.verify_records(get_first_revision(2)))
+    with pytest.raises(DamagedState):
+        list(database.verify_records(get_first_revision(2) + 1))

@@ -60,6 +60,14 @@ class Checkpoints:
         if self._machine.applied_index != self.index and not self._is_job_running:
             self._checkpoint_deadline_ms = self._raft.now_ms
 
+    def is_idle(self) -> bool:
+        """Return whether every entry is in the checkpoint, and no job uses the database."""
+        return self.index == self._raft.log.last_index and not self._is_job_running
+
+    def release_log(self) -> None:
+        """Drop the retained entries. A follower that lacks some then needs a state transfer."""
+        self._raft.log.compact(self.index, 0)
+
     def is_apply_paused(self) -> bool:
         is_overlay_full = self._overlay.size_bytes >= self._raft.settings.max_overlay_bytes
         return self._is_installing or (self._is_job_running and is_overlay_full)

@@ -14,7 +14,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from stickystats.consensus.disk import DiskJob
+from stickystats.consensus.disk import DiskJob, get_first_revision
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
@@ -39,6 +39,7 @@ MAX_INLINE_SYNC_MS = 50
 THREADED_SYNC_DURATION_MS = 5000
 # A coordinator's loop also serves clients, so syncs block it for at most this share of the time.
 COORDINATOR_SYNC_SHARE = 0.2
+IDLE_CHECK_INTERVAL_S = 15.0
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
 
@@ -99,7 +100,10 @@ class Host(Generic[A]):
             self._resources.callback(thread.close)
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
-            self._resources.callback(Scrubber(self._disk.database, self._report_error).close)
+            revision = get_first_revision(self._replica.checkpoints.index + 1)
+            self._resources.callback(
+                Scrubber(self._disk.database, revision, self._report_error).close
+            )
         self._reachability = ReachabilityMonitor(transport, self._create_leadership_control())
         self.application = self._replica.application
         self.group: Group = self._replica
@@ -116,7 +120,8 @@ class Host(Generic[A]):
         try:
             await self._transport.start(self)
             self.wake()
-            self._resources.callback(asyncio.create_task(self._reachability.run()).cancel)
+            for coroutine in (self._reachability.run(), self._release_idle_memory()):
+                self._resources.callback(asyncio.create_task(coroutine).cancel)
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error
@@ -283,6 +288,20 @@ class Host(Generic[A]):
         self._timer = None
         self._timer_deadline_ms = inf
         self.wake()
+
+    async def _release_idle_memory(self) -> None:
+        """Free the retained log and SQLite's caches once per idle period: 18 MB after a load."""
+        checkpoints, database = self._replica.checkpoints, self._disk.database
+        previous_index = released_index = checkpoints.index
+        while True:
+            await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
+            last_index = self._replica.raft.log.last_index
+            if previous_index == last_index != released_index and checkpoints.is_idle():
+                released_index = last_index
+                self.deliver_input(checkpoints.release_log)
+                if isinstance(database, RecordDatabase):
+                    self._call_replica(database.release_caches)
+            previous_index = last_index
 
     async def _hand_over_leadership(self) -> bool:
         """Return whether another replica leads, or this one did not, within the timeout."""

@@ -233,31 +233,46 @@ class RecordDatabase:
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
         return self._scan_records(self._reader, prefix, start)
 
-    def verify_records(self) -> Iterator[None]:
-        """Verify every record, on a connection of its own, and yield after each."""
+    def verify_records(self, end_revision: int) -> Iterator[None]:
+        """Verify the records below `end_revision`, on a connection of its own; yield often."""
         with self._detect_damage(), closing(sqlite3.connect(self._path)) as reader:
             reader.execute("PRAGMA cell_size_check = ON")
             reader.execute("PRAGMA cache_size = 64")
-            batches = self._read_values(reader, "key_batches", KeyBatch)
-            for _ in chain(batches, self._scan_records(reader, b"", b"")):
+            for _ in self._read_values(reader, "key_batches", KeyBatch):
                 yield
+            block = None
+            for key, revision in self._scan_keys(reader, b"", b""):
+                if revision < end_revision:
+                    _, block = self._read_value(reader, key, revision, block)
+                yield
+
+    def release_caches(self) -> None:
+        """Call this only while no job runs."""
+        with self._detect_damage():
+            for connection in self._connections:
+                connection.execute("PRAGMA shrink_memory")
 
     def _scan_records(
         self, reader: sqlite3.Connection, prefix: bytes, start: bytes
     ) -> Iterator[tuple[bytes, bytes]]:
-        end_key = prefix + b"\xff" * (MAX_KEY_BYTES + 1)
-        first_key, block = prefix + start, None
+        block = None
         with self._detect_damage():
-            while True:
-                # Pending keys are read first: a concurrent checkpoint only moves them to an index.
-                pending = self._get_pending(reader)
-                items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
-                for key, revision in items:
-                    value, block = self._read_value(reader, key, revision, block)
-                    yield key, value
-                if len(items) < SCAN_KEY_COUNT:
-                    return
-                first_key = items[-1][0] + b"\0"
+            for key, revision in self._scan_keys(reader, prefix, start):
+                value, block = self._read_value(reader, key, revision, block)
+                yield key, value
+
+    def _scan_keys(
+        self, reader: sqlite3.Connection, prefix: bytes, start: bytes
+    ) -> Iterator[tuple[bytes, int]]:
+        first_key, end_key = prefix + start, prefix + b"\xff" * (MAX_KEY_BYTES + 1)
+        while True:
+            # Pending keys are read first: a concurrent checkpoint only moves them to an index.
+            pending = self._get_pending(reader)
+            items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
+            yield from items
+            if len(items) < SCAN_KEY_COUNT:
+                return
+            first_key = items[-1][0] + b"\0"
 
     def set_pinned(self, is_pinned: bool) -> None:
         with self._detect_damage():

@@ -1,5 +1,10 @@
-"""Reads every record in the background, so that damage is repaired while peers have a copy."""
+"""Reads every record in the background, so that damage is repaired while peers have a copy.
 
+The first pass covers the records that predate this process, so it ends even if new ones arrive
+faster than it reads. Each later pass covers all, at first slowly enough for an idle replica.
+"""
+
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -7,16 +12,24 @@ from collections.abc import Callable
 from stickystats.runtime.records import RecordDatabase
 
 FIRST_PASS_DELAY_S = 1.0
-PASS_INTERVAL_S = 24 * 3600.0
+PASS_DELAY_S = 12 * 3600.0
+SLOW_DURATION_S = 12 * 3600.0
 WORK_INTERVAL_S = 0.002
+SLOW_CORE_SHARE = 0.002
 MAX_CORE_SHARE = 0.02
 
 
 class Scrubber:
     """`on_error` is called on the scrubber's thread."""
 
-    def __init__(self, database: RecordDatabase, on_error: Callable[[Exception], None]) -> None:
+    def __init__(
+        self,
+        database: RecordDatabase,
+        first_new_revision: int,
+        on_error: Callable[[Exception], None],
+    ) -> None:
         self._database = database
+        self._first_new_revision = first_new_revision
         self._on_error = on_error
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._run_passes, name="scrub", daemon=True)
@@ -27,18 +40,19 @@ class Scrubber:
         self._thread.join()
 
     def _run_passes(self) -> None:
-        delay_s = FIRST_PASS_DELAY_S
         try:
-            while not self._is_closed.wait(delay_s):
-                self._run_pass()
-                delay_s = PASS_INTERVAL_S
+            if not self._is_closed.wait(FIRST_PASS_DELAY_S):
+                self._run_pass(self._first_new_revision, 0)
+            while not self._is_closed.wait(PASS_DELAY_S):
+                self._run_pass(sys.maxsize, SLOW_DURATION_S)
         except Exception as error:
             self._on_error(error)
 
-    def _run_pass(self) -> None:
-        start_s = time.thread_time()
-        for _ in self._database.verify_records():
+    def _run_pass(self, end_revision: int, slow_duration_s: float) -> None:
+        slow_end_s, start_s = time.monotonic() + slow_duration_s, time.thread_time()
+        for _ in self._database.verify_records(end_revision):
             if (work_s := time.thread_time() - start_s) >= WORK_INTERVAL_S:
-                if self._is_closed.wait(work_s / MAX_CORE_SHARE):
+                core_share = SLOW_CORE_SHARE if time.monotonic() < slow_end_s else MAX_CORE_SHARE
+                if self._is_closed.wait(work_s / core_share):
                     return
                 start_s = time.thread_time()
