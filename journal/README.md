@@ -22,6 +22,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [memory.md](memory.md) | What held memory, idle replicas, and the plateau under load |
 | [noise.md](noise.md) | Exact samplers, intervals and document rendering |
 | [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
+| [partitions.md](partitions.md) | Hand-overs and elections over long, lossy paths |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
 | [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
 | [release-latency.md](release-latency.md) | The timeline of one release, receipts, fast resends and the client's hedge |

@@ -258,15 +258,15 @@ and a coordinator deleted up to 56 log segments.
 | Power loss of all coordinators, or of every machine, started again after 1 s | 3.1 to 6.1; 7.1 on slow disks |
 
 Not every cut hit a leader. In U, a coordinator that could receive from its peers but not send to them
-stalled releases for 4.0 s, and in Y for 1.4 s; the difference was not examined. S and W had gaps of up
+stalled releases for 4.0 s, and in Y for 1.4 s; [partitions.md](partitions.md) examines that. S and W had gaps of up
 to 55 s. Those examined fall within an injected outage of a site on the recorder's machine, which took
 up to 120 s there. The recorder of W also made no call for up to 16 s at a time, probably starved by its
 own threads, so its load was uneven.
 
 No promise was violated, and nothing in `src/` was changed. The logs were searched, except those of the
 joined sites of T, U and Y, and those after Y's restore. Their only tracebacks are of replicas that
-exited on a full disk. Open: in one such exit, 0.2 s before the end, a coordinator also logged an
-unhandled exception for writing an HTTP response to a closed socket.
+exited on a full disk. In one such exit, 0.2 s before the end, a coordinator also logged an
+unhandled exception for writing an HTTP response to a closed socket; [transport.md](transport.md) has a cause, now fixed.
 
 ## Fourth review of changed checks
 
@@ -281,6 +281,10 @@ By the model that made the third check.
 | `accepts_pings` in the hello of `test_bad_input.py` (7f7495c) | Yes. The test compares the replica's hello with its own, byte for byte. | Yes. The frames and assertions are the same. |
 | `Relay.is_path_up` (545a728) | | Yes. It starts set, so the earlier tests see the same relay. |
 
-`test_mutated_bodies_get_no_server_error` needs its cases in order, since one creates the analyst whose
-quota the next one sets. It passes under `make test`, and can get a 404 if its cases are spread over
-processes.
+## Fifth review of changed checks
+
+| Change | As strict? |
+|---|---|
+| The budget probe counts competing charges (903c337) | **No**, and fixed: see [simulator.md](simulator.md). |
+| `test_mutated_bodies_get_no_server_error` creates its own analyst | The same mutations. It no longer depends on the order of its cases. Not yet reviewed. |
+| The branch `charge repaired` has its own test | One swarm seed in 110 reaches it, before and after the change of election timing that removed it from the first 150. Those seeds still run, with every other branch required. Not yet reviewed. |

@@ -53,6 +53,19 @@ is only 1% ([replicated-write.md](replicated-write.md)), and at a coordinator wi
 and 36 µs a message against 32 and 37. It stays for its memory: a memory BIO never shrinks, and after
 messages of 400 KB a connection keeps 194 KiB, against 1,010.
 
+### Assumptions checked against the libraries
+
+With Python 3.11, OpenSSL 3.0 and uvloop 0.24, by their documentation and source.
+
+| Assumption | Result |
+|---|---|
+| A connection may last forever | **Wrong.** OpenSSL never updates a key by itself, and AES-GCM is limited to 2^38.5 bytes. A connection now ends at 2^38. |
+| A dial fails only with `OSError` | **Wrong.** A host name such as `a..b` raises `UnicodeError`, which ended the replica. `parse_address` refuses it. |
+| A transport that is not `is_closing()` accepts writes | **Wrong** after `connect_accepted_socket` is cancelled: uvloop closes the handle and tells nobody. That was the API's write to a closed socket at exit. A cancelled dial does not write again. |
+| An empty input BIO means that no record is left | Holds: read-ahead is off, and a read takes a whole record. |
+| Accepted sockets inherit the listener's options | Holds for all of them, by `getsockopt`. |
+| Bytes that are written just before `abort` leave | Holds unless earlier bytes are queued, which is enough for an alert or a refusal. |
+
 ## Reconnection
 
 A refused TCP connection is cheap and a refused handshake is not, so their backoffs are capped at
@@ -86,9 +99,8 @@ silent. Through relays that held back all bytes, or closed the connections, one 
 | The coordinator's leader from the site | 1.13; 1.04 |
 | The two leaders from each other | 1.44; 1.03 |
 
-Each is one run, with three stages of 200 ms that are now 150 ms. A request 2.5 s after the cut
-waited 1.1 s, or 0.03 s if the connections had closed. Where either end runs version 0.1.0, only the
-slow comparison applies.
+Each is one run, with three stages of 200 ms. A request 2.5 s after the cut waited 1.1 s, or 0.03 s if
+the connections had closed. [partitions.md](partitions.md) shortens the stages.
 
 ## Frame limit between groups
 
