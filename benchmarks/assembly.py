@@ -17,6 +17,7 @@ from benchmarks.report import format_line
 from benchmarks.traffic import Traffic
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.coordinator import worker
+from stickystats.coordinator.assembly_batches import AssemblyBatcher
 from stickystats.coordinator.driver import MAX_RESENT_VALUES
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.protocol.document import AssemblyJob
@@ -49,7 +50,7 @@ async def time_assembly(pool: WorkerPool, job: AssemblyJob) -> dict[str, float]:
     for _ in range(RUN_COUNT):
         await asyncio.sleep(IDLE_S)
         start_s = time.perf_counter()
-        await worker.run_assembly(pool, job)
+        await AssemblyBatcher(pool).run_job(job)
         wall_ms.append(1000 * (time.perf_counter() - start_s))
     loop_cpu_ms = 1000 * (time.thread_time() - start_cpu_s) / RUN_COUNT
     return {"p50_ms": statistics.median(wall_ms), "loop_cpu_ms": loop_cpu_ms}

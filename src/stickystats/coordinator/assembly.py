@@ -17,9 +17,9 @@ from typing import Any
 
 import msgspec
 
+from stickystats.coordinator.assembly_batches import AssemblyBatcher
 from stickystats.coordinator.local_assembly import LocalAssembler
 from stickystats.coordinator.pool import WorkerError, WorkerPool
-from stickystats.coordinator.worker import run_assembly
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import AnyReply, Committed
 from stickystats.runtime.rpc import RpcError
@@ -102,7 +102,7 @@ class Assembler:
         self.collector = ReplyCollector()
         self.local = LocalAssembler(pool)
         self.document_count = 0  # Assembled by this replica.
-        self._pool = pool
+        self._batcher = AssemblyBatcher(pool)
         self._transport = transport
         self._is_needed = asyncio.Event()
         self._selection_numbers = itertools.count()
@@ -154,7 +154,7 @@ class Assembler:
             await asyncio.sleep(EXCLUSION_S)
 
     async def _run_assembly(self, job: AssemblyJob) -> bytes:
-        document = await self.local.assemble_document(job) or await run_assembly(self._pool, job)
+        document = await self.local.assemble_document(job) or await self._batcher.run_job(job)
         self.document_count += 1
         return document
 

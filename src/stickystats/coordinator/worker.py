@@ -2,8 +2,9 @@
 
 import struct
 import traceback
+from collections.abc import Sequence
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 
 import msgspec
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.messages import decode_roster, encode
 from stickystats.protocol.parallel import MAX_THREAD_COUNT
 from stickystats.protocol.roster import Roster
-from stickystats.protocol.seal import InvalidReply, get_reply_size
+from stickystats.protocol.seal import InvalidReply
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
@@ -48,9 +49,6 @@ MAX_IDLE_INLINE_STEPS = 10_000
 HEAVY_BODY_BYTES = 16 << 10
 # A larger body can take seconds, for which it must not compete with the event loop for the GIL.
 MAX_LOCAL_JOB_BYTES = 64 << 10
-HEAVY_ASSEMBLY_BYTES = 1 << 20
-# A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
-DEFINITION_BYTE_WEIGHT = 16
 # A payload is this length, an encoded job of that length, and the job's attachments.
 _JOB_LENGTH = struct.Struct("<I")
 
@@ -115,6 +113,10 @@ class _Assemble(msgspec.Struct, tag=True):
     roster: bytes = b""
 
 
+class _AssembleBatch(msgspec.Struct, tag=True):
+    jobs: list[_Assemble]  # Up to version 0.2.0, a replica sends one `_Assemble` instead.
+
+
 class _Document(msgspec.Struct, tag=True):
     stored: bytes
 
@@ -131,8 +133,9 @@ _ERROR_CLASSES = {
 }
 _Job = _Canonicalize | _Assemble | _Forecast | _Summarize | _Index | _Search
 _Result = CanonicalRequest | _Document | _Forecasts | _Summaries | _Matches | _Failure
-_decode_job = msgspec.msgpack.Decoder(_Job).decode
+_decode_job = msgspec.msgpack.Decoder(_Job | _AssembleBatch).decode
 _decode_result = msgspec.msgpack.Decoder(_Result).decode
+_decode_documents = msgspec.msgpack.Decoder(list[_Document | _Failure]).decode
 _NO_ROSTER = Roster("", b"", 0, ())
 _encode_roster = lru_cache(maxsize=8)(encode)
 _decode_roster = lru_cache(maxsize=8)(decode_roster)
@@ -169,9 +172,12 @@ def _forecast_request(request: CanonicalRequest, site_count: int) -> list[Foreca
     ]
 
 
+def _split_buffer(buffer: memoryview, sizes: Sequence[int]) -> list[memoryview]:
+    return [buffer[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+
+
 def _assemble_job(job: _Assemble, attachments: memoryview) -> bytes:
-    offsets = accumulate(job.reply_sizes, initial=0)
-    replies = [attachments[start:end] for start, end in pairwise(offsets)]
+    replies = _split_buffer(attachments, job.reply_sizes)
     roster = _decode_roster(job.roster) if job.roster else job.job.roster
     return assemble_document(replace(job.job, roster=roster, replies=replies), job.thread_count)
 
@@ -179,37 +185,42 @@ def _assemble_job(job: _Assemble, attachments: memoryview) -> bytes:
 def _handle_job(payload: bytes) -> bytes:
     job_end = _JOB_LENGTH.size + _JOB_LENGTH.unpack_from(payload)[0]
     job = _decode_job(memoryview(payload)[_JOB_LENGTH.size : job_end])
-    result: _Result
+    attachments = memoryview(payload)[job_end:]
+    if isinstance(job, _AssembleBatch):
+        parts = _split_buffer(attachments, [sum(item.reply_sizes) for item in job.jobs])
+        return msgspec.msgpack.encode(list(map(_execute_job, job.jobs, parts)))
+    return msgspec.msgpack.encode(_execute_job(job, attachments))
+
+
+def _execute_job(job: _Job, attachments: memoryview) -> _Result:
     try:
         if isinstance(job, _Assemble):
-            result = _Document(_assemble_job(job, memoryview(payload)[job_end:]))
-        elif isinstance(job, _Forecast):
-            result = _Forecasts(_forecast_request(job.request, job.site_count))
-        elif isinstance(job, _Index):
+            return _Document(_assemble_job(job, attachments))
+        if isinstance(job, _Forecast):
+            return _Forecasts(_forecast_request(job.request, job.site_count))
+        if isinstance(job, _Index):
             append_segment(job.path, job.first, job.entries)
-            result = _Matches([], job.first)
-        elif isinstance(job, _Search):
-            result = _Matches(*search_segments(*msgspec.structs.astuple(job)))
-        elif isinstance(job, _Summarize):
-            result = _Summaries([summarize_release(item, job.terms) for item in job.releases])
-        else:
-            with pause_garbage_collection():
-                result = canonicalize_body(job.body, job.schema, job.pooling)
+            return _Matches([], job.first)
+        if isinstance(job, _Search):
+            return _Matches(*search_segments(*msgspec.structs.astuple(job)))
+        if isinstance(job, _Summarize):
+            return _Summaries([summarize_release(item, job.terms) for item in job.releases])
+        with pause_garbage_collection():
+            return canonicalize_body(job.body, job.schema, job.pooling)
     except (InvalidRequest, InvalidReply, DamagedIndex) as error:
-        result = _Failure(type(error).__name__, str(error))
+        return _Failure(type(error).__name__, str(error))
     except Exception:
-        result = _Failure("WorkerError", traceback.format_exc())
-    return msgspec.msgpack.encode(result)
+        return _Failure("WorkerError", traceback.format_exc())
 
 
 def create_pool() -> WorkerPool:
     return WorkerPool(WORKER_MODULE, handle_job=_handle_job)
 
 
-async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool, *attachments: bytes) -> object:
+async def _run_job(pool: WorkerPool, job: _Job, is_heavy: bool) -> object:
     encoded = msgspec.msgpack.encode(job)
-    buffers = (_JOB_LENGTH.pack(len(encoded)), encoded, *attachments)
-    needs_worker = not isinstance(job, _Assemble) and len(encoded) > MAX_LOCAL_JOB_BYTES
+    buffers = (_JOB_LENGTH.pack(len(encoded)), encoded)
+    needs_worker = len(encoded) > MAX_LOCAL_JOB_BYTES
     reply = await pool.run_job(*buffers, is_heavy=is_heavy, needs_worker=needs_worker)
     result = _decode_result(reply)
     if isinstance(result, _Failure):
@@ -286,22 +297,30 @@ async def run_summary(
     return result.releases
 
 
-async def run_assembly(pool: WorkerPool, job: AssemblyJob) -> bytes:
-    """Return the stored form of the document. Raises `WorkerError`."""
-    reply_sizes = list(map(len, job.replies))
-    # The shares are not counted: with 300 sites they alone would make every job heavy.
-    value_bytes = sum(reply_sizes) - len(reply_sizes) * get_reply_size(len(reply_sizes), 0)
-    weight = value_bytes + DEFINITION_BYTE_WEIGHT * sum(map(len, job.definitions))
-    is_heavy = weight > HEAVY_ASSEMBLY_BYTES
+async def run_assemblies(
+    pool: WorkerPool, jobs: Sequence[AssemblyJob], is_heavy: bool
+) -> list[bytes | WorkerError]:
+    """Return each document's stored form, or its error, from one worker. Raises `WorkerError`."""
     # Threads shorten a job at some cost in CPU time, so a busy pool leaves them to heavy jobs.
     job_count = pool.get_job_count()
     max_thread_count = MAX_THREAD_COUNT if is_heavy else MAX_THREAD_COUNT // (2 * job_count or 1)
     thread_count = max(min(pool.core_count - job_count, max_thread_count), 1)
-    bare_job = replace(job, roster=_NO_ROSTER, replies=[])
-    header = _Assemble(bare_job, reply_sizes, thread_count, _encode_roster(job.roster))
-    result = await _run_job(pool, header, is_heavy, *job.replies)
-    assert isinstance(result, _Document)
-    return result.stored
+    headers = [
+        _Assemble(
+            replace(job, roster=_NO_ROSTER, replies=[]),
+            list(map(len, job.replies)),
+            thread_count,
+            _encode_roster(job.roster),
+        )
+        for job in jobs
+    ]
+    encoded = msgspec.msgpack.encode(_AssembleBatch(headers))
+    replies = chain.from_iterable([job.replies for job in jobs])
+    reply = await pool.run_job(_JOB_LENGTH.pack(len(encoded)), encoded, *replies, is_heavy=is_heavy)
+    return [
+        result.stored if isinstance(result, _Document) else WorkerError(result.message)
+        for result in _decode_documents(reply)
+    ]
 
 
 if __name__ == "__main__":
