@@ -76,6 +76,35 @@ def test_small_jobs_run_while_heavy_jobs_block(tmp_path):
     run_with_pool(check_order)
 
 
+def test_pool_grows_only_for_a_job_that_has_waited(monkeypatch, tmp_path):
+    paths = [tmp_path / "first", tmp_path / "second"]
+
+    async def check_growth():
+        async with aclosing(WorkerPool(WORKER_MODULE, 3)) as pool, asyncio.timeout(60):
+            with monkeypatch.context() as patch:
+                patch.setattr(pool_module, "GROWTH_DELAY_S", 3600)
+                while len({reply["pid"] for reply in await run_echoes(pool)}) < 2:
+                    pass
+            assert len(pool._tasks) == 2
+            pool._grow_if_queued([])  # The timer fires, and its jobs have finished.
+            assert len(pool._tasks) == 2
+            jobs = [pool.run_job(f"read {path}".encode(), is_heavy=False) for path in paths]
+            blocked_replies = asyncio.gather(*jobs)
+            await asyncio.sleep(0)
+            assert (await run_echo(pool))["size_bytes"] == 4
+            assert len(pool._tasks) == 3
+            for path in paths:
+                await asyncio.to_thread(path.write_bytes, b"1")
+            assert await blocked_replies == [b"1", b"1"]
+
+    def run_echoes(pool):
+        return asyncio.gather(*map(run_echo, [pool] * 50))
+
+    for path in paths:
+        os.mkfifo(path)
+    uvloop.run(check_growth())
+
+
 def test_job_is_retried_once_when_its_worker_dies(tmp_path):
     async def check_retries(pool):
         assert await pool.run_job(f"exit-once {tmp_path}/marker".encode(), is_heavy=True)

@@ -42,6 +42,8 @@ JOB_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 300.0  # A worker beyond the minimum exits after this long without a job.
 POOL_IDLE_TIMEOUT_S = 20.0  # Every worker exits after this long without a job in the pool.
 RESTART_DELAY_S = 1.0
+# The pool grows once a job has waited this long. A worker's start takes 400 ms of CPU time.
+GROWTH_DELAY_S = 0.03
 # Per worker. On a virtual machine, faulting in a large job's buffers took longer than the job.
 MAX_RETAINED_BYTES = 128 << 20
 _STREAM_BUFFER_BYTES = 4 << 20
@@ -55,7 +57,7 @@ class WorkerError(Exception):
     """The queue is full, or every worker that ran the job died or timed out."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Job:
     buffers: Sequence[bytes]
     is_heavy: bool
@@ -93,6 +95,7 @@ class WorkerPool:
         self._starting_count = 0
         self._ready_count = 0
         self._running_heavy_count = 0
+        self._growth_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
 
     def get_job_count(self) -> int:
@@ -151,10 +154,21 @@ class WorkerPool:
             self._idle_workers.remove(worker)
             self._running_heavy_count += job.is_heavy
             worker.send_job(job)
-        has_backlog = self._small_jobs or self._heavy_jobs
-        can_grow = not self._starting_count and self._ready_count < self._max_worker_count
-        if has_backlog and can_grow and not self._is_closed:
+        if (self._small_jobs or self._heavy_jobs) and not self._growth_timer and self._can_grow():
+            oldest_jobs = [queue[0] for queue in (self._small_jobs, self._heavy_jobs) if queue]
+            loop = asyncio.get_running_loop()
+            self._growth_timer = loop.call_later(GROWTH_DELAY_S, self._grow_if_queued, oldest_jobs)
+
+    def _can_grow(self) -> bool:
+        is_full = self._ready_count >= self._max_worker_count
+        return not (is_full or self._starting_count or self._is_closed)
+
+    def _grow_if_queued(self, jobs: list[_Job]) -> None:
+        self._growth_timer = None
+        queues = (self._small_jobs, self._heavy_jobs)
+        if self._can_grow() and any(queue and queue[0] in jobs for queue in queues):
             self._start_worker()
+        self._dispatch_jobs()
 
     def _take_job(self) -> _Job | None:
         # Heavy jobs go first, or a steady flow of small ones would starve them.
