@@ -215,3 +215,17 @@ def test_many_active_attempts_are_batched_at_a_low_call_rate(monkeypatch):
     network.wait_until_published()
     network.time_release()
     assert call_outbox.interval_ms == 0
+
+
+@pytest.mark.parametrize(
+    ("active_count", "round_ms", "expected_ms"),
+    [(100, 60, 7), (100, 201, 84), (100, 60_000, 120), (1, 60_000, 0)],
+)
+def test_slow_rounds_lengthen_the_interval_only_under_load(active_count, round_ms, expected_ms):
+    calls = outbox.Outbox(lambda link: None)
+    calls.active_attempt_count = active_count
+    for _ in range(1000):
+        calls.record_round_time(round_ms)
+    calls.add_round(Round(messages.Commit("patients", 1), (Link("site-a", 0),), is_large=False))
+    calls.take_messages(0)
+    assert calls.interval_ms == expected_ms

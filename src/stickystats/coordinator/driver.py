@@ -199,6 +199,7 @@ class Driver:
             call_round.record_response(link, self.now_ms, is_receipt)
             if not call_round.unanswered:
                 call_round.close()
+                self.outbox.record_round_time(self.now_ms - call_round.sent_ms)
                 self._finish_round(attempt)
             elif call_round.has_only_stragglers():
                 self.outbox.start_short_timeouts(call_round, self.now_ms)

@@ -25,6 +25,12 @@ MAX_BATCH_INTERVAL_MS = 60
 # They wait anyway, so batches cost them little. See journal/overload.md.
 MAX_UNBATCHED_ATTEMPTS = 64
 ATTEMPTS_PER_INTERVAL_MS = 5
+# Rounds that queue at saturated sites take longer than any path explains. Longer intervals then
+# drain them sooner. See journal/scheduling.md.
+UNSATURATED_ROUND_MS = 60
+INTERVAL_PER_EXCESS_ROUND_MS = 0.6
+MAX_SATURATED_INTERVAL_MS = 120
+ROUND_SMOOTHING_COUNT = 64
 # Of one batch over all sites. Compression is paid once, and saves bytes on every connection.
 MIN_COMPRESSED_BYTES = 256 * 2**10
 
@@ -39,6 +45,7 @@ class Outbox:
         self._timer_numbers = itertools.count()
         self._calls_per_s = 0.0
         self._rate_updated_ms = 0.0
+        self._mean_round_ms = 0.0
         self.active_attempt_count = 0
         self.interval_ms = 0
         self.next_batch_ms = -math.inf
@@ -46,6 +53,11 @@ class Outbox:
 
     def add_round(self, call_round: Round) -> None:
         self._rounds.append(call_round)
+
+    def record_round_time(self, elapsed_ms: float) -> None:
+        # The limit keeps a few rounds that waited for an outage from setting the interval.
+        sample_ms = min(max(elapsed_ms, 0), 4 * MAX_SATURATED_INTERVAL_MS)
+        self._mean_round_ms += (sample_ms - self._mean_round_ms) / ROUND_SMOOTHING_COUNT
 
     def add_resend(self, call_round: Round, link: Link, is_probe: bool = False) -> None:
         """Repeat a call that is known to have failed, and ask for its reply without a delay."""
@@ -119,6 +131,13 @@ class Outbox:
             excess_per_s / CALLS_PER_S_PER_INTERVAL_MS, excess_count / ATTEMPTS_PER_INTERVAL_MS
         )
         self.interval_ms = min(int(interval_ms), MAX_BATCH_INTERVAL_MS)
+        if self.interval_ms:
+            saturated_ms = INTERVAL_PER_EXCESS_ROUND_MS * (
+                self._mean_round_ms - UNSATURATED_ROUND_MS
+            )
+            self.interval_ms = min(
+                max(self.interval_ms, int(saturated_ms)), MAX_SATURATED_INTERVAL_MS
+            )
 
     def _send_rounds(self, rounds: list[Round], now_ms: float) -> list[tuple[Peer, bytes]]:
         links = rounds[0].links

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 from stickystats.store.timeslice import request_long_timeslice
 
-MAX_LIGHT_BATCH_SIZE = 16
+MAX_LIGHT_BATCH_SIZE = 64
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")

@@ -20,8 +20,10 @@ from stickystats.site.replica import SiteReplica
 from stickystats.site.scheduler import Scheduler
 from stickystats.site.stores import StoreDirectory, StoreKey, StoreUnavailable
 
-LIGHT_SLOT_COUNT = max(2, min(8, os.cpu_count() or 1))
-HEAVY_SLOT_COUNT = max(1, LIGHT_SLOT_COUNT // 4)
+_CORE_COUNT = os.cpu_count() or 1
+# More threads would wait for the GIL, and split a backlog into batches that share fewer reads.
+LIGHT_SLOT_COUNT = 3 if _CORE_COUNT >= 4 else 2
+HEAVY_SLOT_COUNT = 2 if _CORE_COUNT >= 8 else 1
 
 logger = logging.getLogger(__name__)
 
