@@ -30,6 +30,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
+| [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning and longer batches |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |

@@ -1,6 +1,7 @@
 """The `cluster`, `node` and `demo` commands, on real processes."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -42,6 +43,8 @@ def test_up_status_and_down_with_killed_and_paused_replicas(create_network):
     leaders = [status["group"] for status in before.values() if status["state"] == "leader"]
     assert leaders == ["coordinator", "site-01"]
     assert all(status["pid"] == network.get_pid(name) for name, status in before.items())
+    policies = {(item["group"], os.sched_getscheduler(item["pid"])) for item in before.values()}
+    assert policies == {("coordinator", os.sched_getscheduler(0)), ("site-01", os.SCHED_BATCH)}
 
     killed, paused = network.get_followers("site-01")
     network.kill_node(killed)  # A zombie, since this process is its parent.

@@ -22,10 +22,11 @@ from typing import TYPE_CHECKING
 import uvloop
 
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
-from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config
+from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config, parse_address
 from stickystats.runtime.connection import create_tls_context
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
+from stickystats.runtime.scheduling import disable_wakeup_preemption
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -76,6 +77,8 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     raise_open_file_limit()
     if config.role == "coordinator":
         use_single_arena()
+    elif _shares_host_with_coordinator(config):
+        disable_wakeup_preemption()
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
@@ -95,6 +98,11 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         os.execv(sys.executable, get_node_command(config_path, next_override))
     logger.info("stopped")
     return 0
+
+
+def _shares_host_with_coordinator(config: NodeConfig) -> bool:
+    host, _ = parse_address(config.peers[config.name])
+    return any(parse_address(address)[0] == host for address in config.coordinators.values())
 
 
 def _acquire_lock(config_path: Path, name: str) -> int:

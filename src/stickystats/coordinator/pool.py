@@ -30,6 +30,7 @@ from typing import cast
 
 from stickystats.runtime.framing import FrameReceiver
 from stickystats.runtime.memory import retain_freed_memory
+from stickystats.runtime.scheduling import disable_wakeup_preemption
 
 logger = logging.getLogger(__name__)
 
@@ -318,6 +319,7 @@ class _Worker(FrameReceiver):
 
 def serve_jobs(handle_job: Callable[[bytes], bytes]) -> None:
     """The main loop of a worker process. Returns when the parent exits."""
+    disable_wakeup_preemption()
     gc.freeze()
     retain_freed_memory(MAX_RETAINED_BYTES)
     with socket.socket(fileno=sys.stdin.fileno()) as connection, connection.makefile("rb") as file:
