@@ -1,4 +1,5 @@
 import sqlite3
+import sys
 from contextlib import closing, suppress
 from random import Random
 from unittest.mock import Mock
@@ -189,6 +190,7 @@ def test_overwrites_and_transfers_match_a_dictionary(database, tmp_path, monkeyp
                 follower.close()
                 follower.open()
             for target in (database, follower):
+                list(target.verify_records(sys.maxsize))
                 assert list(target.scan(b"", b"")) == sorted(expected.items())
                 assert {key: target.get(key) for key in expected} == expected
                 assert not any(target.get(key + b"\0") is not None for key in expected)
@@ -326,7 +328,33 @@ def test_corruption_is_never_served_as_a_value_or_as_absence(tmp_path):
             for read_records in random.sample(readers, len(readers)):
                 assert read_records(database) == records
             detected_count -= 1
+            continue
+        # A scrub finds whatever a read does.
+        with create_database(tmp_path) as database, pytest.raises(DamagedState):
+            database.open()
+            list(database.verify_records(sys.maxsize))
     assert detected_count > 80
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE keys SET revision = revision + 1 WHERE key = (SELECT max(key) FROM keys)",
+        "DELETE FROM keys WHERE key = (SELECT max(key) FROM keys)",
+        "DELETE FROM keys_copy WHERE key = (SELECT max(key) FROM keys)",
+        "DELETE FROM key_pages WHERE rowid = (SELECT max(rowid) FROM key_pages)",
+        "UPDATE contents SET value = x'00' WHERE revision = (SELECT max(revision) FROM contents)",
+    ],
+)
+def test_verification_finds_damage_past_its_first_step(database, tmp_path, monkeypatch, statement):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    random = Random(0)
+    records = {b"d" + random.randbytes(32): random.randbytes(400) for _ in range(1000)}
+    write_records(database, 1, records | create_ascending_records(0, 2000))
+    list(database.verify_records(sys.maxsize))
+    execute_statement(tmp_path / "data", statement)
+    with pytest.raises(DamagedState):
+        list(database.verify_records(sys.maxsize))
 
 
 def test_damage_is_reported_and_set_aside(tmp_path):

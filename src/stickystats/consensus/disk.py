@@ -14,6 +14,7 @@ from stickystats.consensus.messages import Checkpoint, Row
 
 ORDINAL_BITS = 24
 MAX_KEY_BYTES = 1024
+PAST_ALL_KEYS = b"\xff" * (MAX_KEY_BYTES + 1)
 
 
 def get_first_revision(index: int) -> int:

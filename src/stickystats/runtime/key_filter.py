@@ -9,7 +9,7 @@ import sqlite3
 import struct
 from collections.abc import Iterable
 
-from stickystats.consensus.disk import MAX_KEY_BYTES
+from stickystats.consensus.disk import PAST_ALL_KEYS
 from stickystats.runtime.record_blocks import CorruptData
 
 FILTER_BYTES = 1 << 21
@@ -28,7 +28,6 @@ SELECT max(key), coalesce(group_concat(CASE WHEN length(key) >= 5 THEN hex(subst
     ELSE substr(hex(key) || '0000000000', 3, 8) END, ''), '')
 FROM (SELECT key FROM {} WHERE key >= ? ORDER BY key LIMIT ?)
 """
-_PAST_ALL_KEYS = b"\xff" * (MAX_KEY_BYTES + 1)
 
 
 class KeyFilter:
@@ -54,7 +53,7 @@ class KeyFilter:
         self._end_key, self._scanned_count = b"", 0
 
     def extend_range(self, writer: sqlite3.Connection, written_row_count: int = 0) -> None:
-        if self._end_key == _PAST_ALL_KEYS or self._scanned_count >= MAX_SCANNED_KEY_COUNT:
+        if self._end_key == PAST_ALL_KEYS or self._scanned_count >= MAX_SCANNED_KEY_COUNT:
             return
         key_count = max(MIN_EXTENSION_KEY_COUNT, EXTENSION_KEYS_PER_ROW * written_row_count)
         result, copied_result = (
@@ -67,7 +66,7 @@ class KeyFilter:
         hashes = struct.unpack(f"<{len(text) // 8}I", bytes.fromhex(text))
         self._add_hashes(hashes)
         self._scanned_count += len(hashes)
-        self._end_key = last_key + b"\0" if len(hashes) == key_count else _PAST_ALL_KEYS
+        self._end_key = last_key + b"\0" if len(hashes) == key_count else PAST_ALL_KEYS
 
     def _add_hashes(self, hashes: Iterable[int]) -> None:
         bits = self._bits

@@ -39,7 +39,7 @@ def encode_pages(lower_bound: bytes, items: KeyRevisions) -> Iterator[tuple[byte
         lower_bound = keys[-1] + b"\0"
 
 
-def _read_page(connection: sqlite3.Connection, key: bytes) -> KeyPage:
+def read_page(connection: sqlite3.Connection, key: bytes) -> KeyPage:
     statement = "SELECT checksum, body FROM key_pages WHERE last_key >= ? ORDER BY last_key LIMIT 1"
     for checksum, body in connection.execute(statement, (key,)).fetchall():
         if zlib.crc32(body) == checksum:
@@ -51,7 +51,7 @@ def _read_page(connection: sqlite3.Connection, key: bytes) -> KeyPage:
 
 def find_paged_revision(connection: sqlite3.Connection, key: bytes) -> int | None:
     """`key` is not past the end of its prefix's pages."""
-    page = _read_page(connection, key)
+    page = read_page(connection, key)
     index = bisect_left(page.keys, key)
     return page.revisions[index] if page.keys[index] == key else None
 
@@ -64,7 +64,7 @@ def list_paged_keys(
     for prefix in sorted(ends):
         key = max(first_key, prefix)
         while key <= ends[prefix] and key < end_key and len(items) < count:
-            page = _read_page(connection, key)
+            page = read_page(connection, key)
             start, stop = bisect_left(page.keys, key), bisect_left(page.keys, end_key)
             items += zip(page.keys[start:stop], page.revisions[start:stop], strict=True)
             key = page.keys[-1] + b"\0"

@@ -66,7 +66,7 @@ class Block(Compact):
         )
 
 
-_encode_block = msgspec.msgpack.Encoder().encode
+_encode = msgspec.msgpack.Encoder().encode
 _decode_block = msgspec.msgpack.Decoder(Block).decode
 
 
@@ -94,7 +94,7 @@ def _encode_record(row: Row, stored: bytes) -> ContentsRow:
 
 
 def encode_block(revision: int, block: Block) -> ContentsRow:
-    stored = _encode_block(block)
+    stored = _encode(block)
     return revision, b"", _compute_checksum(revision, b"", stored, _BLOCK), stored
 
 
@@ -130,11 +130,22 @@ def pack_records(rows: Iterable[Row]) -> Iterator[ContentsRow]:
         yield encode_block(block.rows[-1].revision, block)
 
 
+def contains_record(row: ContentsRow, revision: int, key: bytes) -> bool:
+    """Search `row` without decoding or verifying it."""
+    if row[2] >> 32 != _BLOCK:
+        return row[:2] == (revision, key)
+    return _encode(Row(revision, key, b"")).removesuffix(_encode(b"")) in row[3]
+
+
+def verify_row(revision: int, key: bytes, checksum: int, stored: bytes) -> None:
+    if _compute_checksum(revision, key, stored, checksum >> 32) != checksum:
+        raise CorruptData(f"the row of revision {revision} fails its checksum")
+
+
 def decode_row(revision: int, key: bytes, checksum: int, stored: bytes) -> Block:
     """Verify a row of `contents`, and return its records."""
+    verify_row(revision, key, checksum, stored)
     flags = checksum >> 32
-    if _compute_checksum(revision, key, stored, flags) != checksum:
-        raise CorruptData(f"the row of revision {revision} fails its checksum")
     if flags == _BLOCK:
         return _decode_block(stored)
     return Block([Row(revision, key, stored)], [revision] if flags == _COMPRESSED else [])

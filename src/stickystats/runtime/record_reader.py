@@ -49,6 +49,16 @@ def list_keys(
     return sorted(revisions.items())[:count]
 
 
+def verify_row_revisions(
+    connection: sqlite3.Connection, first_revision: int, end_revision: int, revisions: list[int]
+) -> None:
+    """Compare the `revisions` of the rows that a range of `contents` gave with their copy."""
+    expected = connection.execute(record_sql.SUM_REVISIONS, (first_revision, end_revision))
+    # The sum catches a corrupt cell pointer, which repeats one row in place of another.
+    if expected.fetchall() != [(len(revisions), sum(item % 1000003 for item in revisions))]:
+        raise CorruptData(f"records from revision {first_revision} on are missing")
+
+
 def read_revisions(
     connection: sqlite3.Connection, first_revision: int, end_revision: int, max_bytes: int
 ) -> tuple[list[Row], bool]:
@@ -68,8 +78,5 @@ def read_revisions(
             end_revision = row[0] + 1
             break
     cursor.close()
-    expected = connection.execute(record_sql.SUM_REVISIONS, (first_revision, end_revision))
-    # The sum catches a corrupt cell pointer, which repeats one row in place of another.
-    if expected.fetchall() != [(len(row_revisions), sum(item % 1000003 for item in row_revisions))]:
-        raise CorruptData(f"records from revision {first_revision} on are missing")
+    verify_row_revisions(connection, first_revision, end_revision, row_revisions)
     return records, size_bytes >= max_bytes

@@ -22,10 +22,10 @@ from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
-from stickystats.consensus.disk import MAX_KEY_BYTES, get_first_revision
+from stickystats.consensus.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.runtime import record_reader, record_sql
+from stickystats.runtime import record_reader, record_sql, record_verification
 from stickystats.runtime.key_filter import KeyFilter
 from stickystats.runtime.key_pages import encode_pages, find_paged_revision
 from stickystats.runtime.log import set_aside_file
@@ -231,7 +231,19 @@ class RecordDatabase:
             self._translate_error(error)
 
     def scan(self, prefix: bytes, start: bytes) -> Iterator[tuple[bytes, bytes]]:
-        return self._scan_records(self._reader, prefix, start)
+        reader, block = self._reader, None
+        first_key, end_key = prefix + start, prefix + PAST_ALL_KEYS
+        with self._detect_damage():
+            while True:
+                # Pending keys are read first: a concurrent checkpoint only moves them to an index.
+                pending = self._get_pending(reader)
+                items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
+                for key, revision in items:
+                    value, block = self._read_value(reader, key, revision, block)
+                    yield key, value
+                if len(items) < SCAN_KEY_COUNT:
+                    return
+                first_key = items[-1][0] + b"\0"
 
     def verify_records(self, end_revision: int) -> Iterator[None]:
         """Verify the records below `end_revision`, on a connection of its own; yield often."""
@@ -240,10 +252,11 @@ class RecordDatabase:
             reader.execute("PRAGMA cache_size = 64")
             for _ in self._read_values(reader, "key_batches", KeyBatch):
                 yield
-            block = None
-            for key, revision in self._scan_keys(reader, b"", b""):
-                if revision < end_revision:
-                    _, block = self._read_value(reader, key, revision, block)
+            yield from record_verification.verify_contents(reader, end_revision)
+            yield from record_verification.verify_key_pages(reader, self._pending.page_ends)
+            for item in record_verification.verify_indexed_keys(reader, end_revision):
+                if item is not None:
+                    self._read_value(reader, *item)
                 yield
 
     def release_caches(self) -> None:
@@ -251,28 +264,6 @@ class RecordDatabase:
         with self._detect_damage():
             for connection in self._connections:
                 connection.execute("PRAGMA shrink_memory")
-
-    def _scan_records(
-        self, reader: sqlite3.Connection, prefix: bytes, start: bytes
-    ) -> Iterator[tuple[bytes, bytes]]:
-        block = None
-        with self._detect_damage():
-            for key, revision in self._scan_keys(reader, prefix, start):
-                value, block = self._read_value(reader, key, revision, block)
-                yield key, value
-
-    def _scan_keys(
-        self, reader: sqlite3.Connection, prefix: bytes, start: bytes
-    ) -> Iterator[tuple[bytes, int]]:
-        first_key, end_key = prefix + start, prefix + b"\xff" * (MAX_KEY_BYTES + 1)
-        while True:
-            # Pending keys are read first: a concurrent checkpoint only moves them to an index.
-            pending = self._get_pending(reader)
-            items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
-            yield from items
-            if len(items) < SCAN_KEY_COUNT:
-                return
-            first_key = items[-1][0] + b"\0"
 
     def set_pinned(self, is_pinned: bool) -> None:
         with self._detect_damage():

@@ -1,4 +1,4 @@
-"""Reads every record in the background, so that damage is repaired while peers have a copy.
+"""Verifies every record in the background, so that damage is repaired while peers have a copy.
 
 The first pass covers the records that predate this process, so it ends even if new ones arrive
 faster than it reads. Each later pass covers all, at first slowly enough for an idle replica.
