@@ -14,6 +14,7 @@ from stickystats.privacy.amounts import Cost
 from stickystats.privacy.tails import get_sum_margin
 
 FloatArray = NDArray[np.float64]
+PerCell = float | NDArray[Any]  # One number for all cells, or one for each.
 
 # The variance of values in [0, 1] is at most 1/4.
 _MAX_UNIT_VARIANCE = 0.25
@@ -27,7 +28,7 @@ class Estimates(NamedTuple):
     low: FloatArray
     high: FloatArray
 
-    def multiply(self, factor: float) -> "Estimates":
+    def multiply(self, factor: PerCell) -> "Estimates":
         return Estimates(self.estimate * factor, self.low * factor, self.high * factor)
 
 
@@ -64,14 +65,18 @@ def get_variance_fractions(sums: NDArray[Any]) -> FloatArray:
 
 def estimate_means(sums: NDArray[Any], cost: Cost, sensitivity: int, site_count: int) -> Estimates:
     """Estimate means, as offsets from `lower` in units, from pooled `sums` of shape (cells, 2)."""
-    radius = _get_noise_radius(cost, sensitivity, site_count)
+    return bound_means(sums, get_noise_radius(cost, sensitivity, site_count), sensitivity)
+
+
+def bound_means(sums: NDArray[Any], radius: PerCell, sensitivity: PerCell) -> Estimates:
+    """As `estimate_means`, for cells that may belong to different statistics."""
     low, high = _solve_fieller(_split_columns(sums), [1.0, 0.0], radius)
     return clip_interval(get_mean_fractions(sums), low, high, 1.0).multiply(sensitivity)
 
 
 def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int) -> Moments:
     """Estimate moments from pooled `sums` of shape (cells, 3), where `width` is upper - lower."""
-    radius = _get_noise_radius(cost, width * width, site_count)
+    radius = get_noise_radius(cost, width * width, site_count)
     columns = _split_columns(sums)
     center = _get_center(columns, _get_positive_total(columns))
     mean = clip_interval(center, *_solve_fieller(columns, [0.5, 1.0, 0.0], radius), 1.0)
@@ -91,7 +96,7 @@ def estimate_moments(sums: NDArray[Any], cost: Cost, width: int, site_count: int
     )
 
 
-def _get_noise_radius(cost: Cost, sensitivity: int, site_count: int) -> float:
+def get_noise_radius(cost: Cost, sensitivity: int, site_count: int) -> float:
     """Return r with P(|w . noise| <= r |w|) >= 0.95 for any weights w on a cell's pooled sums.
 
     Mixing independent sums thins the tails, so one sum alone is the worst case. The added 1 covers
@@ -132,7 +137,7 @@ def _get_deviation_weights(center: FloatArray) -> list[FloatArray]:
 
 
 def _solve_fieller(
-    columns: Sequence[FloatArray], weights: Sequence[FloatArray | float], radius: float
+    columns: Sequence[FloatArray], weights: Sequence[FloatArray | float], radius: PerCell
 ) -> tuple[FloatArray, FloatArray]:
     """Bound the ratio v = sum(weight * column) / sum(column) by Fieller's method.
 

@@ -25,6 +25,7 @@ from stickystats.protocol.results import (
     get_value_limit,
     plan_result,
     render_result,
+    render_small_results,
 )
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, get_signed_message, open_replies
@@ -279,9 +280,13 @@ def _render_document(
     )
     site_keys = tuple(map(msgspec.json.encode, site_names))
     yield msgspec.json.encode(header).removesuffix(b"}")
-    for index, (plan, table) in enumerate(zip(plans, tables, strict=True)):
-        yield b"," if index else b',"statistics":['
-        yield from render_result(plan, site_keys, table, thread_count)
+    if len(plans) > 1 and sum([table.size for table in tables]) < _MIN_STREAMED_VALUES:
+        yield b',"statistics":['
+        yield b",".join(render_small_results(plans, site_keys, tables))
+    else:
+        for index, (plan, table) in enumerate(zip(plans, tables, strict=True)):
+            yield b"," if index else b',"statistics":['
+            yield from render_result(plan, site_keys, table, thread_count)
     yield b"]}"
 
 

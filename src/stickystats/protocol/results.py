@@ -1,12 +1,13 @@
-"""Renders one entry of a document's `statistics` from the sites' noisy values.
+"""Renders the entries of a document's `statistics` from the sites' noisy values.
 
 The bytes are frozen by golden vectors. Estimates are rounded to fixed point here and printed by
 `_numbers.c`, so they depend on no library's float formatting.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from typing import NamedTuple
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -28,6 +29,7 @@ EXTRA_PLACES = 6
 _MAX_DIGITS = 18
 _NULL = np.iinfo(np.int64).min
 
+_POOLED_KEY = b'},"pooled":'
 _INTERVAL = b'"estimate":%,"low":%,"high":%'
 _POOLED_TEMPLATE = b"{" + _INTERVAL + b"}"
 _POOLED_VARIANCE_TEMPLATE = (
@@ -43,7 +45,7 @@ class ResultPlan(NamedTuple):
 
 
 class _FixedPoint(NamedTuple):
-    """Converts offsets from `origin`, in units of 10**-scale, to integers for `format_rows`."""
+    """A number format: offsets from `origin`, in units of 10**-scale, with `extra_places` more."""
 
     origin: int
     scale: int
@@ -53,15 +55,47 @@ class _FixedPoint(NamedTuple):
     def places(self) -> bytes:
         return bytes([self.scale + self.extra_places])
 
+
+class _Batch:
+    """Statistics of one kind, with their cells concatenated. A histogram is of the kind count.
+
+    A NumPy call costs as much as hundreds of cells, so small statistics share their calls.
+    """
+
+    def __init__(self, statistics: Sequence[Statistic]) -> None:
+        self.statistics = statistics
+        self.kind = statistics[0].kind
+        self.measures = [statistic.measure for statistic in statistics if statistic.measure]
+        self._cell_counts = [statistic.cell_count for statistic in statistics]
+        self.slices = [slice(*pair) for pair in pairwise(accumulate(self._cell_counts, initial=0))]
+
+    def spread_values(self, values: Sequence[float]) -> Any:
+        """Convert one value per statistic to an operand for arrays whose last axis is the cell."""
+        return values[0] if len(set(values)) == 1 else np.repeat(values, self._cell_counts)
+
+    def spread_widths(self) -> Any:
+        return self.spread_values([measure.upper - measure.lower for measure in self.measures])
+
+
+class _Quantizer:
+    """Converts offsets to integers for `format_rows`, given the format of each statistic."""
+
+    def __init__(self, batch: _Batch, get_format: Callable[[Measure], _FixedPoint]) -> None:
+        formats = list(map(get_format, batch.measures))
+        self.places = [item.places for item in formats]
+        self._multiplier = batch.spread_values([float(10**item.extra_places) for item in formats])
+        self._origin = batch.spread_values(
+            [item.origin * 10**item.extra_places for item in formats]
+        )
+
     def quantize(
         self, offsets: FloatArray, rounding: Callable[[FloatArray], FloatArray] = np.rint
     ) -> IntArray:
-        multiplier = 10**self.extra_places
-        rounded = rounding(offsets * float(multiplier))
+        rounded = rounding(offsets * self._multiplier)
         is_null = np.isnan(rounded)
         rounded[is_null] = 0.0
         integers = rounded.astype(np.int64)
-        integers += self.origin * multiplier
+        integers += self._origin
         integers[is_null] = _NULL
         return integers
 
@@ -96,12 +130,12 @@ def render_result(
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """
     statistic, groups = plan.statistic, split_sites(*values.shape)
-    is_threaded = thread_count > 1 and len(groups) > 1
-    get_pooled = start_task(partial(_render_pooled, statistic, values), is_background=is_threaded)
+    batch, is_threaded = _Batch([statistic]), thread_count > 1 and len(groups) > 1
+    get_pooled = start_task(partial(_render_pooled, batch, values), is_background=is_threaded)
     yield plan.prefix
 
     def render_group(sites: slice) -> bytes:
-        return _render_sites(statistic, site_keys[sites], values[sites])
+        return _render_sites(batch, site_keys[sites], values[sites])[0]
 
     # One thread renders counts as fast as several compress them.
     map_groups = partial(map_in_threads, thread_count=thread_count) if statistic.measure else map
@@ -109,9 +143,27 @@ def render_result(
         if index:
             yield b","
         yield group
-    yield b'},"pooled":'
-    yield get_pooled()
+    yield _POOLED_KEY
+    yield get_pooled()[0]
     yield b"}"
+
+
+def render_small_results(
+    plans: Sequence[ResultPlan], site_keys: tuple[bytes, ...], tables: Sequence[AnyIntArray]
+) -> list[bytes]:
+    """Return the same JSON objects as `render_result`, from one batch per kind or variance."""
+    indexes_by_kind: dict[str | int, list[int]] = {}
+    for index, (statistic, _) in enumerate(plans):
+        kind = statistic.kind if statistic.measure else "count"
+        indexes_by_kind.setdefault(index if kind == "variance" else kind, []).append(index)
+    results = [b""] * len(plans)
+    for indexes in indexes_by_kind.values():
+        batch = _Batch([plans[index].statistic for index in indexes])
+        values = np.concatenate([tables[index] for index in indexes], axis=1)
+        parts = (_render_sites(batch, site_keys, values), _render_pooled(batch, values))
+        for index, sites, pooled in zip(indexes, *parts, strict=True):
+            results[index] = b"".join((plans[index].prefix, sites, _POOLED_KEY, pooled, b"}"))
+    return results
 
 
 def decode_integers(encoded: msgspec.Raw) -> IntArray:
@@ -123,49 +175,70 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
     return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
 
 
-def _render_sites(statistic: Statistic, site_keys: tuple[bytes, ...], values: AnyIntArray) -> bytes:
-    if (measure := statistic.measure) is None:
-        return format_objects(site_keys, (b'"values"', np.ascontiguousarray(values), b"%", b"\0"))
-    table = np.ascontiguousarray(values, np.int64)
-    width, sum_count = measure.upper - measure.lower, statistic.values_per_cell
-    sums = table.reshape(len(table), -1, sum_count)
-    if statistic.kind == "variance":
-        number_format = _get_variance_format(measure)
-        estimates = number_format.quantize(intervals.get_variance_fractions(sums) * width**2)
+def _render_sites(batch: _Batch, site_keys: tuple[bytes, ...], values: AnyIntArray) -> list[bytes]:
+    if not batch.measures:
+        tables = [np.ascontiguousarray(values[:, cells]) for cells in batch.slices]
+        return [format_objects(site_keys, (b'"values"', table, b"%", b"\0")) for table in tables]
+    width, sum_count = batch.spread_widths(), batch.statistics[0].values_per_cell
+    sums = np.ascontiguousarray(values, np.int64).reshape(len(values), -1, sum_count)
+    if batch.kind == "variance":
+        quantizer = _Quantizer(batch, _get_variance_format)
+        estimates = quantizer.quantize(intervals.get_variance_fractions(sums) * width**2)
     else:
-        number_format = _get_mean_format(measure)
-        estimates = number_format.quantize(intervals.get_mean_fractions(sums) * width)
-    return format_objects(
-        site_keys,
-        (b'"values"', estimates, b"%", number_format.places),
-        (b'"sums"', sums, b"[" + b",".join([b"%"] * sum_count) + b"]", bytes(sum_count)),
-    )
+        quantizer = _Quantizer(batch, _get_mean_format)
+        estimates = quantizer.quantize(intervals.get_mean_fractions(sums) * width)
+    sums_template = b"[" + b",".join([b"%"] * sum_count) + b"]"
+    return [
+        format_objects(
+            site_keys,
+            (b'"values"', np.ascontiguousarray(estimates[:, cells]), b"%", places),
+            (b'"sums"', np.ascontiguousarray(sums[:, cells]), sums_template, bytes(sum_count)),
+        )
+        for cells, places in zip(batch.slices, quantizer.places, strict=True)
+    ]
 
 
-def _render_pooled(statistic: Statistic, values: AnyIntArray) -> bytes:
-    site_count, cost = len(values), statistic.cost
-    if (measure := statistic.measure) is None:
-        margin = intervals.get_count_margin(cost, site_count)
-        table = values.sum(axis=0, dtype=np.int64)[:, np.newaxis] + np.array([0, -margin, margin])
-        return format_rows(table, _POOLED_TEMPLATE, bytes(3))
-    width, mean_format = measure.upper - measure.lower, _get_mean_format(measure)
-    sums = _pool_sums(values.astype(np.int64, copy=False)).reshape(-1, statistic.values_per_cell)
-    if statistic.kind == "variance":
-        moments = intervals.estimate_moments(sums, cost, width, site_count)
-        template = _POOLED_VARIANCE_TEMPLATE
-        fields = [
-            (moments.variance, _get_variance_format(measure)),
-            (moments.standard_deviation, _FixedPoint(0, measure.scale)),
-            (moments.mean, mean_format),
+def _render_pooled(batch: _Batch, values: AnyIntArray) -> list[bytes]:
+    site_count, statistics = len(values), batch.statistics
+    if not batch.measures:
+        margins = [intervals.get_count_margin(item.cost, site_count) for item in statistics]
+        totals, margin = values.sum(axis=0, dtype=np.int64), batch.spread_values(margins)
+        table = np.empty((len(totals), 3), np.int64)
+        table[:, 0], table[:, 1], table[:, 2] = totals, totals - margin, totals + margin
+        return [format_rows(table[cells], _POOLED_TEMPLATE, bytes(3)) for cells in batch.slices]
+    sums = _pool_sums(values.astype(np.int64, copy=False))
+    template, fields = _estimate_pooled(batch, sums, site_count)
+    columns, places = [], [b""] * len(statistics)
+    for estimates, get_format in fields:
+        quantizer = _Quantizer(batch, get_format)
+        columns += quantizer.quantize_interval(estimates)
+        places = [old + 3 * new for old, new in zip(places, quantizer.places, strict=True)]
+    table = np.stack(columns, axis=1)
+    return [
+        format_rows(table[cells], template, row_places)
+        for cells, row_places in zip(batch.slices, places, strict=True)
+    ]
+
+
+def _estimate_pooled(
+    batch: _Batch, sums: FloatArray, site_count: int
+) -> tuple[bytes, list[tuple[Estimates, Callable[[Measure], _FixedPoint]]]]:
+    """Return the template of a pooled cell, and each of its intervals with its format."""
+    width = batch.spread_widths()
+    if batch.kind == "mean":
+        radii = [
+            intervals.get_noise_radius(statistic.cost, statistic.sensitivity, site_count)
+            for statistic in batch.statistics
         ]
-    else:
-        template = _POOLED_TEMPLATE
-        fields = [(intervals.estimate_means(sums, cost, width, site_count), mean_format)]
-    columns, places = [], b""
-    for estimates, number_format in fields:
-        columns += number_format.quantize_interval(estimates)
-        places += number_format.places * 3
-    return format_rows(np.stack(columns, axis=1), template, places)
+        means = intervals.bound_means(sums.reshape(-1, 2), batch.spread_values(radii), width)
+        return _POOLED_TEMPLATE, [(means, _get_mean_format)]
+    (statistic,) = batch.statistics
+    moments = intervals.estimate_moments(sums.reshape(-1, 3), statistic.cost, width, site_count)
+    return _POOLED_VARIANCE_TEMPLATE, [
+        (moments.variance, _get_variance_format),
+        (moments.standard_deviation, lambda measure: _FixedPoint(0, measure.scale)),
+        (moments.mean, _get_mean_format),
+    ]
 
 
 def _get_variance_format(measure: Measure) -> _FixedPoint:

@@ -16,18 +16,16 @@ _encode_length = Struct(">Q").pack
 def hash_fields(label: str, *fields: bytes) -> bytes:
     """Return the SHA-256 of the version, `label` and `fields`, each prefixed with its length."""
     state = _hash_label(label).copy()
-    state.update(_encode_fields(fields))
+    for field in fields:
+        state.update(_encode_length(len(field)) + field)
     return state.digest()
-
-
-def _encode_fields(fields: Sequence[bytes]) -> bytes:
-    return b"".join([_encode_length(len(field)) + field for field in fields])
 
 
 @lru_cache(maxsize=64)
 def _hash_label(label: str, *fields: bytes) -> "HASH":
     """A copy of a hash state costs less than a new one, which looks the algorithm up."""
-    return sha256(_encode_fields((_VERSION_PREFIX, label.encode(), *fields)))
+    parts = (_VERSION_PREFIX, label.encode(), *fields)
+    return sha256(b"".join([_encode_length(len(part)) + part for part in parts]))
 
 
 def get_statistic_id(definition: bytes) -> bytes:
