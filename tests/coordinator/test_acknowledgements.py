@@ -7,7 +7,8 @@ from tests.simulation.fixtures import DATASET, PROBE_QUERIES
 
 
 def count_acknowledgements(coordinator, status, status_count):
-    count = 0
+    count, link = 0, coordinator.application.get_link("site-a")
+    coordinator.flush(link.get_status_delay_ms(coordinator.now_ms) % 1000)
     for _ in range(status_count):
         coordinator.flush(1000)
         coordinator.receive("site-a", status)
@@ -47,3 +48,17 @@ def test_waiter_for_an_acknowledged_event_is_answered_at_once():
     coordinator.sites["site-a"].application.reporter.wait_for_event(0, lambda: calls.append(True))
     coordinator.exchange_messages()
     assert calls
+
+
+def test_repeated_status_keeps_its_site_up_until_the_connection_closes_or_is_silent():
+    coordinator = HonestCoordinator()
+    application, peer = coordinator.application, coordinator.sites["site-a"].peer
+    status = create_status(coordinator, True)
+    coordinator.receive("site-a", status)
+    link, payload = application.get_link("site-a"), messages.encode(status)
+    for _ in range(10):
+        assert application.receive_repeated_status(peer, payload, now_ms := link.heard_ms + 1000)
+        assert link.is_up(now_ms)
+    assert not application.receive_repeated_status(peer, payload, now_ms + 2000)
+    application.set_connected(peer, False)
+    assert not application.receive_repeated_status(peer, payload, now_ms + 1000)

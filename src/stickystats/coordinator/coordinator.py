@@ -15,7 +15,7 @@ from stickystats.coordinator.history import (
     create_network_command,
     read_history,
 )
-from stickystats.coordinator.links import Link
+from stickystats.coordinator.links import MAX_STATUS_GAP_MS, Link
 from stickystats.coordinator.machine import CoordinatorMachine, get_attempt_gap
 from stickystats.coordinator.outbox import Outbox
 from stickystats.coordinator.publisher import Publisher
@@ -32,6 +32,7 @@ SUBMISSION_GAP_LIMIT = 4096
 APPEND_INTERVAL_RATIO = 1 / 3
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 4 * 2**20
+MAX_ROUTINE_BYTES = 4096  # Of a status that is kept, to recognize its repeats.
 # How far past the clock a site can move the attempt numbers, so that it cannot exhaust them.
 MAX_ATTEMPT_SKIP_MS = 10 * 365 * 86_400_000
 
@@ -191,7 +192,7 @@ class Coordinator:
             # A waiting request gets its number with no submission, and so with no new origin.
             self._skip_attempts(max(machine.state.last_attempt, machine.state.time_ms * 1000))
         for link in self._links.values():
-            link.last_acknowledgement = None
+            link.last_acknowledgement = link.routine_payload = None
             self._skip_site_attempts(link)
         self.driver = Driver(
             machine,
@@ -218,8 +219,28 @@ class Coordinator:
         driver_deadline_ms = math.inf if self.driver is None else self.driver.get_deadline_ms()
         return min(self._submission_check_ms, driver_deadline_ms)
 
+    def receive_repeated_status(self, peer: Peer, payload: bytes, now_ms: float) -> bool:
+        """Handle `payload` and return True if it only shows that its site is still up.
+
+        It needs no tick and no flush: an acknowledgement can leave with the next heartbeat.
+        """
+        link = self._links.get(peer.group)
+        if (
+            link is None
+            or payload != link.routine_payload
+            or peer != link.peer
+            or now_ms - link.heard_ms > MAX_STATUS_GAP_MS
+            or link.last_attempt > self.machine.state.last_attempt
+        ):
+            return False
+        link.heard_ms = now_ms
+        if self.driver is not None:
+            self._unacknowledged[link] = self._site_offer_versions[link.name]
+        return True
+
     def receive(self, peer: Peer, payload: bytes) -> None:
-        if peer.group not in self.machine.state.sites:
+        is_known = peer.group in self.machine.state.sites
+        if not is_known or self.receive_repeated_status(peer, payload, self._now_ms):
             return
         try:
             message = messages.decode_site_message(payload)
@@ -228,7 +249,7 @@ class Coordinator:
             return
         link = self.get_link(peer.group)
         if isinstance(message, messages.Status):
-            return self._receive_status(peer, link, message, len(payload))
+            return self._receive_status(peer, link, message, payload)
         if isinstance(message, messages.HistoryQuery):
             is_report = message.missing is not None or message.networks
             if not is_report or link.take_log_credit(len(payload), self._now_ms):
@@ -257,10 +278,17 @@ class Coordinator:
         return output + calls
 
     def _receive_status(
-        self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
+        self, peer: Peer, link: Link, status: messages.Status, payload: bytes
     ) -> None:
         previous = (link.peer, link.term, link.is_up(self._now_ms))
-        if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
+        if not link.accept_status(peer, status, self._now_ms):
+            return
+        size_bytes = len(payload)
+        is_repeatable = status.is_routine and status.event is None
+        link.routine_payload = (
+            payload if is_repeatable and size_bytes <= MAX_ROUTINE_BYTES else None
+        )
+        if self.driver is None:
             return
         if status.is_serving and previous != (peer, status.term, True):
             self.driver.on_link_up(link)

@@ -16,6 +16,7 @@ STATUS_GROUP_SIZE = 20
 STATUS_GROUP_OFFSET_MS = 100
 # An acknowledgement that says nothing new only aligns those groups, so it is sent this rarely.
 ACKNOWLEDGEMENT_INTERVAL_MS = 5000
+ALIGNED_STATUS_DELAYS_MS = range(750, 1010)  # A status arrives a round trip after its due time.
 MAX_STATUS_GAP_MS = 1500
 INITIAL_RESEND_TIMEOUT_MS = 100.0
 MIN_RESEND_MARGIN_MS = 1.5
@@ -66,6 +67,7 @@ class Link:
     log_credit_ms: float = 0.0
     # With the number of its interval. Unset by a status that is not routine.
     last_acknowledgement: tuple[Acknowledgement, float] | None = None
+    routine_payload: bytes | None = None  # The latest status, if it is routine.
 
     def is_up(self, now_ms: float) -> bool:
         return (
@@ -93,12 +95,14 @@ class Link:
         return 100 + int((phase_ms - now_ms) % 1000)
 
     def record_acknowledgement(self, acknowledgement: Acknowledgement, now_ms: float) -> bool:
-        """Return False if the site already has an equal one, from the current interval."""
+        """Return False if the site reports on time, and has an equal one from this interval."""
         previous, self.last_acknowledgement = (
             self.last_acknowledgement,
             (replace(acknowledgement, status_delay_ms=0), now_ms // ACKNOWLEDGEMENT_INTERVAL_MS),
         )
-        return previous != self.last_acknowledgement or acknowledgement.offers is not None
+        is_aligned = self.get_status_delay_ms(self.heard_ms) in ALIGNED_STATUS_DELAYS_MS
+        is_new = previous != self.last_acknowledgement or acknowledgement.offers is not None
+        return is_new or not is_aligned
 
     def record_position(self, position: Position) -> None:
         if self.position is None or position.sequence > self.position.sequence:

@@ -58,6 +58,7 @@ class CoordinatorService:
             self._create_coordinator,
             overrides_quorum=lifecycle.overrides_quorum,
         )
+        self._host.receive_keepalive = self._host.application.receive_repeated_status
         self._health = CoordinatorHealth(self._host, self._assembler)
         self._operations = OperationsServer(
             config, self._host, self._transport, self._health, lifecycle

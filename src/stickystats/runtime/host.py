@@ -107,6 +107,8 @@ class Host(Generic[A]):
         self._reachability = ReachabilityMonitor(transport, self._create_leadership_control())
         self.application = self._replica.application
         self.group: Group = self._replica
+        # Returns True if it has handled a message that needs no flush, an idle replica's main cost.
+        self.receive_keepalive: Callable[[Peer, bytes, float], bool] = lambda *_: False
         transport.on_failure = self._stop_with_error
         transport.register_method("status", self._handle_status)
         transport.register_method("transfer_leadership", self._handle_transfer_leadership)
@@ -172,7 +174,10 @@ class Host(Generic[A]):
         self.deliver_input(self._replica.set_connected, name, is_connected)
 
     def on_peer_message(self, peer: Peer, payload: bytes) -> None:
-        self.deliver_input(self.application.receive, peer, payload)
+        if self._is_flush_scheduled or not self.receive_keepalive(
+            peer, payload, get_monotonic_ms()
+        ):
+            self.deliver_input(self.application.receive, peer, payload)
 
     def on_peer_connection(self, peer: Peer, is_connected: bool) -> None:
         self.deliver_input(self.application.set_connected, peer, is_connected)
