@@ -24,7 +24,7 @@ MAX_DEFINITION_BYTES = 32 << 10
 MAX_INLINE_VALUES = 32_000  # Of all sites, as below.
 MAX_VALUES = 1_300_000  # On threads, which need about 30 MB for so many counts.
 # Peak heap use per count, from the sealed replies to the response.
-LEADER_BYTES_PER_VALUE = 24
+LEADER_BYTES_PER_VALUE = 28
 FOLLOWER_BYTES_PER_VALUE = 8
 
 

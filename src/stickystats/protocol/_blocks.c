@@ -1,4 +1,5 @@
-/* Writes Zstandard blocks (RFC 8878) that have Huffman-coded literals and no matches.
+/* Writes Zstandard blocks (RFC 8878) that have Huffman-coded literals and no matches, and
+ * a frame's checksum, which the library computes only for what it compresses itself.
  *
  * In noisy digits a match is an accident, and the library spends most of its time on them. Its
  * Python binding cannot turn the search off and keep the Huffman stage. See journal/assembly.md. */
@@ -20,6 +21,8 @@
 #define BLOCK_HEADER_BYTES 3
 #define LITERALS_HEADER_BYTES 5
 #define JUMP_TABLE_BYTES 6
+#define CHECKSUM_BYTES 4
+#define STRIPE_BYTES 32
 #define RAW_BLOCK 0
 #define COMPRESSED_BLOCK 2
 #define COMPRESSED_LITERALS_WITH_18_BIT_SIZES 14
@@ -172,7 +175,89 @@ static PyObject *encode_blocks(PyObject *Py_UNUSED(module), PyObject *argument) 
     return result;
 }
 
+static const uint64_t PRIMES[] = {0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9,
+                                  0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5};
+
+static inline uint64_t rotate_left(uint64_t word, int bits) {
+    return word << bits | word >> (64 - bits);
+}
+
+static inline uint64_t read_field(const uint8_t *input, int size_bytes) {
+    uint64_t value = 0;
+    memcpy(&value, input, size_bytes);
+    return value;
+}
+
+static inline uint64_t mix_word(uint64_t lane, uint64_t word) {
+    return rotate_left(lane + word * PRIMES[1], 31) * PRIMES[0];
+}
+
+static inline void mix_stripe(uint64_t *restrict lanes, const uint8_t *stripe) {
+    for (int index = 0; index < 4; index++) {
+        lanes[index] = mix_word(lanes[index], read_field(stripe + 8 * index, 8));
+    }
+}
+
+/* `rest` holds the bytes after the last whole stripe. */
+static uint64_t finish_hash(const uint64_t *lanes, const uint8_t *rest, uint64_t size_bytes) {
+    uint64_t hash = PRIMES[4];
+    if (size_bytes >= STRIPE_BYTES) {
+        hash = rotate_left(lanes[0], 1) + rotate_left(lanes[1], 7) + rotate_left(lanes[2], 12) +
+               rotate_left(lanes[3], 18);
+        for (int index = 0; index < 4; index++) {
+            hash = (hash ^ mix_word(0, lanes[index])) * PRIMES[0] + PRIMES[3];
+        }
+    }
+    hash += size_bytes;
+    const uint8_t *end = rest + size_bytes % STRIPE_BYTES;
+    for (; end - rest >= 8; rest += 8) {
+        hash = rotate_left(hash ^ mix_word(0, read_field(rest, 8)), 27) * PRIMES[0] + PRIMES[3];
+    }
+    for (; end - rest >= 4; rest += 4) {
+        hash = rotate_left(hash ^ read_field(rest, 4) * PRIMES[0], 23) * PRIMES[1] + PRIMES[2];
+    }
+    for (; rest < end; rest++) hash = rotate_left(hash ^ *rest * PRIMES[4], 11) * PRIMES[0];
+    hash = (hash ^ hash >> 33) * PRIMES[1];
+    hash = (hash ^ hash >> 29) * PRIMES[2];
+    return hash ^ hash >> 32;
+}
+
+/* XXH64 with seed 0. `fragments` is a tuple of bytes, which is read without the GIL. */
+static uint64_t hash_fragments(PyObject *fragments) {
+    uint64_t lanes[] = {PRIMES[0] + PRIMES[1], PRIMES[1], 0, -PRIMES[0]}, size_bytes = 0;
+    uint8_t rest[STRIPE_BYTES];
+    for (Py_ssize_t index = 0; index < PyTuple_GET_SIZE(fragments); index++) {
+        PyObject *fragment = PyTuple_GET_ITEM(fragments, index);
+        const uint8_t *next = (const uint8_t *)PyBytes_AS_STRING(fragment);
+        const uint8_t *end = next + PyBytes_GET_SIZE(fragment);
+        while (next < end) {
+            if (size_bytes % STRIPE_BYTES == 0 && end - next >= STRIPE_BYTES) {
+                mix_stripe(lanes, next);
+                next += STRIPE_BYTES, size_bytes += STRIPE_BYTES;
+            } else {
+                rest[size_bytes++ % STRIPE_BYTES] = *next++;
+                if (size_bytes % STRIPE_BYTES == 0) mix_stripe(lanes, rest);
+            }
+        }
+    }
+    return finish_hash(lanes, rest, size_bytes);
+}
+
+static PyObject *compute_checksum(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *fragments;
+    if (!PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &fragments)) return NULL;
+    for (Py_ssize_t index = 0; index < PyTuple_GET_SIZE(fragments); index++) {
+        if (PyBytes_Size(PyTuple_GET_ITEM(fragments, index)) < 0) return NULL;
+    }
+    uint64_t hash;
+    Py_BEGIN_ALLOW_THREADS
+    hash = hash_fragments(fragments);
+    Py_END_ALLOW_THREADS
+    return PyBytes_FromStringAndSize((const char *)&hash, CHECKSUM_BYTES);
+}
+
 static PyMethodDef methods[] = {
+    {"compute_checksum", compute_checksum, METH_VARARGS, "Hash a frame's text; see _blocks.pyi."},
     {"encode_blocks", encode_blocks, METH_O, "Encode text as Zstandard blocks; see _blocks.pyi."},
     {NULL, NULL, 0, NULL},
 };

@@ -135,7 +135,10 @@ static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
             int64_t value = read_value(table, format->value_size_bytes);
             table += format->value_size_bytes;
             output = write_literal(output, format->literals[column]);
-            output = write_number(output, value, format->places[column], format->divisors[column]);
+            output = format->places[column]
+                         ? write_number(output, value, format->places[column],
+                                        format->divisors[column])
+                         : write_integers(output, (const char *)&value, 1, sizeof value) - 1;
         }
         output = write_literal(output, format->literals[format->column_count]);
     }
@@ -185,7 +188,11 @@ static int prepare_field(Field *field, Literal template, Literal places, Py_ssiz
         return -1;
     }
     field->row_count = field->table.len / unit_bytes;
-    double size_bytes = (double)field->row_count * field->format.max_row_size_bytes;
+    Py_ssize_t max_row_size_bytes = field->format.max_row_size_bytes;
+    if (field->format.is_plain_integer && value_size_bytes == 4) {
+        max_row_size_bytes = sizeof "-2147483648";
+    }
+    double size_bytes = (double)field->row_count * max_row_size_bytes;
     size_bytes = (size_bytes + field->name.size_bytes + sizeof ":[],") * object_count;
     if (size_bytes > INT32_MAX) {
         PyErr_NoMemory();
@@ -218,15 +225,14 @@ static char *write_objects(char *output, PyObject *keys, const Field *fields, in
 /* Renders one object per key, or without `keys` the rows of the one field. */
 static PyObject *render_fields(PyObject *keys, const Field *fields, int field_count,
                                Py_ssize_t max_size_bytes) {
-    char *buffer = PyMem_Malloc(max_size_bytes + WORD_SIZE_BYTES);
-    if (buffer == NULL) return PyErr_NoMemory();
+    PyObject *result = PyBytes_FromStringAndSize(NULL, max_size_bytes + WORD_SIZE_BYTES);
+    if (result == NULL) return NULL;
+    char *buffer = PyBytes_AS_STRING(result);
     PyThreadState *thread = fields->table.len >= MIN_GIL_RELEASE_BYTES ? PyEval_SaveThread() : NULL;
     char *end = keys ? write_objects(buffer, keys, fields, field_count)
                      : write_rows(buffer, fields->table.buf, fields->row_count, &fields->format);
     if (thread != NULL) PyEval_RestoreThread(thread);
-    PyObject *result = PyBytes_FromStringAndSize(buffer, end - buffer);
-    PyMem_Free(buffer);
-    return result;
+    return _PyBytes_Resize(&result, end - buffer) < 0 ? NULL : result;
 }
 
 static PyObject *format_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {

@@ -5,7 +5,7 @@ from functools import partial
 
 import zstandard
 
-from stickystats.protocol._blocks import encode_blocks
+from stickystats.protocol._blocks import compute_checksum, encode_blocks
 from stickystats.protocol.parallel import start_task
 
 # Noisy digits have few useful matches: a small hash table halves the time for 3% more bytes.
@@ -21,8 +21,6 @@ _FRAME_PREFIX = zstandard.FRAME_HEADER + bytes(
     [_EIGHT_BYTE_CONTENT_SIZE | _CHECKSUM_FLAG, (_WINDOW_LOG - 10) << 3]
 )
 _EMPTY_LAST_BLOCK = b"\1\0\0"
-_CHECKSUM_SIZE_BYTES = 4
-_FASTEST_LEVEL = -(2**17)
 
 
 def compress_fragments(fragments: Iterable[bytes], thread_count: int) -> bytes:
@@ -54,14 +52,14 @@ def compress_digits(fragments: Sequence[bytes], repetitive_index: int, thread_co
 
     A second such fragment would need the history of offsets that the first leaves in the decoder.
     """
-    start = partial(start_task, is_background=thread_count > 1)
-    get_matched = start(partial(_encode_with_matches, fragments[repetitive_index]))
-    get_checksum = start(partial(_compute_checksum, fragments))
+    encode_matched = partial(_encode_with_matches, fragments[repetitive_index])
+    get_matched = start_task(encode_matched, is_background=thread_count > 1)
+    checksum = compute_checksum(tuple(fragments))
     before = list(map(encode_blocks, fragments[:repetitive_index]))
     after = list(map(encode_blocks, fragments[repetitive_index:][1:]))
     blocks = (*before, get_matched(), *after, _EMPTY_LAST_BLOCK)
     content_size = sum(map(len, fragments)).to_bytes(8, "little")
-    return b"".join([_FRAME_PREFIX, content_size, *blocks, get_checksum()])
+    return b"".join([_FRAME_PREFIX, content_size, *blocks, checksum])
 
 
 def _encode_with_matches(text: bytes) -> bytes:
@@ -71,9 +69,3 @@ def _encode_with_matches(text: bytes) -> bytes:
     stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
     frame = stream.compress(text) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
     return frame and frame[zstandard.frame_header_size(frame) :]
-
-
-def _compute_checksum(fragments: Sequence[bytes]) -> bytes:
-    """The library exposes its XXH64 only as the end of a frame. This level merely copies."""
-    compressor = zstandard.ZstdCompressor(_FASTEST_LEVEL, write_checksum=True)
-    return compressor.compress(b"".join(fragments))[-_CHECKSUM_SIZE_BYTES:]

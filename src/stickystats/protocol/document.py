@@ -41,6 +41,7 @@ _MAX_TAG_CHECKED_VALUES = 2048  # Per site. Up to here, opening without the tag 
 # Hashing takes the GIL once per site, and more threads would queue for it.
 _MAX_SITE_THREAD_COUNT = 3
 _LAST_POOLED_INDEX = -3  # Among the fragments: the ends of its result and of the document follow.
+_WIDENED_BYTES = 640 << 10  # At a time: they stay in the cache, and each step takes the GIL.
 _VALUE_TYPE = np.dtype("<i8")
 
 
@@ -218,7 +219,7 @@ def _render_signed_document(
 
     def verify_sites(sites: slice) -> list[bool]:
         keys = [member.signing_key for member in release.roster.members[sites]]
-        messages = _get_signed_messages(release, matrix, sites)
+        messages = _iterate_signed_messages(release, matrix, sites)
         return verify_items(list(zip(signatures[sites], messages, keys, strict=True)))
 
     get_results = start_task(
@@ -234,15 +235,23 @@ def _render_signed_document(
     )
 
 
-def _get_signed_messages(release: _Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
-    values = matrix[sites].astype(_VALUE_TYPE, copy=False).data.cast("B")
-    row_size_bytes = matrix.shape[1] * _VALUE_TYPE.itemsize
-    rows = [
-        values[start : start + row_size_bytes] for start in range(0, len(values), row_size_bytes)
-    ]
+def _iterate_signed_messages(
+    release: _Release, matrix: AnyIntArray, sites: slice
+) -> Iterator[bytes]:
     names, snapshots, as_of = release.roster.site_names, release.snapshots, release.as_of
     get_message = partial(get_signed_message, release.release_id)
-    return list(map(get_message, names[sites], snapshots[sites], as_of[sites], rows))
+    return map(
+        get_message, names[sites], snapshots[sites], as_of[sites], _widen_rows(matrix[sites])
+    )
+
+
+def _widen_rows(matrix: AnyIntArray) -> Iterator[memoryview]:
+    row_size_bytes = matrix.shape[1] * _VALUE_TYPE.itemsize
+    step = max(_WIDENED_BYTES // row_size_bytes, 1)
+    for index in range(0, len(matrix), step):
+        values = matrix[index : index + step].astype(_VALUE_TYPE, copy=False).data.cast("B")
+        for start in range(0, len(values), row_size_bytes):
+            yield values[start : start + row_size_bytes]
 
 
 def _split_values(
