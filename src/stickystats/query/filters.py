@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from stickystats.query.predicate import TRUE, And, Constant, Or, Predicate, count_nodes
+from stickystats.query.predicate import TRUE, And, Predicate, count_nodes
 from stickystats.query.predicate_codec import encode_where
 from stickystats.query.simplify import Simplifier
 
@@ -11,10 +11,9 @@ class Filter(NamedTuple):
     predicate: Predicate  # With category names.
     encoded: bytes  # The `where` of a definition; empty for TRUE.
     node_count: int
-    is_nested: bool  # False for a constant, a leaf or a conjunction of leaves.
 
 
-NO_FILTER = Filter(TRUE, b"", 0, False)
+NO_FILTER = Filter(TRUE, b"", 0)
 
 
 class FilterEncoder:
@@ -30,12 +29,10 @@ class FilterEncoder:
 
     def _encode_uncached_filter(self, predicate: Predicate) -> Filter:
         if isinstance(predicate, And):
-            terms, encodings, node_counts, nesting_flags = zip(
+            terms, encodings, node_counts = zip(
                 *map(self.encode_filter, predicate.terms), strict=True
             )
             encoded = b'{"and":[%b]}' % b",".join(encodings)
-            return Filter(And(terms), encoded, 1 + sum(node_counts), any(nesting_flags))
+            return Filter(And(terms), encoded, 1 + sum(node_counts))
         named = self._simplifier.name_categories(predicate)
-        if isinstance(named, Or):
-            return Filter(named, encode_where(named), count_nodes([named]), True)
-        return Filter(named, encode_where(named), int(not isinstance(named, Constant)), False)
+        return Filter(named, encode_where(named), count_nodes([named]))

@@ -26,6 +26,7 @@ from stickystats.query.limits import (
     MAX_CELLS,
     MAX_DEFINITION_BYTES,
     MAX_EXPECTED_COUNT,
+    MAX_PREDICATE_DEPTH,
     MAX_PREDICATE_NODES,
     MAX_PURPOSE_LENGTH,
     MAX_REQUEST_DEFINITION_BYTES,
@@ -163,8 +164,8 @@ class _Draft(NamedTuple):
 class _Result(NamedTuple):
     statistic: Statistic
     definition: bytes
-    # Simplification can deepen a nested predicate, and a margin replaces the checked cost. Every
-    # other definition is valid by construction.
+    # Simplification can deepen a predicate past the limit, and a margin replaces the checked cost.
+    # Every other definition is valid by construction.
     needs_check: bool
 
 
@@ -243,7 +244,8 @@ class _Canonicalizer:
         statistic = Statistic(statistic.kind, cost, where.predicate, axes, measure)
         definition = encode_with_filter(statistic, where.encoded)
         check_limit("the definition's size in bytes", len(definition), MAX_DEFINITION_BYTES)
-        return _Result(statistic, definition, where.is_nested or bool(cases) or margin is not None)
+        needs_check = node_count > MAX_PREDICATE_DEPTH or margin is not None
+        return _Result(statistic, definition, needs_check)
 
     def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)

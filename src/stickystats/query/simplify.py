@@ -114,6 +114,8 @@ class Simplifier:
         terms: list[Predicate] = []
         for _, leaves in sorted(_group_leaves(node.terms).items()):
             key = tuple(leaves)
+            if len(key) > 1:  # For hashing: a short comparison can stand for thousands of ranges.
+                self.add_steps(sum(map(count_items, key)))
             if (column_terms := self._conjunctions.get(key)) is None:
                 column_terms = self._conjunctions[key] = self._simplify_column(key)
             if column_terms and column_terms[0] is FALSE:

@@ -37,7 +37,7 @@ _ATOM = rf"""[^\w'"()]++|(?!AND\b|OR\b|BETWEEN\b)\w++|{_QUOTED}|{_GROUP}"""
 # group mismatches around a lookahead.) The last alternative consumes the rest of the text, so that
 # a mismatch is not retried at every index.
 _CONJUNCT = re.compile(
-    rf"((?:{_ATOM}|BETWEEN(?:{_ATOM})+AND\b)+)(?:AND\b(?!\Z)|\Z)|.+", re.IGNORECASE | re.DOTALL
+    rf"((?:{_ATOM}|BETWEEN\b(?:{_ATOM})+AND\b)+)(?:AND\b(?!\Z)|\Z)|.+", re.IGNORECASE | re.DOTALL
 )
 
 
