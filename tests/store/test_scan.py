@@ -24,6 +24,7 @@ from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore
 from stickystats.store.planner import Planner
 from stickystats.store.snapshot import open_store
+from stickystats.store.sort_index import build_sort_index
 from tests.support import strategies
 from tests.support.oracle import Oracle
 from tests.support.stores import build_store
@@ -158,7 +159,9 @@ def list_requests():
 
 def create_planner(store):
     with (store.directory / ROWS_NAME).open("rb") as file:
-        return Planner(store.manifest.schema, read_layout(file))
+        layout = read_layout(file)
+        sort_index = build_sort_index(file, layout, store.manifest.row_count)
+    return Planner(store.manifest.schema, layout, sort_index)
 
 
 def compile_requests(store):

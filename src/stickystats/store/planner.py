@@ -16,13 +16,15 @@ from stickystats.query.schema import Schema
 from stickystats.query.statistic import CasesAxis, EdgesAxis, Measure, Statistic
 from stickystats.store import _scan
 from stickystats.store.layout import Layout, RangeIndex, ScalarColumn
+from stickystats.store.sort_index import SortIndex
 
 _ALL_ROWS = 0
 _NO_CELL = -1
 _CLAMP_SIDES = (_scan.CLAMP_BELOW, _scan.CLAMP_INSIDE, _scan.CLAMP_ABOVE)
 
-# The order of conjuncts: sorted columns empty whole blocks or lines, and codes are selective.
-_SEGMENTS_RANK, _ZONES_RANK, _CODES_RANK, _INDEXED_RANK, _PLANES_RANK = range(5)
+# The order of conjuncts: segments empty whole blocks, and codes are selective. The sort column
+# reads fewer planes if its mask is sparse.
+_SEGMENTS_RANK, _CODES_RANK, _SORTED_RANK, _INDEXED_RANK, _PLANES_RANK = range(5)
 _COMPOUND_RANK = 100
 
 # Work is in units of reading one bitmap.
@@ -53,16 +55,18 @@ class _Column:
 
     __slots__ = ("id_count", "level", "rank", "source", "stored", "value_indexes", "work")
 
-    def __init__(self, stored: ScalarColumn, value_indexes: dict[str, int]) -> None:
+    def __init__(
+        self, stored: ScalarColumn, value_indexes: dict[str, int], sort_index: SortIndex | None
+    ) -> None:
         self.stored = stored
         self.value_indexes = value_indexes
         self.id_count = stored.id_count
         self.level = -1 if stored.cluster_level is None else stored.cluster_level
-        self.source = (stored.planes_offset, stored.plane_count, stored.zones_offset)
+        self.source = (stored.planes_offset, stored.plane_count, sort_index)
         if self.level >= 0:
             self.rank, self.work = _SEGMENTS_RANK, 0
-        elif stored.zones_offset:
-            self.rank, self.work = _ZONES_RANK, _LOOKUP_WORK
+        elif sort_index:
+            self.rank, self.work = _SORTED_RANK, _LOOKUP_WORK
         else:
             self.rank = _INDEXED_RANK if stored.range_index else _PLANES_RANK + stored.plane_count
             self.work = stored.plane_count
@@ -75,10 +79,14 @@ _Steps = tuple[Sequence[int], Sequence[int], int]
 class Planner:
     """Immutable, so threads share it."""
 
-    def __init__(self, schema: Schema, layout: Layout) -> None:
+    def __init__(self, schema: Schema, layout: Layout, sort_index: SortIndex | None) -> None:
         self._layout = layout
         self._columns = {
-            name: _Column(column, schema.get_column(name).value_indexes)
+            name: _Column(
+                column,
+                schema.get_column(name).value_indexes,
+                sort_index if column.zones_offset else None,
+            )
             for name, column in layout.scalar_columns.items()
         }
 
@@ -183,7 +191,7 @@ class Planner:
     def _encode_axis(self, column: _Column, steps: _Steps, level: int) -> Operand:
         if column.level < 0:
             return *column.source, *steps
-        return self._layout.segment_tables[level].value_offsets[column.level], 8, 0, *steps
+        return self._layout.segment_tables[level].value_offsets[column.level], 8, None, *steps
 
     def _encode_grouping(self, axes: list[tuple[_Column, _Steps]], level: int) -> Operand:
         encoded_axes = tuple([self._encode_axis(column, steps, level) for column, steps in axes])

@@ -18,6 +18,7 @@ from stickystats.store import _scan
 from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
 from stickystats.store.planner import Planner
+from stickystats.store.sort_index import build_sort_index
 from stickystats.store.splitting import Output, ScanSplitter
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
@@ -121,12 +122,14 @@ class Store:
                 try:
                     with path.open("rb") as file:
                         layout = read_layout(file)
+                        sort_index = build_sort_index(file, layout, self.manifest.row_count)
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
                 _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
-                self._file = _MappedFile(mapping, Planner(self.manifest.schema, layout), version)
+                planner = Planner(self.manifest.schema, layout, sort_index)
+                self._file = _MappedFile(mapping, planner, version)
             return self._file
 
 

@@ -64,9 +64,8 @@ static uint64_t estimate_row_counting(const Reduction *reduction, uint64_t line_
 }
 
 static void aggregate_runs(const Reduction *reduction, Bitmap *mask) {
-    const Program *program = reduction->block->program;
-    Run *runs = program->selected_runs;
-    rank_runs(program->runs, reduction->run_count, mask, runs);
+    Run *runs = reduction->block->program->selected_runs;
+    rank_runs(reduction->runs, reduction->run_count, mask, runs);
     for (size_t index = 0, start = 0; index < reduction->run_count; start = runs[index++].stop)
         add_rows(reduction->aggregation, reduction->cell + runs[index].cell,
                  reduction->value + runs[index].value, runs[index].stop - start);
@@ -87,7 +86,7 @@ static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
     }
     /* Each of these bytes has at least one row, which is exact enough for a sparse bitmap. */
     size_t byte_count = count_bytes(block, mask), line_count = byte_count / LINE_BYTES + 1;
-    const Run *runs = block->program->runs;
+    const Run *runs = reduction->runs;
     Planes planes[MAX_AXES + 1];
     if (estimate_compaction(reduction, mask) +
             estimate_counting(reduction, line_count, byte_count) <
@@ -110,69 +109,28 @@ static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
     else aggregate_rows(reduction, planes, mask, runs);
 }
 
-/* Aggregates rows that are all in one interval of reduction->axes[column]. */
-static void aggregate_interval(const Reduction *reduction, size_t column, size_t interval,
-                               Bitmap *mask) {
-    Reduction remainder = *reduction;
-    Axis axis = *reduction->axes[column];
-    if (column < reduction->axis_count) {
-        remainder.cell += axis.cells[interval];
-        remainder.axis_count--;
-        for (; column < MAX_AXES; column++) remainder.axes[column] = remainder.axes[column + 1];
-    } else if (axis.cells[interval] == CLAMP_INSIDE) {
-        axis.plane_count = reduction->aggregation->inside_plane_count;
-        axis.interval_count = 1;
-        axis.cells += interval;
-        remainder.axes[column] = &axis;
-    } else {
-        remainder.has_measure = false;
-        remainder.value = axis.starts[interval];
-    }
-    aggregate_bitmap(&remainder, mask);
-}
-
-/* Splits `mask` by reduction->axes[column], the sort column. Most lines are in a single interval,
- * and their planes are not read. */
-static void aggregate_zones(const Reduction *reduction, size_t column, const Bitmap *mask) {
+/* Splits `mask` by the clamp of a measure on the sort column. Only the rows inside the clamp need
+ * planes, and only the low ones. Returns false for a damaged store. */
+static bool aggregate_sorted_measure(const Reduction *reduction, const Bitmap *mask) {
     Block *block = reduction->block;
-    const Axis *axis = reduction->axes[column];
-    Zones zones;
-    classify_zones(block, axis, &zones);
-    /* Per interval, the set of lines whose zone starts in it or ends just before it. */
-    uint64_t changes[MAX_COMPARED_INTERVALS + 1][BLOCK_LINES / 64];
-    memset(changes, 0, (axis->interval_count + 1) * sizeof *changes);
-    for (size_t index = 0; index < mask->line_count; index++) {
-        size_t line = mask->lines[index];
-        int64_t low = zones.intervals[line][0], high = MAX(low, zones.intervals[line][1]);
-        changes[low][line / 64] ^= UINT64_C(1) << line % 64;
-        changes[high + 1][line / 64] ^= UINT64_C(1) << line % 64;
-        if (low != high) prefetch_zone_planes(block, axis, line);
+    const Axis *measure = &reduction->aggregation->measure;
+    size_t run_count = list_sorted_runs(block, measure, mask, &(Run){BLOCK_ROWS, 0, 0});
+    for (size_t interval = 0; interval < measure->interval_count; interval++) {
+        uint32_t side = measure->cells[interval];
+        if (side == NO_CELL) continue;
+        Bitmap selected;
+        select_runs(block, block->program->sorted_runs, run_count, side, mask, &selected);
+        Reduction remainder = *reduction;
+        Axis inside = *measure;
+        inside.plane_count = reduction->aggregation->inside_plane_count;
+        inside.interval_count = 1;
+        inside.cells += interval;
+        remainder.axes[remainder.axis_count] = &inside;
+        remainder.has_measure = side == CLAMP_INSIDE;
+        if (!remainder.has_measure) remainder.value = measure->starts[interval];
+        if (selected.line_count) aggregate_bitmap(&remainder, &selected);
     }
-    _Alignas(LINE_BYTES) uint64_t remaining_words[BLOCK_WORDS];
-    copy_lines(mask, remaining_words);
-    uint64_t line_set[BLOCK_LINES / 64] = {0};
-    Bitmap selected;
-    for (size_t interval = 0; interval < axis->interval_count; interval++) {
-        size_t line_count = 0;
-        for (size_t part = 0; part < BLOCK_LINES / 64; part++) {
-            for (uint64_t lines = line_set[part] ^= changes[interval][part]; lines;
-                 lines &= lines - 1) {
-                size_t line = 64 * part + (size_t)__builtin_ctzll(lines);
-                Vector *remaining = (Vector *)(remaining_words + line * LINE_WORDS);
-                Vector above[LINE_VECTORS] = {0}, rows[LINE_VECTORS];
-                if (zones.intervals[line][1] > (int64_t)interval)
-                    compare_zone(block, axis, line, axis->starts[interval + 1], above);
-                for (size_t index = 0; index < LINE_VECTORS; index++) {
-                    rows[index] = remaining[index] & ~above[index];
-                    remaining[index] &= above[index];
-                }
-                line_count = append_line(&selected, line_count, line, rows);
-            }
-        }
-        if (line_count == 0 || axis->cells[interval] == NO_CELL) continue;
-        finish_bitmap(block, &selected, line_count);
-        aggregate_interval(reduction, column, interval, &selected);
-    }
+    return run_count != 0;
 }
 
 /* Returns false for a damaged store. */
@@ -181,22 +139,26 @@ static bool aggregate_block(Block *block, const Aggregation *aggregation, Bitmap
     Reduction reduction = {
         .block = block,
         .aggregation = aggregation,
+        .runs = block->program->runs,
         .run_count = list_runs(block, &aggregation->grouping, aggregation->measure.segment_values),
         .cell = cell,
-        .axis_count = aggregation->axis_count,
         .has_measure = aggregation->measure_source == MEASURE_PLANES,
     };
     if (reduction.run_count == 0) return false;
     if (reduction.run_count == 1 && block->program->runs->cell >= NO_CELL) return true;
-    for (size_t column = 0; column < reduction.axis_count; column++)
-        reduction.axes[column] = &aggregation->axes[column];
-    reduction.axes[reduction.axis_count] = &aggregation->measure;
-    for (size_t column = 0; column < count_columns(&reduction); column++) {
-        if (reduction.axes[column]->zones && is_compared(reduction.axes[column])) {
-            aggregate_zones(&reduction, column, mask);
-            return true;
+    for (const Axis *axis = aggregation->axes; axis < aggregation->axes + aggregation->axis_count;
+         axis++) {
+        if (!axis->sort_index || reduction.runs != block->program->runs) {
+            reduction.axes[reduction.axis_count++] = axis;
+            continue;
         }
+        reduction.run_count = list_sorted_runs(block, axis, mask, reduction.runs);
+        reduction.runs = block->program->sorted_runs;
+        if (reduction.run_count == 0) return false;
     }
+    reduction.axes[reduction.axis_count] = &aggregation->measure;
+    if (aggregation->measure.sort_index && reduction.runs == block->program->runs)
+        return aggregate_sorted_measure(&reduction, mask);
     aggregate_bitmap(&reduction, mask);
     return true;
 }

@@ -3,6 +3,7 @@
  * header below depends on those before it. */
 #include "block.h"
 #include "comparison.h"
+#include "sorted_runs.h"
 #include "compaction.h"
 #include "decoding.h"
 #include "postings.h"
@@ -28,11 +29,11 @@ static bool run_instruction(Block *block, const Instruction *instruction, Bitmap
         if (run_count == 1 && program->runs->cell >= NO_CELL) return true;
         /* Only register 0 is never reused, so no other may stand for two bitmaps. */
         if (run_count == 1 && mask == program->registers) output = mask;
-        else select_runs(block, run_count, mask, output);
+        else select_runs(block, program->runs, run_count, 0, mask, output);
         break;
     }
     case SELECT_PLANES:
-        select_planes(block, instruction->axis, mask, output);
+        if (!select_planes(block, instruction->axis, mask, output)) return false;
         break;
     case SELECT_CODES:
         if (!select_indexed(block, instruction->lookup, mask, output, false)) return false;

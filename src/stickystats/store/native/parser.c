@@ -26,6 +26,10 @@ static bool check_condition(bool condition, const char *text) {
 #define ALLOCATE(pointer, count) REQUIRE((pointer = allocate_array(parser, count, sizeof *pointer)))
 #define LOCATE(pointer, offset, count) \
     REQUIRE((pointer = locate_array(parser, offset, count, sizeof *pointer)))
+/* Points to the `length` items of a bytes object, whose content is aligned as a pointer is. */
+#define BORROW(pointer, bytes, length) \
+    (pointer = (const void *)PyBytes_AS_STRING(bytes), \
+     length = (size_t)PyBytes_GET_SIZE(bytes) / sizeof *pointer)
 
 /* Returns uninitialized memory, aligned to a cache line, that free_program releases. */
 static void *allocate_array(Parser *parser, size_t count, size_t item_size_bytes) {
@@ -96,22 +100,55 @@ static bool reserve_compaction(Parser *parser, Column *column) {
     return true;
 }
 
+static bool parse_sort_index(Parser *parser, PyObject *tuple, Axis *axis) {
+    PyObject *arrays[4];
+    const uint64_t *bin_starts;
+    const uint16_t *lower_counts;
+    size_t start_count, first_span_count, lower_count_count;
+    ALLOCATE(axis->sort_index, 1);
+    ALLOCATE(axis->sort_bounds, axis->interval_count);
+    SortIndex *index = axis->sort_index;
+    UNPACK(tuple, "nSSSS", SIZE(index->max_block_span_count), &arrays[0], &arrays[1], &arrays[2],
+           &arrays[3]);
+    BORROW(bin_starts, arrays[0], start_count);
+    BORROW(index->first_spans, arrays[1], first_span_count);
+    BORROW(index->spans, arrays[2], index->span_count);
+    BORROW(lower_counts, arrays[3], lower_count_count);
+    REQUIRE(start_count >= 2 && lower_count_count / start_count == index->span_count);
+    REQUIRE(first_span_count == parser->program.block_count + 1);
+    REQUIRE(index->max_block_span_count <= BLOCK_ROWS);
+    for (size_t interval = 1; interval < axis->interval_count; interval++) {
+        uint64_t start = axis->starts[interval];
+        size_t bin = 0;
+        for (size_t length = start_count - 1; length > 1; length -= length / 2)
+            if (bin_starts[bin + length / 2] <= start) bin += length / 2;
+        const uint16_t *counts = lower_counts + bin * index->span_count;
+        size_t plane_count = get_bit_length(bin_starts[bin] ^ (bin_starts[bin + 1] - 1));
+        SortBound bound = {counts, counts, 0, MIN(plane_count, axis->plane_count)};
+        if (start > bin_starts[bin]) {
+            bound.high_counts += index->span_count;
+            bound.first_plane = MIN((size_t)__builtin_ctzll(start), bound.stop_plane);
+        }
+        axis->sort_bounds[interval] = bound;
+    }
+    parser->max_sorted_run_count =
+        MAX(parser->max_sorted_run_count, index->max_block_span_count * axis->interval_count);
+    return true;
+}
+
 /* `segment_count` is 0 for a column of bit planes. */
 static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Axis *axis) {
-    PyObject *starts, *cells;
-    size_t offset, zones_offset, stride;
+    PyObject *sort_index, *starts, *cells;
+    size_t offset, stride;
     *axis = (Axis){0};
-    UNPACK(tuple, "nnnO!O!n", SIZE(offset), SIZE(axis->plane_count), SIZE(zones_offset),
-           TUPLE(starts), TUPLE(cells), SIZE(stride));
+    UNPACK(tuple, "nnOO!O!n", SIZE(offset), SIZE(axis->plane_count), &sort_index, TUPLE(starts),
+           TUPLE(cells), SIZE(stride));
     size_t count = axis->interval_count = get_length(starts), plane_count = axis->plane_count;
     REQUIRE(segment_count ? plane_count == 8 : 1 <= plane_count && plane_count <= MAX_PLANES);
     REQUIRE(1 <= count && count < NO_CELL && get_length(cells) == count);
     REQUIRE(1 <= stride && stride < NO_CELL);
     if (segment_count) LOCATE(axis->segment_values, offset, segment_count);
     else REQUIRE(find_column(parser, offset, axis));
-    /* Zones are read in whole vectors. Arrays are padded to lines, and a layout follows them. */
-    size_t zone_value_count = (2 * parser->program.line_count + LINE_WORDS - 1) & -LINE_WORDS;
-    if (zones_offset) LOCATE(axis->zones, zones_offset, zone_value_count);
     ALLOCATE(axis->starts, count);
     ALLOCATE(axis->cells, count);
     int64_t start = 0, cell, max_value = (int64_t)((UINT64_C(1) << plane_count) - 1);
@@ -122,6 +159,8 @@ static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Ax
         axis->starts[index] = (uint64_t)start;
         axis->cells[index] = cell < 0 ? NO_CELL : (uint32_t)((size_t)cell * stride);
     }
+    if (sort_index != Py_None && !segment_count && is_compared(axis))
+        REQUIRE(parse_sort_index(parser, sort_index, axis));
     return build_axis_table(parser, axis);
 }
 
@@ -346,7 +385,9 @@ bool parse_program(Parser *parser, size_t row_count, PyObject *instructions,
             run_count = MAX(run_count, instruction->grouping->segment_count);
     }
     ALLOCATE(program->bound_planes, interval_count * CHUNK_LINES * LINE_WORDS);
-    ALLOCATE(program->selected_runs, MIN(run_count, BLOCK_ROWS));
-    ALLOCATE(program->runs, MIN(run_count, BLOCK_ROWS));
+    run_count = MIN(run_count, BLOCK_ROWS);
+    ALLOCATE(program->runs, run_count);
+    ALLOCATE(program->sorted_runs, parser->max_sorted_run_count);
+    ALLOCATE(program->selected_runs, MAX(run_count, parser->max_sorted_run_count));
     return allocate_registers(parser);
 }

@@ -10,6 +10,7 @@ typedef struct {
     uint64_t *output;
     size_t output_length;
     Program program;
+    size_t max_sorted_run_count;
     Column *columns;   /* A linked list. */
     void *allocations; /* A linked list. */
 } Parser;

@@ -61,12 +61,28 @@ typedef struct Column {
     struct Column *next;
 } Column;
 
+/* See sort_index.py. */
+typedef struct {
+    size_t span_count;
+    size_t max_block_span_count;
+    const uint32_t *first_spans;
+    const uint32_t *spans;
+} SortIndex;
+
+/* An interval's start in the sort index. Per span, the rows that are below it number at least
+ * `low_counts` and at most `high_counts`. The planes in [first_plane, stop_plane) decide. */
+typedef struct {
+    const uint16_t *low_counts, *high_counts;
+    size_t first_plane, stop_plane;
+} SortBound;
+
 /* A column, and a step function from its stored values to cells. */
 typedef struct {
     Column *column;                /* NULL for a cluster column. */
     const uint8_t *segment_values; /* Only for a cluster column. */
     size_t plane_count;            /* Higher planes are not read. */
-    const uint64_t *zones; /* [line][2]: the minimum and maximum value; or NULL. */
+    SortIndex *sort_index;         /* NULL unless the sort index is used. */
+    SortBound *sort_bounds;        /* Per interval but the first, if it is used. */
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
     uint32_t *cells;
@@ -187,8 +203,8 @@ typedef struct {
     Bitmap **bitmaps;       /* For the current block; NULL stands for an empty bitmap. */
     Bitmap *registers;      /* Register 0 holds bitmap 0. */
     uint64_t *bound_planes; /* CHUNK_LINES lines per interval of any one aggregation. */
-    Run *runs;              /* As many as a block can have. */
-    Run *selected_runs;     /* The same. */
+    /* Each has as many runs as a block can have. */
+    Run *runs, *sorted_runs, *selected_runs;
 } Program;
 
 static inline bool is_compared(const Axis *axis) {

@@ -5,6 +5,7 @@
 typedef struct {
     Block *block;
     const Aggregation *aggregation;
+    const Run *runs;
     size_t run_count;
     size_t cell;    /* Added to the cell of every run. */
     uint64_t value; /* Added to the value of every run. */

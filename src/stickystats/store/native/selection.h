@@ -1,11 +1,12 @@
 /* The instructions that select rows of a mask. */
 
-/* `output` gets the rows of `mask` in those of program->runs that have a cell. */
-static void select_runs(Block *block, size_t run_count, const Bitmap *mask, Bitmap *output) {
+/* `output` gets the rows of `mask` in those of `runs` whose cell is `cell`. */
+static void select_runs(Block *block, const Run *runs, size_t run_count, uint32_t cell,
+                        const Bitmap *mask, Bitmap *output) {
     memset(output->words, 0, BLOCK_BYTES);
     size_t start = 0;
-    for (const Run *run = block->program->runs; run < block->program->runs + run_count; run++) {
-        if (run->cell < NO_CELL) {
+    for (const Run *run = runs; run < runs + run_count; run++) {
+        if (run->cell == cell) {
             size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
             Vector rows = VECTOR_AT(output->words + word) | ~get_rows_below(word, start);
             for (; (word + VECTOR_WORDS) * 64 < run->stop;
@@ -51,39 +52,6 @@ static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, 
     mask_bitmap(block, mask, output);
 }
 
-/* Like select_compared, but reads the planes only of lines whose zone spans several intervals. */
-static void select_zones(Block *block, const Axis *axis, const Bitmap *mask, Bitmap *output) {
-    Zones zones;
-    classify_zones(block, axis, &zones);
-    uint8_t mixed_lines[BLOCK_LINES];
-    size_t mixed_count = 0;
-    uint64_t includes_zero = axis->cells[0] != NO_CELL;
-    for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
-        size_t line = mask->lines[index];
-        mixed_lines[mixed_count] = (uint8_t)line;
-        mixed_count += zones.intervals[line][0] != zones.intervals[line][1];
-    }
-    for (size_t index = 0; index < mixed_count; index++)
-        prefetch_zone_planes(block, axis, mixed_lines[index]);
-    for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
-        size_t line = mask->lines[index];
-        uint64_t rows = -(((uint64_t)zones.intervals[line][0] ^ includes_zero) & 1);
-        FOR_EACH_VECTOR(word)
-            VECTOR_AT(output->words + line * LINE_WORDS + word) = (Vector){0} + rows;
-    }
-    for (size_t index = 0; index < mixed_count; index++) {
-        size_t line = mixed_lines[index];
-        for (int64_t interval = zones.intervals[line][0]; interval < zones.intervals[line][1];) {
-            Vector at_least[LINE_VECTORS];
-            compare_zone(block, axis, line, axis->starts[++interval], at_least);
-            FOR_EACH_VECTOR(word)
-                VECTOR_AT(output->words + line * LINE_WORDS + word) ^=
-                    at_least[word / VECTOR_WORDS];
-        }
-    }
-    mask_bitmap(block, mask, output);
-}
-
 static void select_decoded(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
     const Planes planes = get_stored_planes(block, axis);
     Decoder decoder;
@@ -109,10 +77,16 @@ static void select_decoded(Block *block, const Axis *axis, Bitmap *mask, Bitmap 
     mask_bitmap(block, mask, output);
 }
 
-static void select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
-    if (!is_compared(axis)) select_decoded(block, axis, mask, output);
-    else if (axis->zones) select_zones(block, axis, mask, output);
-    else select_compared(block, axis, mask, output);
+/* Returns false for a damaged store. */
+static bool select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
+    if (axis->sort_index) {
+        size_t run_count = list_sorted_runs(block, axis, mask, &(Run){BLOCK_ROWS, 0, 0});
+        select_runs(block, block->program->sorted_runs, run_count, 0, mask, output);
+        return run_count != 0;
+    }
+    if (is_compared(axis)) select_compared(block, axis, mask, output);
+    else select_decoded(block, axis, mask, output);
+    return true;
 }
 
 /* Returns false for a damaged store. */
