@@ -7,7 +7,7 @@ the cache lines where the terms before it left a row.
 
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -102,10 +102,14 @@ class Planner:
             program.max_work = max(program.max_work, program.release_work)
         return program
 
-    def _select_cohorts(self, program: Program, predicates: list[Predicate]) -> list[int]:
-        """Return each predicate's bitmap. Conjuncts come first if more cohorts have them."""
+    def _select_cohorts(self, program: Program, predicates: list[Predicate]) -> Iterator[int]:
+        """Yield each predicate's bitmap. Conjuncts come first if more cohorts have them.
+
+        The caller aggregates a bitmap before the next is selected, which frees its register.
+        """
         if predicates and predicates.count(predicates[0]) == len(predicates):
-            return [self._select_rows(program, predicates[0], _ALL_ROWS)] * len(predicates)
+            yield from [self._select_rows(program, predicates[0], _ALL_ROWS)] * len(predicates)
+            return
         cohorts = {
             predicate: predicate.terms if isinstance(predicate, And) else (predicate,)
             for predicate in predicates
@@ -114,15 +118,13 @@ class Planner:
         priorities = {term: (-count, self._get_rank(term)) for term, count in frequencies.items()}
         # Only the conjuncts of a `where` are shared: a shared bitmap occupies a register.
         shared_bitmaps: dict[tuple[int, Predicate], int] = {}
-        masks = {}
-        for predicate, terms in cohorts.items():
+        for predicate in predicates:
             mask = _ALL_ROWS
-            for term in sorted(terms, key=priorities.__getitem__):
+            for term in sorted(cohorts[predicate], key=priorities.__getitem__):
                 if (bitmap := shared_bitmaps.get((mask, term))) is None:
                     bitmap = shared_bitmaps[mask, term] = self._select_rows(program, term, mask)
                 mask = bitmap
-            masks[predicate] = mask
-        return [masks[predicate] for predicate in predicates]
+            yield mask
 
     def _aggregate_rows(self, program: Program, statistic: Statistic, mask: int) -> None:
         index, offset = len(program.aggregations), program.output_length
