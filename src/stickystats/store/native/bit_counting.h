@@ -161,7 +161,8 @@ static void aggregate_bits(const Reduction *reduction, const Planes *planes, con
     uint64_t *bounds = reduction->block->program->bound_planes;
     for (size_t column = 0; column < column_count; column++) {
         if (planes->is_stored)
-            prefetch_lines(reduction->block, reduction->axes[column], mask, 0, CHUNK_LINES);
+            prefetch_lines(&planes[column], reduction->axes[column]->plane_count, mask->lines,
+                           CHUNK_LINES);
         for (size_t line = 0; line < CHUNK_LINES; line++) {
             chunk.bounds[column][line] = bounds;
             bounds += reduction->axes[column]->interval_count * LINE_WORDS;
@@ -179,7 +180,8 @@ static void aggregate_bits(const Reduction *reduction, const Planes *planes, con
                  line += GROUP_LINES) {
                 size_t later = first + line + CHUNK_LINES;
                 if (planes->is_stored)
-                    prefetch_lines(reduction->block, axis, mask, later, later + GROUP_LINES);
+                    prefetch_lines(&planes[column], axis->plane_count, mask->lines + later,
+                                   GROUP_LINES);
                 compare_chunk(&chunk, column, line);
             }
         }

@@ -23,10 +23,7 @@ typedef struct {
 /* Stores one line of a bitmap that has `line_count` lower lines; returns its new line count. */
 INLINE size_t append_line(Bitmap *bitmap, size_t line_count, size_t line, const Vector *rows) {
     Vector any_rows = {0};
-    FOR_EACH_VECTOR(word) {
-        VECTOR_AT(bitmap->words + line * LINE_WORDS + word) = rows[word / VECTOR_WORDS];
-        any_rows |= rows[word / VECTOR_WORDS];
-    }
+    FOR_EACH_PART(part) any_rows |= get_line(bitmap->words, line)[part] = rows[part];
     bitmap->lines[line_count] = (uint8_t)line;
     return line_count + has_any_bit(any_rows);
 }
@@ -43,21 +40,32 @@ static void finish_bitmap(Block *block, Bitmap *bitmap, size_t line_count) {
     else if (line_count) memset(later_lines, bitmap->lines[0], PREFETCH_LINES);
 }
 
+/* Completes `output` as the rows of `mask` that are in `words` or in one of `stored_count` bitmaps
+ * of the store or, if `is_negated`, in none of them. The last two arguments should be constants. */
+INLINE void intersect_union(Block *block, const Bitmap *mask, const uint64_t *words,
+                            const uint64_t *const *stored, Bitmap *output, size_t stored_count,
+                            bool is_negated) {
+    size_t line_count = 0;
+#pragma GCC unroll 4
+    for (const uint8_t *line = mask->lines, *stop = line + mask->line_count; line < stop; line++) {
+        Vector rows[LINE_VECTORS];
+        FOR_EACH_PART(part) rows[part] = get_line(words, *line)[part];
+        for (size_t index = 0; index < stored_count; index++) {
+            prefetch(stored[index], (size_t)line[PREFETCH_LINES] * LINE_BYTES);
+            FOR_EACH_PART(part) rows[part] |= get_line(stored[index], *line)[part];
+        }
+        FOR_EACH_PART(part)
+            rows[part] = (is_negated ? ~rows[part] : rows[part]) & get_line(mask->words, *line)[part];
+        line_count = append_line(output, line_count, *line, rows);
+    }
+    finish_bitmap(block, output, line_count);
+}
+
 /* Completes `output` as the rows of `mask` that are in `words` or, if `is_negated`, are not. */
 static void intersect_words(Block *block, const Bitmap *mask, const uint64_t *words,
                             bool is_negated, Bitmap *output) {
-    uint64_t negation = is_negated ? UINT64_MAX : 0;
-    size_t line_count = 0;
-#pragma GCC unroll 2
-    for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
-        size_t line = mask->lines[index], first = line * LINE_WORDS;
-        Vector rows[LINE_VECTORS];
-        FOR_EACH_VECTOR(word)
-            rows[word / VECTOR_WORDS] = (VECTOR_AT(words + first + word) ^ negation) &
-                                        VECTOR_AT(mask->words + first + word);
-        line_count = append_line(output, line_count, line, rows);
-    }
-    finish_bitmap(block, output, line_count);
+    if (is_negated) intersect_union(block, mask, words, NULL, output, 0, true);
+    else intersect_union(block, mask, words, NULL, output, 0, false);
 }
 
 /* Completes `output` as the rows of `mask` that are in output->words. */
@@ -70,7 +78,7 @@ static void mask_bitmap(Block *block, const Bitmap *mask, Bitmap *output) {
 #pragma GCC unroll 4
     for (size_t line = 0; line < BLOCK_LINES; line++) {
         Vector rows = {0};
-        FOR_EACH_VECTOR(word) rows |= VECTOR_AT(output->words + line * LINE_WORDS + word);
+        FOR_EACH_PART(part) rows |= get_line(output->words, line)[part];
         output->lines[line_count] = (uint8_t)line;
         line_count += has_any_bit(rows);
     }

@@ -51,7 +51,7 @@ static Planes compact_planes(const Block *block, const Axis *axis, const Bitmap 
     const Compression *compression = block->compaction->compressions;
     size_t plane_count = axis->plane_count, distance = get_prefetch_distance(plane_count);
     uint8_t *output = (uint8_t *)column->compacted_planes;
-    prefetch_lines(block, axis, mask, 0, distance);
+    prefetch_lines(&planes, plane_count, mask->lines, distance);
     for (size_t index = 0, stop = mask->line_count; index < stop; index++, compression++) {
         uintptr_t later_bytes = mask->lines[index + distance] * planes.line_words * 8;
         const void *later_line = (const void *)((uintptr_t)planes.words + later_bytes);

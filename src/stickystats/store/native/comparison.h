@@ -23,16 +23,8 @@ INLINE void prefetch_planes(const uint64_t *planes, size_t first_word, size_t pl
 
 /* Returns how many of a bitmap's lines the prefetches run ahead, if each has `plane_count`. */
 INLINE size_t get_prefetch_distance(size_t plane_count) {
-    return MIN(2 * PREFETCH_LINES / plane_count + 1, PREFETCH_LINES - CHUNK_LINES);
-}
-
-/* Prefetches the planes of mask->lines[start:stop]. */
-INLINE void prefetch_lines(const Block *block, const Axis *axis, const Bitmap *mask, size_t start,
-                           size_t stop) {
-    const uint64_t *planes = get_planes(block, axis, 0);
-    size_t line_words = get_line_words(axis), plane_count = axis->plane_count;
-    for (size_t index = start; index < stop; index++)
-        prefetch_planes(planes, mask->lines[index] * line_words, plane_count);
+    size_t group_count = 2 * PREFETCH_LINES / GROUP_LINES / (uint32_t)plane_count + 1;
+    return MIN(group_count * GROUP_LINES, PREFETCH_LINES - CHUNK_LINES);
 }
 
 /* A column's planes in one block, in the store or compacted. */
@@ -47,24 +39,49 @@ INLINE Planes get_stored_planes(const Block *block, const Axis *axis) {
     return (Planes){get_planes(block, axis, 0), get_line_words(axis), LINE_WORDS, true};
 }
 
-/* Sets `at_least` to the rows of a group of lines whose value is at least `start`. */
+/* Prefetches the planes of `line_count` of `lines`, rounded up to whole groups. */
+INLINE void prefetch_lines(const Planes *stored, size_t plane_count, const uint8_t *lines,
+                           size_t line_count) {
+    for (const uint8_t *stop = lines + line_count; lines < stop; lines += GROUP_LINES) {
+        uintptr_t addresses[GROUP_LINES];
+        for (size_t index = 0; index < GROUP_LINES; index++)
+            addresses[index] = (uintptr_t)stored->words + lines[index] * (8 * stored->line_words);
+        size_t offset_bytes = 0;
+        do {
+            for (size_t index = 0; index < GROUP_LINES; index++)
+                prefetch((const void *)addresses[index], offset_bytes);
+        } while ((offset_bytes += LINE_BYTES) < plane_count * LINE_BYTES);
+    }
+}
+
+/* Finds the planes of a group of `lines`. If only `line_count` are left, the last is repeated. */
+INLINE void locate_group(const Planes *planes, const uint8_t *lines, size_t line_count,
+                         const uint64_t **output) {
+    if (__builtin_expect(line_count >= GROUP_LINES, true))
+        for (size_t index = 0; index < GROUP_LINES; index++)
+            output[index] = planes->words + lines[index] * planes->line_words;
+    else
+        for (size_t index = 0; index < GROUP_LINES; index++)
+            output[index] = planes->words + lines[MIN(index, line_count - 1)] * planes->line_words;
+}
+
+/* Sets `at_least` to the rows of a group of lines whose value is at least `start`, which must be
+ * positive and fit `plane_count` bits. */
 INLINE void compare_group(const uint64_t *const *lines, size_t plane_count, size_t plane_words,
                           uint64_t start, Vector *at_least) {
-    FOR_EACH_MEMBER(member) at_least[member] = ~(Vector){0};
-    /* From the lowest plane up: at least `start` in the planes so far. */
-    size_t first_plane = (size_t)__builtin_ctzll(start | UINT64_C(1) << 63);
-    start >>= first_plane;
-    for (size_t word = first_plane * plane_words; word < plane_count * plane_words;
-         word += plane_words, start >>= 1) {
 #define BITS(member) \
     VECTOR_AT(lines[member / LINE_VECTORS] + word + member % LINE_VECTORS * VECTOR_WORDS)
-        if (start & 1) {
+    /* From the lowest set bit up: at least `start` in the planes so far. */
+    size_t first_plane = (size_t)__builtin_ctzll(start), word = first_plane * plane_words;
+    FOR_EACH_MEMBER(member) at_least[member] = BITS(member);
+    for (start >>= first_plane; (word += plane_words) < plane_count * plane_words;) {
+        if ((start >>= 1) & 1) {
             FOR_EACH_MEMBER(member) at_least[member] &= BITS(member);
         } else {
             /* Keeps the loads in the branches, where they are operands and need no register. */
             __asm__ volatile("" : "+r"(word));
             FOR_EACH_MEMBER(member) at_least[member] |= BITS(member);
         }
-#undef BITS
     }
+#undef BITS
 }

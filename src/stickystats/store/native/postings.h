@@ -3,9 +3,9 @@
 /* With more ranges, postings are prefetched within the block and not for the next block. */
 #define MAX_PREFETCHED_RANGES 64
 #define PREFETCH_RANGES 24
-#define POSTING_GROUP_LENGTH 8
+#define POSTING_GROUP_LENGTH 16
+#define POSTING_LOAD_LENGTH 8
 #define PREFETCH_POSTING_LINES 4
-#define SHORT_POSTINGS 16
 #define POSTING_BUFFER_LENGTH 256
 #define SEARCH_GROUP_LENGTH 16
 
@@ -46,7 +46,7 @@ INLINE size_t prefetch_postings(const Index *index, size_t block_index, Range ra
     size_t stop = block_start + get_directory_entry(index, block_index, range.stop)[!!index->shift];
     for (size_t line = 0; line < PREFETCH_POSTING_LINES; line++)
         prefetch(index->postings,
-                 MIN(2 * start + line * LINE_BYTES, 2 * stop + 2 * SHORT_POSTINGS - 1));
+                 MIN(2 * start + line * LINE_BYTES, 2 * stop + 2 * POSTING_GROUP_LENGTH - 1));
     if (index->shift) {
         prefetch(index->low_ids, 2 * start);
         prefetch(index->low_ids, 2 * stop);
@@ -67,15 +67,18 @@ INLINE void apply_row(uint64_t *bitmap, size_t row, bool is_xor) {
 INLINE void apply_groups(const uint16_t *postings, size_t count, size_t distance_bytes,
                          uint64_t *output, bool is_xor) {
     for (const uint16_t *stop = postings + count; postings < stop;) {
-        /* Loading a group of postings before its first store is a fifth faster. */
-        size_t rows[POSTING_GROUP_LENGTH];
         prefetch(postings, distance_bytes);
-        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++) {
-            rows[index] = *postings++;
-            __asm__("" : "+r"(rows[index]));
+#pragma GCC unroll 2
+        for (size_t first = 0; first < POSTING_GROUP_LENGTH; first += POSTING_LOAD_LENGTH) {
+            /* Loading several postings before their first store is a fifth faster. */
+            size_t rows[POSTING_LOAD_LENGTH];
+            for (size_t index = 0; index < POSTING_LOAD_LENGTH; index++) {
+                rows[index] = *postings++;
+                __asm__("" : "+r"(rows[index]));
+            }
+            for (size_t index = 0; index < POSTING_LOAD_LENGTH; index++)
+                apply_row(output, rows[index], is_xor);
         }
-        for (size_t index = 0; index < POSTING_GROUP_LENGTH; index++)
-            apply_row(output, rows[index], is_xor);
     }
 }
 
@@ -83,9 +86,8 @@ INLINE void apply_groups(const uint16_t *postings, size_t count, size_t distance
  * range would mispredict. */
 INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *index,
                          bool is_long_list, uint64_t *output, bool is_xor) {
-    uint16_t buffer[POSTING_BUFFER_LENGTH + SHORT_POSTINGS];
+    uint16_t buffer[POSTING_BUFFER_LENGTH + POSTING_GROUP_LENGTH];
     size_t buffered_count = 0, range_count = lookup->range_count, block_index = block->index;
-    size_t short_count = is_long_list ? SHORT_POSTINGS : POSTING_GROUP_LENGTH;
     const Range *ranges = lookup->ranges;
     for (size_t position = 0; position < range_count; position++) {
         Range range = ranges[position];
@@ -105,13 +107,13 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
             size_t next_start = prefetch_postings(index, block_index + 1, range);
             distance_bytes = 2 * (next_start - start) + LINE_BYTES;
         }
-        if (stop - start > short_count) {
-            size_t grouped_count = (stop - start) / short_count * short_count;
+        if (stop - start > POSTING_GROUP_LENGTH) {
+            size_t grouped_count = (stop - start) / POSTING_GROUP_LENGTH * POSTING_GROUP_LENGTH;
             apply_groups(index->postings + start, grouped_count, distance_bytes, output, is_xor);
             start += grouped_count;
         }
-        if (start + short_count <= index->posting_count)
-            memcpy(buffer + buffered_count, index->postings + start, 2 * short_count);
+        if (start + POSTING_GROUP_LENGTH <= index->posting_count)
+            memcpy(buffer + buffered_count, index->postings + start, 2 * POSTING_GROUP_LENGTH);
         else memcpy(buffer + buffered_count, index->postings + start, 2 * (stop - start));
         buffered_count += stop - start;
         if (buffered_count >= POSTING_BUFFER_LENGTH) {

@@ -3,18 +3,18 @@
 /* `output` gets the rows of `mask` in those of `runs` whose cell is `cell`. */
 static void select_runs(Block *block, const Run *runs, size_t run_count, uint32_t cell,
                         const Bitmap *mask, Bitmap *output) {
-    memset(output->words, 0, BLOCK_BYTES);
     size_t start = 0;
-    for (const Run *run = runs; run < runs + run_count; run++) {
-        if (run->cell == cell) {
-            size_t word = start / (64 * VECTOR_WORDS) * VECTOR_WORDS;
-            Vector rows = VECTOR_AT(output->words + word) | ~get_rows_below(word, start);
-            for (; (word + VECTOR_WORDS) * 64 < run->stop;
-                 word += VECTOR_WORDS, rows = ~(Vector){0})
-                VECTOR_AT(output->words + word) = rows;
-            VECTOR_AT(output->words + word) = rows & get_rows_below(word, run->stop);
+    for (const Run *run = runs; run < runs + run_count; start = run++->stop) {
+        /* A run fills its last line, and the next run overwrites the excess. */
+        Vector rows = (Vector){0} - (run->cell == cell);
+        Vector *line = get_line(output->words, start / LINE_ROWS);
+        FOR_EACH_PART(part)
+            line[part] =
+                rows ^ ((line[part] ^ rows) & get_rows_below(part * VECTOR_WORDS, start % LINE_ROWS));
+        for (Vector *last = get_line(output->words, (run->stop - 1) / LINE_ROWS); line < last;) {
+            line += LINE_VECTORS;
+            FOR_EACH_PART(part) line[part] = rows;
         }
-        start = run->stop;
     }
     mask_bitmap(block, mask, output);
 }
@@ -23,33 +23,31 @@ static void select_runs(Block *block, const Run *runs, size_t run_count, uint32_
 static void select_compared(Block *block, const Axis *axis, const Bitmap *mask, Bitmap *output) {
     /* Copies cannot alias `output`. */
     const Planes stored = get_stored_planes(block, axis);
-    const uint64_t *starts = axis->starts;
-    size_t plane_count = axis->plane_count, interval_count = axis->interval_count;
-    size_t distance = get_prefetch_distance(plane_count), line_count = mask->line_count;
+    const uint64_t *starts = axis->starts, *last_start = starts + axis->interval_count - 1;
+    size_t plane_count = axis->plane_count, line_count = 0;
+    size_t distance = get_prefetch_distance(plane_count);
     uint64_t includes_zero = axis->cells[0] == NO_CELL ? 0 : UINT64_MAX;
-    prefetch_lines(block, axis, mask, 0, distance);
-    for (size_t first = 0; first < line_count; first += GROUP_LINES) {
+    prefetch_lines(&stored, plane_count, mask->lines, distance);
+    for (size_t first = 0, stop = mask->line_count; first < stop; first += GROUP_LINES) {
+        const uint8_t *lines = mask->lines + first;
         const uint64_t *planes[GROUP_LINES];
-        uint64_t *words[GROUP_LINES];
         Vector result[GROUP_VECTORS], at_least[GROUP_VECTORS];
-#pragma GCC unroll 4
-        for (size_t index = 0; index < GROUP_LINES; index++) {
-            size_t later_line = mask->lines[first + index + distance];
-            prefetch_planes(stored.words, later_line * stored.line_words, plane_count);
-            size_t line = mask->lines[MIN(first + index, line_count - 1)];
-            planes[index] = stored.words + line * stored.line_words;
-            words[index] = output->words + line * LINE_WORDS;
-        }
+        prefetch_lines(&stored, plane_count, lines + distance, GROUP_LINES);
+        locate_group(&stored, lines, stop - first, planes);
         FOR_EACH_MEMBER(member) result[member] = (Vector){0} + includes_zero;
-        for (size_t interval = 1; interval < interval_count; interval++) {
-            compare_group(planes, plane_count, LINE_WORDS, starts[interval], at_least);
+        for (const uint64_t *start = starts; start < last_start;) {
+            compare_group(planes, plane_count, LINE_WORDS, *++start, at_least);
             FOR_EACH_MEMBER(member) result[member] ^= at_least[member];
         }
-        FOR_EACH_MEMBER(member)
-            VECTOR_AT(words[member / LINE_VECTORS] + member % LINE_VECTORS * VECTOR_WORDS) =
-                result[member];
+#pragma GCC unroll 4
+        for (size_t index = 0; index < GROUP_LINES; index++) {
+            if (index && first + index >= stop) break;
+            Vector *rows = result + index * LINE_VECTORS;
+            FOR_EACH_PART(part) rows[part] &= get_line(mask->words, lines[index])[part];
+            line_count = append_line(output, line_count, lines[index], rows);
+        }
     }
-    mask_bitmap(block, mask, output);
+    finish_bitmap(block, output, line_count);
 }
 
 static void select_decoded(Block *block, const Axis *axis, Bitmap *mask, Bitmap *output) {
@@ -89,28 +87,40 @@ static bool select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *
     return true;
 }
 
+INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *lookup, size_t position) {
+    size_t first_line =
+        lookup->bitmap_ids[position] * block->program->line_count + block->index * BLOCK_LINES;
+    return (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
+}
+
 /* Returns false for a damaged store. */
 INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mask, Bitmap *output,
                            bool is_xor) {
     uint64_t *words = output->words;
     memset(words, 0, BLOCK_BYTES);
     if (!(is_xor ? flip_postings : set_postings)(block, lookup, words)) return false;
-    for (size_t position = 0; position < lookup->bitmap_count; position++) {
-        size_t first_line =
-            lookup->bitmap_ids[position] * block->program->line_count + block->index * BLOCK_LINES;
-        const uint64_t *bitmap = (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
+    /* Up to two bitmaps are read in the pass that applies the mask. */
+    size_t fused_count = is_xor || lookup->is_negated ? 0 : MIN(lookup->bitmap_count, 2);
+    for (size_t position = fused_count; position < lookup->bitmap_count; position++) {
+        const uint64_t *bitmap = get_stored_bitmap(block, lookup, position);
 #pragma GCC unroll 2
-        for (size_t index = 0, stop = mask->line_count; index < stop; index++) {
-            size_t first = (size_t)mask->lines[index] * LINE_WORDS;
-            prefetch(bitmap, (size_t)mask->lines[index + PREFETCH_LINES] * LINE_BYTES);
-            FOR_EACH_VECTOR(word) {
-                if (is_xor) VECTOR_AT(words + first + word) ^= VECTOR_AT(bitmap + first + word);
-                else VECTOR_AT(words + first + word) |= VECTOR_AT(bitmap + first + word);
-            }
+        for (const uint8_t *line = mask->lines, *stop = line + mask->line_count; line < stop; line++) {
+            Vector *rows = get_line(words, *line), *stored_rows = get_line(bitmap, *line);
+            prefetch(bitmap, (size_t)line[PREFETCH_LINES] * LINE_BYTES);
+            FOR_EACH_PART(part)
+                rows[part] = is_xor ? rows[part] ^ stored_rows[part] : rows[part] | stored_rows[part];
         }
     }
-    if (lookup->is_negated) intersect_words(block, mask, words, true, output);
-    else mask_bitmap(block, mask, output);
+    if (fused_count) {
+        const uint64_t *stored[] = {get_stored_bitmap(block, lookup, 0),
+                                    get_stored_bitmap(block, lookup, fused_count - 1)};
+        if (fused_count == 1) intersect_union(block, mask, words, stored, output, 1, false);
+        else intersect_union(block, mask, words, stored, output, 2, false);
+    } else if (lookup->is_negated) {
+        intersect_words(block, mask, words, true, output);
+    } else {
+        mask_bitmap(block, mask, output);
+    }
     return true;
 }
 

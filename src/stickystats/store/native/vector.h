@@ -18,6 +18,14 @@ typedef uint64_t Vector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 #define FOR_EACH_VECTOR(word) \
     _Pragma("GCC unroll 4") for (size_t word = 0; word < LINE_WORDS; word += VECTOR_WORDS)
 
+#define FOR_EACH_PART(part) \
+    _Pragma("GCC unroll 4") for (size_t part = 0; part < LINE_VECTORS; part++)
+
+/* Returns the vectors of a line. Unlike an index of words, this compiles to one shift. */
+INLINE Vector *get_line(const uint64_t *words, size_t line) {
+    return (Vector *)((const char *)words + line * LINE_BYTES);
+}
+
 /* Returns partial bit counts. Those of up to CHUNK_LINES lines may be added before sum_counts. */
 INLINE Vector count_bits(Vector bits) {
 #if VECTOR_BYTES == 64
