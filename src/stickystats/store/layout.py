@@ -1,9 +1,10 @@
 """The file ROWS_NAME: little-endian arrays at multiples of 64 bytes, then a Layout, then its size.
 
-Rows are sorted by the cluster columns, and within each segment of each block by the sort column.
-The key is not stored. A bitmap has one bit per row, and is padded to whole lines of LINE_ROWS rows
-(one cache line). A block has BLOCK_ROWS rows, so a row's position in it fits a uint16. Every offset
-is in bytes from the start of the file.
+Rows are sorted by the cluster columns, and within each segment of each block by the sort column:
+ascending in the even segments of the last table, and descending in the odd ones. The key is not
+stored. A bitmap has one bit per row, and is padded to whole lines of LINE_ROWS rows (one cache
+line). A block has BLOCK_ROWS rows, so a row's position in it fits a uint16. Every offset is in
+bytes from the start of the file.
 
 native/parser.c reads Index and Vocabulary as tuples, in this field order.
 """

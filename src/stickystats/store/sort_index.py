@@ -42,7 +42,7 @@ def build_sort_index(file: BinaryIO, layout: Layout, row_count: int) -> SortInde
         return None
     stops, is_descending = _list_spans(file, layout, row_count)
     index_bytes = min(row_count // ROWS_PER_INDEX_BYTE, MAX_INDEX_BYTES)
-    bin_count = min(index_bytes // (2 * len(stops)), MAX_BIN_COUNT)
+    bin_count = min(index_bytes // (2 * len(stops)) - 2, MAX_BIN_COUNT)
     bin_starts = _choose_bin_starts(file, column, row_count, bin_count)
     first_spans = stops.searchsorted(np.arange(0, row_count + BLOCK_ROWS, BLOCK_ROWS), "right")
     block_stops = (stops - 1) % BLOCK_ROWS + 1

@@ -6,6 +6,7 @@
 #define LINE_COUNT_COST (VECTOR_BYTES == 64 ? 6 : VECTOR_BYTES == 32 ? 20 : 50)
 #define LINE_COMPRESSION_COST (VECTOR_BYTES == 64 ? 6 : 14)
 #define LINE_PREPARATION_COST (VECTOR_BYTES == 64 ? 4 : VECTOR_BYTES == 32 ? 55 : 30)
+#define DENSE_ROW_COST 4
 
 INLINE uint64_t estimate_compression(uint64_t byte_count, uint64_t line_count) {
     return LINE_COMPRESSION_COST * line_count + (VECTOR_BYTES == 16 ? 2 * byte_count : 0);
@@ -77,6 +78,14 @@ static uint64_t estimate_counting(const Reduction *reduction, uint64_t line_coun
                estimate_row_counting(reduction, line_count, row_count));
 }
 
+static bool is_dense_counting_fastest(const Reduction *reduction, Bitmap *mask, size_t byte_count) {
+    /* A line with rows of several runs is decoded once for each. */
+    uint64_t decoded_count = (mask->line_count + reduction->run_count - 1) * LINE_ROWS;
+    return has_single_table(reduction) && 2 * 8 * byte_count > decoded_count &&
+           estimate_bit_counting(reduction, mask->line_count) > DENSE_ROW_COST * decoded_count &&
+           3 * count_rows(mask) > 2 * decoded_count;
+}
+
 static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
     Block *block = reduction->block;
     size_t column_count = count_columns(reduction);
@@ -86,6 +95,10 @@ static void aggregate_bitmap(const Reduction *reduction, Bitmap *mask) {
     }
     /* Each of these bytes has at least one row, which is exact enough for a sparse bitmap. */
     size_t byte_count = count_bytes(block, mask), line_count = byte_count / LINE_BYTES + 1;
+    if (is_dense_counting_fastest(reduction, mask, byte_count)) {
+        aggregate_dense_rows(reduction, mask);
+        return;
+    }
     const Run *runs = reduction->runs;
     Planes planes[MAX_AXES + 1];
     if (estimate_compaction(reduction, mask) +

@@ -20,6 +20,9 @@ typedef struct {
     Compaction *compaction; /* The latest. */
 } Block;
 
+#define FOR_EACH_LINE(line, bitmap) \
+    for (const uint8_t *line = bitmap->lines, *end = line + bitmap->line_count; line < end; line++)
+
 /* Stores one line of a bitmap that has `line_count` lower lines; returns its new line count. */
 INLINE size_t append_line(Bitmap *bitmap, size_t line_count, size_t line, const Vector *rows) {
     Vector any_rows = {0};
@@ -47,15 +50,17 @@ INLINE void intersect_union(Block *block, const Bitmap *mask, const uint64_t *wo
                             bool is_negated) {
     size_t line_count = 0;
 #pragma GCC unroll 4
-    for (const uint8_t *line = mask->lines, *stop = line + mask->line_count; line < stop; line++) {
+    FOR_EACH_LINE(line, mask) {
         Vector rows[LINE_VECTORS];
         FOR_EACH_PART(part) rows[part] = get_line(words, *line)[part];
         for (size_t index = 0; index < stored_count; index++) {
             prefetch(stored[index], (size_t)line[PREFETCH_LINES] * LINE_BYTES);
             FOR_EACH_PART(part) rows[part] |= get_line(stored[index], *line)[part];
         }
-        FOR_EACH_PART(part)
-            rows[part] = (is_negated ? ~rows[part] : rows[part]) & get_line(mask->words, *line)[part];
+        FOR_EACH_PART(part) {
+            if (is_negated) rows[part] = ~rows[part];
+            rows[part] &= get_line(mask->words, *line)[part];
+        }
         line_count = append_line(output, line_count, *line, rows);
     }
     finish_bitmap(block, output, line_count);

@@ -13,12 +13,17 @@ INLINE const uint64_t *get_planes(const Block *block, const Axis *axis, size_t l
 }
 
 INLINE void prefetch_planes(const uint64_t *planes, size_t first_word, size_t plane_count) {
-    size_t plane = 0;
-    for (; plane + 2 <= plane_count; plane += 2) {
-        prefetch(planes, first_word * 8 + plane * LINE_BYTES);
-        prefetch(planes, first_word * 8 + (plane + 1) * LINE_BYTES);
+    uintptr_t address = (uintptr_t)planes + 8 * first_word;
+    if (plane_count % 2) prefetch((const void *)address, 0), address += LINE_BYTES;
+    if (plane_count & 2) {
+        prefetch((const void *)address, 0);
+        prefetch((const void *)address, LINE_BYTES);
+        address += 2 * LINE_BYTES;
     }
-    if (plane < plane_count) prefetch(planes, first_word * 8 + plane * LINE_BYTES);
+#pragma GCC unroll 1
+    for (size_t count = plane_count / 4; count--; address += 4 * LINE_BYTES)
+        for (size_t plane = 0; plane < 4; plane++)
+            prefetch((const void *)address, plane * LINE_BYTES);
 }
 
 /* Returns how many of a bitmap's lines the prefetches run ahead, if each has `plane_count`. */
@@ -39,19 +44,13 @@ INLINE Planes get_stored_planes(const Block *block, const Axis *axis) {
     return (Planes){get_planes(block, axis, 0), get_line_words(axis), LINE_WORDS, true};
 }
 
-/* Prefetches the planes of `line_count` of `lines`, rounded up to whole groups. */
+/* Prefetches the planes of `line_count` of `lines` in ascending order, since another order defeats
+ * the hardware prefetcher. */
 INLINE void prefetch_lines(const Planes *stored, size_t plane_count, const uint8_t *lines,
                            size_t line_count) {
-    for (const uint8_t *stop = lines + line_count; lines < stop; lines += GROUP_LINES) {
-        uintptr_t addresses[GROUP_LINES];
-        for (size_t index = 0; index < GROUP_LINES; index++)
-            addresses[index] = (uintptr_t)stored->words + lines[index] * (8 * stored->line_words);
-        size_t offset_bytes = 0;
-        do {
-            for (size_t index = 0; index < GROUP_LINES; index++)
-                prefetch((const void *)addresses[index], offset_bytes);
-        } while ((offset_bytes += LINE_BYTES) < plane_count * LINE_BYTES);
-    }
+#pragma GCC unroll 1
+    for (const uint8_t *stop = lines + line_count; lines < stop; lines++)
+        prefetch_planes(stored->words, *lines * stored->line_words, plane_count);
 }
 
 /* Finds the planes of a group of `lines`. If only `line_count` are left, the last is repeated. */

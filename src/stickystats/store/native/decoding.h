@@ -5,6 +5,18 @@ typedef struct {
     _Alignas(LINE_BYTES) uint8_t bytes[(MAX_PLANES + 7) / 8][CHUNK_ROWS + LINE_BYTES];
 } Values;
 
+/* One step of transposing the square matrices of bits that `count` vectors form. */
+INLINE void exchange_bits(Vector *bits, size_t count, size_t distance) {
+    uint64_t low_bits = UINT64_MAX / ((UINT64_C(1) << distance) + 1); /* 0x55, 0x33, 0x0F, ... */
+#pragma GCC unroll 16
+    for (size_t low = 0; low < count; low++) {
+        if (low & distance) continue;
+        Vector difference = (bits[low] >> distance ^ bits[low + distance]) & low_bits;
+        bits[low + distance] ^= difference;
+        bits[low] ^= difference << distance;
+    }
+}
+
 /* Transposes one line of up to 8 planes into a byte per row. */
 INLINE void transpose_planes(const uint64_t *planes, size_t plane_count, size_t plane_words,
                              uint8_t *restrict output) {
@@ -15,16 +27,7 @@ INLINE void transpose_planes(const uint64_t *planes, size_t plane_count, size_t 
             bits[plane] =
                 plane < plane_count ? VECTOR_AT(planes + plane * plane_words + word) : (Vector){0};
 #pragma GCC unroll 3
-        for (size_t distance = 4; distance; distance /= 2) {
-            uint64_t low_bits = UINT64_MAX / ((UINT64_C(1) << distance) + 1); /* 0x0F, 0x33, 0x55 */
-#pragma GCC unroll 8
-            for (size_t low = 0; low < 8; low++) {
-                if (low & distance) continue;
-                Vector difference = (bits[low] >> distance ^ bits[low + distance]) & low_bits;
-                bits[low + distance] ^= difference;
-                bits[low] ^= difference << distance;
-            }
-        }
+        for (size_t distance = 4; distance; distance /= 2) exchange_bits(bits, 8, distance);
         for (size_t row = 0; row < 8; row++) VECTOR_AT(rows[row] + word * 8) = bits[row];
     }
     for (size_t byte = 0; byte < LINE_BYTES; byte++)
@@ -96,6 +99,14 @@ static void widen_values(const Values *values, size_t plane_count, size_t count,
     for (size_t byte = 1; byte * 8 < plane_count; byte++)
         for (size_t row = 0; row < count; row++)
             output[row] |= (uint64_t)values->bytes[byte][row] << (8 * byte);
+}
+
+/* Like widen_values, for up to 16 planes. */
+static void join_bytes(const Values *values, size_t plane_count, size_t count,
+                       uint16_t *restrict output) {
+    const uint8_t *low = values->bytes[0], *high = values->bytes[1];
+    for (size_t row = 0; row < count; row++)
+        output[row] = (uint16_t)(plane_count > 8 ? low[row] | high[row] << 8 : low[row]);
 }
 
 /* Adds each decoded row's cell on `axis` to `cells`. */

@@ -11,6 +11,7 @@
 #include "reduction.h"
 #include "bit_counting.h"
 #include "row_counting.h"
+#include "dense_counting.h"
 #include "aggregation.h"
 
 /* Returns false for a damaged store. */

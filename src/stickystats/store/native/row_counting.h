@@ -1,24 +1,18 @@
 /* Aggregation row by row, for many cells or few rows. */
 
 #define TALLY_COPIES 4
+#define TALLY_GROUP_LENGTH 8
 #define TALLY_VALUES 2048
 
 /* Counts rows of one run when a single axis with a table is decoded. */
-static void count_table_rows(const Aggregation *aggregation, const Axis *axis, const Values *values,
-                             size_t start, size_t stop, size_t cell) {
+static void count_table_rows(const Aggregation *aggregation, const Axis *axis,
+                             const uint16_t *values, size_t count, size_t cell) {
     if (cell >= aggregation->cell_count) return;
-    const uint8_t *low = values->bytes[0], *high = values->bytes[1];
     const uint32_t *table = axis->table;
     uint64_t *counts = aggregation->output + cell;
     uint32_t limit = (uint32_t)(aggregation->cell_count - cell);
-    if (axis->plane_count <= 8) {
-#pragma GCC unroll 4
-        for (size_t row = start; row < stop; row++) counts[MIN(table[low[row]], limit)]++;
-    } else {
-#pragma GCC unroll 4
-        for (size_t row = start; row < stop; row++)
-            counts[MIN(table[low[row] | high[row] << 8], limit)]++;
-    }
+#pragma GCC unroll 8
+    for (size_t row = 0; row < count; row++) counts[MIN(table[values[row]], limit)]++;
 }
 
 /* Row counts by stored value, for a run that is long enough to pay for adding them to the cells.
@@ -27,22 +21,28 @@ typedef struct {
     uint16_t counts[TALLY_COPIES][TALLY_VALUES + 24]; /* Padded against 4 KiB aliasing. */
 } Tally;
 
-static void tally_values(Tally *restrict tally, const Values *values, size_t plane_count,
-                         size_t start, size_t stop) {
-    uint16_t wide[CHUNK_ROWS];
-    size_t count = stop - start, row = 0;
-    const uint8_t *low = values->bytes[0] + start, *high = values->bytes[1] + start;
-    for (size_t index = 0; index < count; index++)
-        wide[index] = (uint16_t)(plane_count > 8 ? low[index] | high[index] << 8 : low[index]);
-    for (; row + TALLY_COPIES <= count; row += TALLY_COPIES) {
-        size_t group[TALLY_COPIES];
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++) {
-            group[copy] = wide[row + copy];
-            __asm__("" : "+r"(group[copy])); /* As in apply_groups. */
+/* Returns whether a run of `row_count` rows is to be tallied, and if so clears `tally`. */
+static bool start_tally(Tally *tally, const Axis *axis, size_t row_count) {
+    size_t value_count = (size_t)1 << axis->plane_count;
+    if (value_count > TALLY_VALUES || row_count < 4 * value_count) return false;
+    for (size_t copy = 0; copy < TALLY_COPIES; copy++)
+        memset(tally->counts[copy], 0, value_count * sizeof **tally->counts);
+    return true;
+}
+
+INLINE void tally_values(Tally *restrict tally, const uint16_t *values, size_t count) {
+    const uint16_t *stop = values + count;
+#pragma GCC unroll 4
+    for (size_t group_count = count / TALLY_GROUP_LENGTH; group_count--;) {
+        size_t group[TALLY_GROUP_LENGTH];
+        for (size_t index = 0; index < TALLY_GROUP_LENGTH; index++) {
+            group[index] = *values++;
+            __asm__("" : "+r"(group[index])); /* As in apply_groups. */
         }
-        for (size_t copy = 0; copy < TALLY_COPIES; copy++) tally->counts[copy][group[copy]]++;
+        for (size_t index = 0; index < TALLY_GROUP_LENGTH; index++)
+            tally->counts[index % TALLY_COPIES][group[index]]++;
     }
-    for (; row < count; row++) tally->counts[0][wide[row]]++;
+    while (values < stop) tally->counts[0][*values++]++;
 }
 
 static void flush_tally(const Aggregation *aggregation, const Axis *axis, const Tally *tally,
@@ -74,9 +74,9 @@ static void aggregate_rows(const Reduction *reduction, const Planes *planes, Bit
     Run *run = reduction->block->program->selected_runs;
     rank_runs(runs, reduction->run_count, mask, run);
     size_t run_start = 0;
-    size_t value_count = (size_t)1 << first_axis->plane_count;
     bool is_fused = has_single_table(reduction), is_tallied = false;
     Values values;
+    uint16_t table_values[CHUNK_ROWS];
     uint32_t cells[CHUNK_ROWS];
     uint64_t measures[CHUNK_ROWS];
     Tally tally;
@@ -91,24 +91,21 @@ static void aggregate_rows(const Reduction *reduction, const Planes *planes, Bit
             decode_chunk(&decoder, axis, &planes[column], &values);
             if (column == reduction->axis_count)
                 widen_values(&values, axis->plane_count, count, measures);
-            else if (!is_fused) add_cells(axis, &values, count, cells);
+            else if (is_fused) join_bytes(&values, axis->plane_count, count, table_values);
+            else add_cells(axis, &values, count, cells);
         }
         for (size_t start = 0, stop; start < count; start = stop) {
             while (run->stop <= first + start) run_start = run++->stop;
             stop = MIN(run->stop - first, count);
             if (run->cell >= NO_CELL) continue;
-            if (run_start == first + start) {
-                is_tallied = is_fused && value_count <= TALLY_VALUES &&
-                             run->stop - run_start >= 4 * value_count;
-                for (size_t copy = 0; is_tallied && copy < TALLY_COPIES; copy++)
-                    memset(tally.counts[copy], 0, value_count * sizeof **tally.counts);
-            }
+            if (run_start == first + start)
+                is_tallied = is_fused && start_tally(&tally, first_axis, run->stop - run_start);
             size_t cell = reduction->cell + run->cell;
             if (is_tallied) {
-                tally_values(&tally, &values, first_axis->plane_count, start, stop);
+                tally_values(&tally, table_values + start, stop - start);
                 if (first + stop == run->stop) flush_tally(aggregation, first_axis, &tally, cell);
             } else if (is_fused) {
-                count_table_rows(aggregation, first_axis, &values, start, stop, cell);
+                count_table_rows(aggregation, first_axis, table_values + start, stop - start, cell);
             } else if (aggregation->measure_source == MEASURE_NONE) {
                 for (size_t row = start; row < stop; row++)
                     aggregation->output[MIN(cell + cells[row], aggregation->cell_count)]++;

@@ -8,9 +8,10 @@ static void select_runs(Block *block, const Run *runs, size_t run_count, uint32_
         /* A run fills its last line, and the next run overwrites the excess. */
         Vector rows = (Vector){0} - (run->cell == cell);
         Vector *line = get_line(output->words, start / LINE_ROWS);
-        FOR_EACH_PART(part)
-            line[part] =
-                rows ^ ((line[part] ^ rows) & get_rows_below(part * VECTOR_WORDS, start % LINE_ROWS));
+        FOR_EACH_PART(part) {
+            Vector earlier_rows = get_rows_below(part * VECTOR_WORDS, start % LINE_ROWS);
+            line[part] = rows ^ ((line[part] ^ rows) & earlier_rows);
+        }
         for (Vector *last = get_line(output->words, (run->stop - 1) / LINE_ROWS); line < last;) {
             line += LINE_VECTORS;
             FOR_EACH_PART(part) line[part] = rows;
@@ -87,9 +88,9 @@ static bool select_planes(Block *block, const Axis *axis, Bitmap *mask, Bitmap *
     return true;
 }
 
-INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *lookup, size_t position) {
+INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *lookup, size_t index) {
     size_t first_line =
-        lookup->bitmap_ids[position] * block->program->line_count + block->index * BLOCK_LINES;
+        lookup->bitmap_ids[index] * block->program->line_count + block->index * BLOCK_LINES;
     return (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
 }
 
@@ -104,11 +105,11 @@ INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mas
     for (size_t position = fused_count; position < lookup->bitmap_count; position++) {
         const uint64_t *bitmap = get_stored_bitmap(block, lookup, position);
 #pragma GCC unroll 2
-        for (const uint8_t *line = mask->lines, *stop = line + mask->line_count; line < stop; line++) {
-            Vector *rows = get_line(words, *line), *stored_rows = get_line(bitmap, *line);
+        FOR_EACH_LINE(line, mask) {
+            Vector *rows = get_line(words, *line), *bits = get_line(bitmap, *line);
             prefetch(bitmap, (size_t)line[PREFETCH_LINES] * LINE_BYTES);
             FOR_EACH_PART(part)
-                rows[part] = is_xor ? rows[part] ^ stored_rows[part] : rows[part] | stored_rows[part];
+                rows[part] = is_xor ? rows[part] ^ bits[part] : rows[part] | bits[part];
         }
     }
     if (fused_count) {

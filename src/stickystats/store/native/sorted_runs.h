@@ -82,7 +82,8 @@ static size_t list_sorted_runs(const Block *block, const Axis *axis, const Bitma
             uint64_t rows = UINT64_MAX << start % 64;
             for (size_t word = start / 64; word <= stop / 64; word++, rows = UINT64_MAX) {
                 rows &= mask->words[word] & (((uint64_t)(word == stop / 64) << stop % 64) - 1);
-                ties[tie_count] = (Tie){rows, run, (uint16_t)word, (uint8_t)interval, is_descending};
+                ties[tie_count] =
+                    (Tie){rows, run, (uint16_t)word, (uint8_t)interval, is_descending};
                 if ((tie_count += rows != 0) < MAX_PENDING_TIES) continue;
                 resolve_ties(block, axis, ties, tie_count);
                 tie_count = 0;
