@@ -5,7 +5,6 @@ import numpy.typing as npt
 
 LINE_ROWS: int
 BLOCK_ROWS: int
-SLOT_ROWS: int
 SELECT_SEGMENTS: int
 SELECT_PLANES: int
 SELECT_CODES: int

@@ -2,17 +2,16 @@
 
 import os
 from bisect import bisect_right
+from collections.abc import Callable
 from itertools import pairwise
 from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stickystats.store._scan import BLOCK_ROWS
-from stickystats.store.layers import LAYER_BYTES, LayerPlan, pack_layers
-from stickystats.store.layout import Index, Layers
+from stickystats.store.layout import Index
 from stickystats.store.options import LoadError
-from stickystats.store.output import Array, BlockReader, StoreOutput, pack_bitmap
+from stickystats.store.output import Array, StoreOutput, pack_bitmap
 
 POSTING_BITS = 16
 MAX_DIRECTORY_BITS = 15
@@ -26,7 +25,6 @@ BIN_COUNT = 16
 class IndexPlan(NamedTuple):
     bitmap_ranges: list[tuple[int, int]]  # Start and stop id.
     posting_counts: Array  # Per id; 0 if its postings are not stored.
-    layers: LayerPlan | None = None
 
     @property
     def shift(self) -> int:
@@ -36,15 +34,10 @@ class IndexPlan(NamedTuple):
     def directory_length(self) -> int:
         return (len(self.posting_counts) >> self.shift) + 2
 
-    @property
-    def posting_bytes(self) -> int:
-        return 4 if self.shift else 2
-
     def get_size_bytes(self, output: StoreOutput) -> int:
-        """Return the size without layers."""
         return (
             len(self.bitmap_ranges) * output.bitmap_size_bytes
-            + int(self.posting_counts.sum()) * self.posting_bytes
+            + int(self.posting_counts.sum()) * (4 if self.shift else 2)
             + len(output.blocks) * self.directory_length * 4
         )
 
@@ -143,15 +136,13 @@ class _IndexBlock(NamedTuple):
     directory: Array
     postings: Array
     low_ids: Array
-    layers: Array
 
 
 def _rotate_rows(rows: Array, bit_count: int) -> Array:
     return rows << bit_count | rows >> (16 - bit_count)
 
 
-def _build_block(plan: IndexPlan, block: slice, rows: Array, ids: Array) -> _IndexBlock:
-    row_count = block.stop - block.start
+def _build_block(plan: IndexPlan, row_count: int, rows: Array, ids: Array) -> _IndexBlock:
     if len(ids) >= 1 << 32:
         raise LoadError(f"{row_count} rows of one column have {len(ids)} codes; the limit is 2**32")
     dtype: Any = np.uint32 if len(plan.posting_counts) < 1 << 16 else np.uint64
@@ -166,35 +157,17 @@ def _build_block(plan: IndexPlan, block: slice, rows: Array, ids: Array) -> _Ind
         flags[rows[start:stop]] = True
         bitmaps.append(pack_bitmap(flags))
     has_postings = (plan.posting_counts > 0).take(ids)
-    layers = np.empty(0, np.uint8)
-    if plan.layers:
-        layers, packed = pack_layers(plan.layers, block.start // BLOCK_ROWS, rows, ids)
-        has_postings[packed] = False
     rows, ids = rows[has_postings], ids[has_postings]
     directory = ids.searchsorted(np.arange(plan.directory_length, dtype=dtype) << plan.shift)
     low_ids = ids & ((1 << plan.shift) - 1) if plan.shift else ids[:0]
-    return _IndexBlock(bitmaps, directory.astype(np.uint32), rows, low_ids.astype(np.uint16), layers)
-
-
-def _reserve_layers(output: StoreOutput, plan: LayerPlan) -> Layers:
-    """Write everything but the slots."""
-    counts = np.pad(plan.layer_counts, [(0, 0), (0, 1)])
-    directory = np.cumsum(counts).reshape(counts.shape) - counts
-    return Layers(
-        id_count=len(plan.ids),
-        layer_count=int(counts.sum()),
-        ids_offset=output.append_array(plan.ids.astype(np.uint32)),
-        directory_offset=output.append_array(directory.T.astype(np.uint32)),
-        slots_offset=output.reserve_bytes(int(counts.sum()) * LAYER_BYTES),
-    )
+    return _IndexBlock(bitmaps, directory.astype(np.uint32), rows, low_ids.astype(np.uint16))
 
 
 def write_index(
-    output: StoreOutput, plan: IndexPlan, read_block: BlockReader
-) -> tuple[Index, Layers | None]:
-    posting_count = int(plan.posting_counts.sum()) - (plan.layers.posting_count if plan.layers else 0)
-    layers = plan.layers and _reserve_layers(output, plan.layers)
-    slots_offset = layers.slots_offset if layers else 0
+    output: StoreOutput, plan: IndexPlan, read_block: Callable[[slice], tuple[Array, Array]]
+) -> Index:
+    """`read_block` returns parallel arrays of uint16 rows within the block, and their ids."""
+    posting_count = int(plan.posting_counts.sum())
     index = Index(
         id_count=len(plan.posting_counts),
         shift=plan.shift,
@@ -208,18 +181,16 @@ def write_index(
     )
     block_starts = [0]
     results = output.map_items(
-        lambda rows: _build_block(plan, rows, *read_block(rows)), output.blocks
+        lambda rows: _build_block(plan, rows.stop - rows.start, *read_block(rows)), output.blocks
     )
     for block_index, (rows, block) in enumerate(zip(output.blocks, results, strict=True)):
         directory_offset = index.directory_offset + block_index * block.directory.nbytes
         output.write_array(directory_offset, block.directory)
         output.write_array(index.postings_offset + 2 * block_starts[-1], block.postings)
         output.write_array(index.low_ids_offset + 2 * block_starts[-1], block.low_ids)
-        output.write_array(slots_offset, block.layers)
-        slots_offset += len(block.layers)
         for bitmap_id, bitmap in enumerate(block.bitmaps):
             bitmap_offset = index.bitmaps_offset + bitmap_id * output.bitmap_size_bytes
             output.write_array(bitmap_offset + rows.start // 8, bitmap)
         block_starts.append(block_starts[-1] + len(block.postings))
     output.write_array(index.block_starts_offset, np.array(block_starts[:-1], np.uint64))
-    return index, layers
+    return index

@@ -6,7 +6,7 @@ stored. A bitmap has one bit per row, and is padded to whole lines of LINE_ROWS 
 line). A block has BLOCK_ROWS rows, so a row's position in it fits a uint16. Every offset is in
 bytes from the start of the file.
 
-native/parser.c reads Index, Vocabulary and Layers as tuples, in this field order.
+native/parser.c reads Index and Vocabulary as tuples, in this field order.
 """
 
 import os
@@ -55,25 +55,9 @@ class Vocabulary(NamedTuple):
     bitmap_ranges_offset: int  # uint32[bitmap][2]: start and stop id; by start, then widest first.
 
 
-class Layers(NamedTuple):
-    """Rows of the codes that are common in a block but have no bitmap. They are not postings too.
-
-    A layer belongs to one block and id, and has a one-byte slot per SLOT_ROWS rows: the position of
-    one row among them, or SLOT_ROWS. So a vector shift expands many slots at once. Layers are
-    ordered by block, then by id. Format 2 has none.
-    """
-
-    id_count: int
-    layer_count: int
-    ids_offset: int  # uint32[id_count], ascending: the only ids that may have layers.
-    directory_offset: int  # uint32[id_count + 1][block]: the id's first layer in the block.
-    slots_offset: int  # uint8[layer][BLOCK_ROWS / SLOT_ROWS]
-
-
 class CodesColumn(msgspec.Struct, frozen=True):
     index: Index
     vocabulary: Vocabulary
-    layers: Layers | None = None
 
 
 class RangeIndex(msgspec.Struct, frozen=True):

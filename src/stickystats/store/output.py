@@ -15,8 +15,6 @@ from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import Item, Result, map_in_order
 
 Array = npt.NDArray[Any]
-# Returns a block's postings, as parallel arrays of uint16 rows within it and of their ids.
-BlockReader = Callable[[slice], tuple[Array, Array]]
 
 
 class StoreOutput:

@@ -213,8 +213,7 @@ class Planner:
             program.release_work += (
                 _LOOKUP_WORK + (len(codes) + len(prefixes)) // _PATTERNS_PER_WORK
             )
-            index, vocabulary, layers = column.index, column.vocabulary, column.layers
-            operand = (index, predicate.negated, vocabulary, layers, codes, prefixes)
+            operand = (column.index, predicate.negated, column.vocabulary, codes, prefixes)
             return program.add_instruction(_scan.SELECT_CODES, mask, operand)
         if isinstance(predicate, (RangeSet, CategorySet)):
             return self._select_values(program, predicate, mask)

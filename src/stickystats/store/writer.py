@@ -12,7 +12,6 @@ from stickystats.store import clustering
 from stickystats.store._scan import LINE_ROWS
 from stickystats.store.encoding import get_null_ordinal
 from stickystats.store.indexing import IndexPlan, plan_code_index, plan_range_index, write_index
-from stickystats.store.layers import plan_layers
 from stickystats.store.layout import (
     ROWS_NAME,
     CodesColumn,
@@ -27,10 +26,9 @@ from stickystats.store.options import LoadOptions, Progress, ProgressCallback
 from stickystats.store.output import Array, StoreOutput, pack_bitmap
 from stickystats.store.table import NormalizedTable, Run
 
-# Optional indexes take what is left of these sizes. Each codes column gets an equal share: first
-# for bitmaps, within limits, then for layers. Range indexes, which gain less, go to the widest
-# columns first.
-CODE_INDEX_STORE_BYTES_PER_ROW = 31.75
+# Optional indexes take what is left of these sizes. Each codes column's bitmaps take an equal
+# share, within limits. Range indexes, which gain less, go to the widest columns first.
+CODE_BITMAPS_STORE_BYTES_PER_ROW = 31.75
 MIN_CODE_BITMAP_BYTES_PER_ROW = 0.5
 MAX_CODE_BITMAP_BYTES_PER_ROW = 2
 RANGE_INDEX_STORE_BYTES_PER_ROW = 30
@@ -53,11 +51,11 @@ def write_store(
         segment_tables, scalar_columns = writer.sort_rows(), writer.scalar_columns
         names = writer.list_plane_columns()
         pending_plane_count = sum(scalar_columns[name].plane_count for name in names)
-        share_bytes = _get_code_index_budget(table, output, pending_plane_count)
+        bitmap_bytes = _get_code_bitmap_budget(table, output, pending_plane_count)
         codes_columns = {}
         for step, name in enumerate([*table.vocabularies, *names], len(segment_tables) + 1):
             if name in table.vocabularies:
-                codes_columns[name] = writer.write_codes(name, share_bytes)
+                codes_columns[name] = writer.write_codes(name, bitmap_bytes)
             else:
                 used_bytes = output.size_bytes + pending_plane_count * output.bitmap_size_bytes
                 spare_bytes = RANGE_INDEX_STORE_BYTES_PER_ROW * table.row_count - used_bytes
@@ -70,13 +68,15 @@ def write_store(
         output.append_array(np.frombuffer(encode_layout(layout), np.uint8))
 
 
-def _get_code_index_budget(table: NormalizedTable, output: StoreOutput, plane_count: int) -> int:
-    """Return the bytes that one codes column's bitmaps and layers may add."""
-    spare_bytes = CODE_INDEX_STORE_BYTES_PER_ROW * table.row_count
+def _get_code_bitmap_budget(table: NormalizedTable, output: StoreOutput, plane_count: int) -> int:
+    """Return the bytes that one codes column's bitmaps may add."""
+    spare_bytes = CODE_BITMAPS_STORE_BYTES_PER_ROW * table.row_count
     spare_bytes -= plane_count * output.bitmap_size_bytes
     for name in table.vocabularies:
         spare_bytes -= IndexPlan([], table.code_counts[name]).get_size_bytes(output)
-    return int(spare_bytes / max(1, len(table.vocabularies)))
+    share_bytes = spare_bytes / max(1, len(table.vocabularies))
+    share_bytes = min(share_bytes, MAX_CODE_BITMAP_BYTES_PER_ROW * table.row_count)
+    return int(max(share_bytes, MIN_CODE_BITMAP_BYTES_PER_ROW * table.row_count))
 
 
 class _Writer:
@@ -143,7 +143,7 @@ class _Writer:
             return replace(column, zones_offset=zones_offset)
         return replace(column, range_index=self._write_range_index(column, values, spare_bytes))
 
-    def write_codes(self, name: str, budget_bytes: int) -> CodesColumn:
+    def write_codes(self, name: str, bitmap_budget_bytes: int) -> CodesColumn:
         output, codes = self._output, self._table.vocabularies[name]
         row_starts, ids = self._sort_codes(name)
 
@@ -152,15 +152,9 @@ class _Writer:
             block_rows = np.arange(rows.stop - rows.start, dtype=np.uint16)
             return np.repeat(block_rows, np.diff(starts)), ids[starts[0] : starts[-1]]
 
-        counts = self._table.code_counts[name]
-        bitmap_bytes = min(budget_bytes, MAX_CODE_BITMAP_BYTES_PER_ROW * output.row_count)
-        bitmap_bytes = int(max(bitmap_bytes, MIN_CODE_BITMAP_BYTES_PER_ROW * output.row_count))
-        plan = plan_code_index(codes, counts, output.row_count, bitmap_bytes)
-        budget_bytes -= plan.get_size_bytes(output) - IndexPlan([], counts).get_size_bytes(output)
-        layer_plan = plan_layers(
-            output, plan.posting_counts, read_block, plan.posting_bytes, max(0, budget_bytes)
+        plan = plan_code_index(
+            codes, self._table.code_counts[name], output.row_count, bitmap_budget_bytes
         )
-        index, layers = write_index(output, plan._replace(layers=layer_plan), read_block)
         texts = [code.encode() for code in codes]
         text_offsets = np.cumsum([0, *map(len, texts)], dtype=np.uint64)
         vocabulary = Vocabulary(
@@ -169,7 +163,7 @@ class _Writer:
             output.append_array(np.frombuffer(b"".join(texts), np.uint8)),
             output.append_array(np.array(plan.bitmap_ranges, np.uint32)),
         )
-        return CodesColumn(index, vocabulary, layers)
+        return CodesColumn(write_index(output, plan, read_block), vocabulary)
 
     def _process_runs(self, function: Callable[[Run, Array], None]) -> None:
         """Call `function` with each run and its rows' positions, in parallel."""
@@ -216,7 +210,7 @@ class _Writer:
         plan, bin_bounds, medians = plan_range_index(counts)
         if plan.get_size_bytes(output) > spare_bytes:
             return None
-        index, _ = write_index(
+        index = write_index(
             output,
             plan,
             lambda rows: (np.arange(rows.stop - rows.start, dtype=np.uint16), values[rows]),

@@ -6,7 +6,6 @@
 #include "sorted_runs.h"
 #include "compaction.h"
 #include "decoding.h"
-#include "layers.h"
 #include "postings.h"
 #include "selection.h"
 #include "reduction.h"

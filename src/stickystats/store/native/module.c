@@ -141,11 +141,10 @@ PyMODINIT_FUNC PyInit__scan(void) {
     if (kernel_count == 0) initialize_kernels();
     PyObject *module = PyModule_Create(&definition);
 #define EXPORT(name) PyModule_AddIntConstant(module, #name, name)
-    if (module && (EXPORT(LINE_ROWS) || EXPORT(BLOCK_ROWS) || EXPORT(SLOT_ROWS) ||
-                   EXPORT(SELECT_SEGMENTS) || EXPORT(SELECT_PLANES) || EXPORT(SELECT_CODES) ||
-                   EXPORT(SELECT_INDEXED) || EXPORT(UNITE) || EXPORT(SUBTRACT) ||
-                   EXPORT(AGGREGATE) || EXPORT(CLAMP_BELOW) || EXPORT(CLAMP_INSIDE) ||
-                   EXPORT(CLAMP_ABOVE)))
+    if (module && (EXPORT(LINE_ROWS) || EXPORT(BLOCK_ROWS) || EXPORT(SELECT_SEGMENTS) ||
+                   EXPORT(SELECT_PLANES) || EXPORT(SELECT_CODES) || EXPORT(SELECT_INDEXED) ||
+                   EXPORT(UNITE) || EXPORT(SUBTRACT) || EXPORT(AGGREGATE) || EXPORT(CLAMP_BELOW) ||
+                   EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE)))
         Py_CLEAR(module);
     return module;
 }

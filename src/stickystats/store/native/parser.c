@@ -255,30 +255,14 @@ static bool parse_patterns(PyObject *tuple, bool is_prefix, Lookup *lookup) {
     return true;
 }
 
-static bool parse_layers(Parser *parser, PyObject *tuple, Lookup *lookup) {
-    Layers *layers = &lookup->layers;
-    size_t ids_offset, directory_offset, slots_offset;
-    if (tuple == Py_None) return true;
-    UNPACK(tuple, "nnnnn", SIZE(layers->id_count), SIZE(layers->layer_count), SIZE(ids_offset),
-           SIZE(directory_offset), SIZE(slots_offset));
-    REQUIRE(layers->id_count <= MAX_IDS && layers->layer_count <= MAX_IDS);
-    LOCATE(layers->ids, ids_offset, layers->id_count);
-    LOCATE(layers->directory, directory_offset,
-           (layers->id_count + 1) * parser->program.block_count);
-    LOCATE(layers->slots, slots_offset, layers->layer_count * LAYER_BYTES);
-    ALLOCATE(lookup->layer_ranges, layers->id_count);
-    return true;
-}
-
 static bool parse_code_lookup(Parser *parser, PyObject *tuple, Lookup *lookup) {
-    PyObject *index, *vocabulary_tuple, *layers, *codes, *prefixes;
+    PyObject *index, *vocabulary_tuple, *codes, *prefixes;
     Vocabulary *vocabulary = &lookup->vocabulary;
     size_t text_offsets_offset, text_offset, ranges_offset;
     int is_negated;
-    UNPACK(tuple, "OpOOO!O!", &index, &is_negated, &vocabulary_tuple, &layers, TUPLE(codes),
-           TUPLE(prefixes));
+    UNPACK(tuple, "OpOO!O!", &index, &is_negated, &vocabulary_tuple, TUPLE(codes), TUPLE(prefixes));
     lookup->is_negated = is_negated;
-    REQUIRE(parse_index(parser, index, &lookup->index) && parse_layers(parser, layers, lookup));
+    REQUIRE(parse_index(parser, index, &lookup->index));
     UNPACK(vocabulary_tuple, "nnnn", SIZE(vocabulary->text_size_bytes), SIZE(text_offsets_offset),
            SIZE(text_offset), SIZE(ranges_offset));
     LOCATE(vocabulary->text_offsets, text_offsets_offset, lookup->index.id_count + 1);

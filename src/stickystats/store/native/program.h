@@ -21,8 +21,6 @@
 #define BLOCK_BYTES (BLOCK_LINES * LINE_BYTES)
 #define BLOCK_WORDS (BLOCK_LINES * LINE_WORDS)
 #define BLOCK_ROWS (BLOCK_LINES * LINE_ROWS)
-#define SLOT_ROWS 32
-#define LAYER_BYTES (BLOCK_ROWS / SLOT_ROWS)
 
 #define STRIPE_BLOCKS 8 /* What a thread claims at a time. */
 #define CHUNK_LINES 8   /* Rows are aggregated in chunks that fit the L1 cache. */
@@ -133,14 +131,6 @@ typedef struct {
 } Index;
 
 typedef struct {
-    size_t id_count; /* 0 if the column has no layers. */
-    size_t layer_count;
-    const uint32_t *ids;
-    const uint32_t *directory;
-    const uint8_t *slots;
-} Layers;
-
-typedef struct {
     uint32_t start, stop;
 } Range;
 
@@ -157,8 +147,7 @@ typedef struct {
     const Range *bitmap_ranges;
 } Vocabulary;
 
-/* The union (for codes) or symmetric difference (for values) of bitmaps, layers and
- * postings. */
+/* The union (for codes) or symmetric difference (for values) of bitmaps and postings. */
 typedef struct {
     Index index;
     bool is_negated;
@@ -166,10 +155,7 @@ typedef struct {
     uint32_t *bitmap_ids;
     size_t range_count;
     Range *ranges; /* Of ids whose postings are read. */
-    size_t layer_range_count;
-    Range *layer_ranges; /* Of indexes into layers.ids. */
     /* For codes, resolve_patterns computes the bitmaps and ranges from these. */
-    Layers layers;
     Vocabulary vocabulary;
     size_t pattern_count;
     Pattern *patterns;

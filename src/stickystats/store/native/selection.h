@@ -98,7 +98,7 @@ INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *looku
 INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mask, Bitmap *output,
                            bool is_xor) {
     uint64_t *words = output->words;
-    if (!expand_layers(block, lookup, words)) return false;
+    memset(words, 0, BLOCK_BYTES);
     if (!(is_xor ? flip_postings : set_postings)(block, lookup, words)) return false;
     /* Up to two bitmaps are read in the pass that applies the mask. */
     size_t fused_count = is_xor || lookup->is_negated ? 0 : MIN(lookup->bitmap_count, 2);

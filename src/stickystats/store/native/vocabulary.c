@@ -1,5 +1,5 @@
-/* Resolves code patterns to the bitmaps, layers and postings that hold their rows. The vocabulary
- * is searched in the mapping, so its size costs a replica no memory. */
+/* Resolves code patterns to the bitmaps and postings that hold their rows. The vocabulary is
+ * searched in the mapping, so its size costs a replica no memory. */
 #include <stdlib.h>
 #include <string.h>
 
@@ -66,18 +66,6 @@ static void cover_matches(Lookup *lookup, const Range *matches, size_t match_cou
     }
 }
 
-/* Lists the layered ids in each of the lookup's ascending ranges. */
-static void find_layers(Lookup *lookup) {
-    const Layers *layers = &lookup->layers;
-    uint32_t index = 0;
-    for (const Range *range = lookup->ranges; range < lookup->ranges + lookup->range_count; range++) {
-        while (index < layers->id_count && layers->ids[index] < range->start) index++;
-        uint32_t start = index;
-        while (index < layers->id_count && layers->ids[index] < range->stop) index++;
-        if (start < index) lookup->layer_ranges[lookup->layer_range_count++] = (Range){start, index};
-    }
-}
-
 /* `ranges` has index.bitmap_count + pattern_count entries. The matches are put at its end, where
  * cover_matches reads each before it can be overwritten. */
 bool resolve_patterns(Lookup *lookup) {
@@ -100,6 +88,5 @@ bool resolve_patterns(Lookup *lookup) {
     }
     if (!is_sorted) qsort(matches, match_count, sizeof *matches, compare_ranges);
     cover_matches(lookup, matches, match_count);
-    find_layers(lookup);
     return true;
 }
