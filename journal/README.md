@@ -7,6 +7,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 |---|---|
 | [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads and compression |
 | [answer-checks.md](answer-checks.md) | An oracle fast enough to check every site's values in a benchmark |
+| [baseline-tables.md](baseline-tables.md) | Canonicalizing, validating and rendering a cohort once per release |
 | [benchmark.md](benchmark.md) | Synthetic data, traffic, the DuckDB baseline, and checking every answer |
 | [canonical-form.md](canonical-form.md) | The `where` parser, and which requests are the same statistic |
 | [commit-protocol.md](commit-protocol.md) | Attempts, where documents are saved, and dropping a site |

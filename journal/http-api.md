@@ -20,8 +20,8 @@ with a load average of 10 to 16 from other work, so they are noisy.
 
 Size predicts cost poorly: the code list is twice the size of the 32 ms body and 8 times cheaper. It
 does bound it, at about 4 µs a byte in these samples. The first guess, 4 KiB inline, would have let
-one request hold the loop for about 15 ms. The limit is 1 KiB. A thread was not tried, since it
-shares the GIL with the loop.
+one request hold the loop for about 15 ms. The limit is 1 KiB, and [32 KiB on an idle
+loop](baseline-tables.md#changes). A thread was not tried, since it shares the GIL with the loop.
 
 ## The worker pool
 

@@ -179,3 +179,20 @@ over the shapes, one run each, at a load average of 20 to 40:
   refuse requests that the documented limits allow.
 
 30,000 mutated expressions, 9,177 of them valid, gave the same definitions and refusals before and after.
+
+Later (`9e2ecc0`), with both versions side by side on a busy machine, two runs each:
+
+| Defect | 0.2.0 | Now |
+|---|---|---|
+| Code patterns, parentheses | 59 to 211 | 1 to 18 |
+| Syntax | 220 to 2,800 | 29 to 220 |
+| Over 4 MiB of definitions | 2,500, 2,800 | 1,200, 2,100 |
+| Steps | 620 to 700 | 520 to 690 |
+
+- The depth of parentheses is first bounded by string operations, and tokens are needed only near the limit.
+- Above 64 KiB of conditions, a regular expression over token classes finds the first expression that has
+  a syntax error or an unknown column. The parser then runs on that one first, and decides. A wrong type
+  is still found only in order. The pass adds about 0.15 s per MiB to every other outcome.
+- A repeated comparison is built once, which took about 20% off the third row.
+- **The last two rows are still not quick.** One last `OR TRUE` collapses an expression, so no bound on the
+  canonical size holds before simplification. The step limit measures work that has been done.

@@ -36,7 +36,8 @@ last site. Heavy shapes have 6 to 10 releases a run. The client used no `Content
 
 The two rounds are 17 of a count's 25 ms. The coordinator's two log entries, which the safety rules
 put in series with them, are 3.2 ms. Most of the gain between the two commits is
-[assembly's](assembly.md). A baseline table's canonicalization is 2 to 14 ms, with a flat profile.
+[assembly's](assembly.md). A baseline table's canonicalization was 2 to 14 ms; see
+[baseline-tables.md](baseline-tables.md).
 
 ## Changes
 
