@@ -5,7 +5,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 
 | Entry | Subject |
 |---|---|
-| [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads and compression |
+| [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads, compression and the hop to a worker |
 | [answer-checks.md](answer-checks.md) | An oracle fast enough to check every site's values in a benchmark |
 | [baseline-tables.md](baseline-tables.md) | Canonicalizing, validating and rendering a cohort once per release |
 | [benchmark.md](benchmark.md) | Synthetic data, traffic, the DuckDB baseline, and checking every answer |
@@ -33,6 +33,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning and longer batches |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
+| [signatures.md](signatures.md) | Verifying a release's signatures with a table per key |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |

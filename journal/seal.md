@@ -46,7 +46,8 @@ two different replies to one release would reuse a keystream.
 | 200 | 20,000 | | 450 µs | 61 ms |
 
 Opening a small release costs 7 µs a site, mostly key derivation and cipher set-up. Verifying a
-signature took over 100 µs; [assembly.md](assembly.md) has what followed, and the 32-bit format.
+signature took over 100 µs; [assembly.md](assembly.md) has what followed, the 32-bit format, and
+why a large reply is opened without its tag.
 
 ## Limits
 

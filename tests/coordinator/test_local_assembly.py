@@ -45,9 +45,11 @@ def test_one_large_document_runs_on_threads_and_a_concurrent_one_needs_a_worker(
     assert run_assemblies(jobs, jobs) == [assemble_document(jobs[0]), None]
 
 
-@pytest.mark.parametrize("limit_name", ["MAX_SITE_COUNT", "MAX_DEFINITION_BYTES", "MAX_VALUES"])
+@pytest.mark.parametrize(
+    "limit_name", ["MAX_SITE_COUNT", "MAX_MEASURE_COUNT", "MAX_DEFINITION_BYTES", "MAX_VALUES"]
+)
 def test_release_past_a_limit_needs_a_worker(monkeypatch, limit_name):
-    monkeypatch.setattr(local_assembly, limit_name, 1)
+    monkeypatch.setattr(local_assembly, limit_name, -1)
     assert run_assemblies([create_job()], [create_job()]) == [None]
 
 

@@ -18,8 +18,9 @@ from stickystats.runtime.memory import prefault_heap
 
 MAX_OPEN_REQUESTS = 4
 MAX_PLANNED_RELEASES = 2 * MAX_OPEN_REQUESTS  # A refused release's plan stays until it is evicted.
-# These three limits keep each step on the event loop within a few milliseconds.
+# These four limits keep each step on the event loop under about 10 ms.
 MAX_SITE_COUNT = 63
+MAX_MEASURE_COUNT = 16  # Means and variances, which take up to 0.4 ms each.
 MAX_DEFINITION_BYTES = 32 << 10
 MAX_INLINE_VALUES = 32_000  # Of all sites, as below.
 MAX_VALUES = 1_300_000  # On threads, which need about 30 MB for so many counts.
@@ -69,7 +70,8 @@ class LocalAssembler:
             for definition in request.definitions:
                 await asyncio.sleep(0)  # The first time, so that the prepares leave before this.
                 plans.append(plan_definition(definition, site_count))
-            self._plans[request.release_id] = plans
+            if sum(plan.statistic.measure is not None for plan in plans) <= MAX_MEASURE_COUNT:
+                self._plans[request.release_id] = plans
             if len(self._plans) > MAX_PLANNED_RELEASES:
                 del self._plans[next(iter(self._plans))]
             self._pool.record_demand()  # A burst must not have to wait for workers to start.
