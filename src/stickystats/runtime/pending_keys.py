@@ -24,7 +24,6 @@ MAX_BUCKET_KEY_COUNT = 512
 MAX_BATCH_COUNT = 64
 # A boot decodes every stored batch, including the keys that have been indexed since.
 MAX_STORED_KEY_COUNT = 120_000
-_CHECKSUM_MODULUS = 2**63
 
 Buckets = dict[bytes, dict[bytes, int]]  # prefix -> key -> revision
 
@@ -43,39 +42,28 @@ class KeyBatch(Compact):
 class Update(NamedTuple):
     """What one checkpoint's transaction does, and the pending keys after it."""
 
-    pending: "PendingKeys"  # Its buckets lack the batch's additions until `merge_additions`.
+    pending: "PendingKeys"
     batch: KeyBatch
     keys_to_index: KeyRevisions
     keys_to_page: dict[bytes, KeyRevisions]  # By the lower bound of their first page.
     superseded_revisions: list[int]
-
-    def merge_additions(self) -> "PendingKeys":
-        """Call this once the transaction has committed."""
-        for prefix, added in self.batch.additions.items():
-            self.pending.buckets[prefix].update(added)
-        return self.pending
 
 
 def _count_keys(buckets: Buckets) -> int:
     return sum(map(len, buckets.values()))
 
 
-def _sum_revisions(buckets: Buckets) -> int:
-    return sum(sum(bucket.values()) for bucket in buckets.values())
+def _compute_revision_checksum(buckets: Buckets) -> int:
+    return sum(sum(bucket.values()) for bucket in buckets.values()) % 2**63
 
 
 class PendingKeys(NamedTuple):
-    """Any thread can read it while a checkpoint creates its successor.
-
-    Only its buckets are modified, and they only gain keys and revisions that are committed. Copying
-    them would miss the CPU caches twice per pending key in every checkpoint.
-    """
+    """Never modified, so any thread can read it while a checkpoint creates its successor."""
 
     buckets: Buckets
     start_numbers: dict[bytes, int]
     batch_sizes: dict[int, int]  # The key count of each stored batch, by ascending number.
     page_ends: PageEnds
-    revision_sum: int = 0
 
     def is_in_paged_range(self, key: bytes) -> bool:
         end = self.page_ends.get(key[:PREFIX_BYTES])
@@ -86,7 +74,7 @@ class PendingKeys(NamedTuple):
         first_prefix = first_key[:PREFIX_BYTES]
         items: KeyRevisions = []
         for prefix in sorted(prefix for prefix in self.buckets if first_prefix <= prefix < end_key):
-            bucket = self.buckets[prefix].copy()  # A checkpoint may add keys meanwhile.
+            bucket = self.buckets[prefix]
             items += sorted(item for item in bucket.items() if first_key <= item[0] < end_key)
             if len(items) >= count:
                 break
@@ -108,20 +96,16 @@ class PendingKeys(NamedTuple):
         for row in rows:
             additions[row.key[:PREFIX_BYTES]][row.key] = row.revision
         buckets = dict(self.buckets)
-        sizes = {prefix: len(bucket) for prefix, bucket in buckets.items()}
         superseded_revisions = []
         for prefix, added in additions.items():
-            previous = buckets.setdefault(prefix, {})
-            overwritten_keys = added.keys() & previous.keys()
-            superseded_revisions += [previous[key] for key in overwritten_keys]
-            sizes[prefix] = len(previous) + len(added) - len(overwritten_keys)
-        revision_sum = self.revision_sum + _sum_revisions(additions) - sum(superseded_revisions)
+            previous = buckets.get(prefix, {})
+            superseded_revisions += [previous[key] for key in added.keys() & previous.keys()]
+            buckets[prefix] = previous | added
         keys_to_index, keys_to_page, page_ends = [], {}, dict(self.page_ends)
-        due_prefixes = buckets if indexes_all else self._select_due_prefixes(sizes, len(rows))
+        due_prefixes = buckets if indexes_all else self._select_due_prefixes(buckets, len(rows))
         for prefix in sorted(due_prefixes):
-            bucket = buckets.pop(prefix) | additions.pop(prefix, {})
-            revision_sum -= sum(bucket.values())
-            items = sorted(bucket.items())
+            items = sorted(buckets.pop(prefix).items())
+            additions.pop(prefix, None)
             if self._can_page_keys(items, has_indexed_keys):
                 keys_to_page[page_ends[prefix] + b"\0" if prefix in page_ends else prefix] = items
                 page_ends[prefix] = items[-1][0]
@@ -131,9 +115,9 @@ class PendingKeys(NamedTuple):
         first_number = min(start_numbers.values(), default=number)
         batch_sizes = {item: n for item, n in self.batch_sizes.items() if item >= first_number}
         batch_sizes[number] = _count_keys(additions)
-        checksum = revision_sum % _CHECKSUM_MODULUS
+        checksum = _compute_revision_checksum(buckets)
         return Update(
-            PendingKeys(buckets, start_numbers, batch_sizes, page_ends, revision_sum),
+            PendingKeys(buckets, start_numbers, batch_sizes, page_ends),
             KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum, page_ends),
             keys_to_index,
             keys_to_page,
@@ -159,12 +143,12 @@ class PendingKeys(NamedTuple):
                 return number
         return -1
 
-    def _select_due_prefixes(self, sizes: dict[bytes, int], added_count: int) -> set[bytes]:
+    def _select_due_prefixes(self, buckets: Buckets, added_count: int) -> set[bytes]:
         last_expired = self._find_last_expired_batch(added_count)
         prefixes = {prefix for prefix, start in self.start_numbers.items() if start <= last_expired}
-        remaining = [(sizes[prefix], prefix) for prefix in sizes.keys() - prefixes]
-        key_count = sum(size for size, _ in remaining)
-        for size, prefix in sorted(remaining, reverse=True):
+        sizes = [(len(buckets[prefix]), prefix) for prefix in buckets.keys() - prefixes]
+        key_count = sum(size for size, _ in sizes)
+        for size, prefix in sorted(sizes, reverse=True):
             if key_count <= MAX_KEY_COUNT and size <= MAX_BUCKET_KEY_COUNT:
                 break
             prefixes.add(prefix)
@@ -188,8 +172,8 @@ def restore_pending_keys(batches: Iterator[KeyBatch], checkpoint_index: int) -> 
     for prefix, bucket in buckets.items():
         for added in reversed(parts.pop(prefix)):
             bucket.update(added)
-    revision_sum = _sum_revisions(buckets)
-    if revision_sum % _CHECKSUM_MODULUS != newest.revision_checksum:
+    if _compute_revision_checksum(buckets) != newest.revision_checksum:
         return None
-    batch_sizes = dict(reversed(batch_sizes.items()))
-    return PendingKeys(buckets, start_numbers, batch_sizes, newest.page_ends, revision_sum)
+    return PendingKeys(
+        buckets, start_numbers, dict(reversed(batch_sizes.items())), newest.page_ends
+    )

@@ -335,11 +335,11 @@ class RecordDatabase:
         writer.execute("DELETE FROM key_batches WHERE id < ?", [min(update.pending.batch_sizes)])
         self._write_value("key_batches", update.batch.number, update.batch)
 
-    def _commit_checkpoint(self, checkpoint: Checkpoint, update: Update) -> None:
+    def _commit_checkpoint(self, checkpoint: Checkpoint, pending: PendingKeys) -> None:
         self._write_value("checkpoint", 0, checkpoint)
         with self._commit_lock:
             self._writer.commit()
-            self._checkpoint, self._pending = checkpoint, update.merge_additions()
+            self._checkpoint, self._pending = checkpoint, pending
 
     def write_checkpoint(self, checkpoint: Checkpoint, rows: Sequence[Row]) -> None:
         with self._write_transaction():
@@ -347,7 +347,7 @@ class RecordDatabase:
             self._delete_staged_rows(self._get_first_staged_revision())
             self._insert_rows("contents", pack_records(rows))
             self._store_update(update)
-            self._commit_checkpoint(checkpoint, update)
+            self._commit_checkpoint(checkpoint, update.pending)
             self._filter.extend_range(self._writer, len(rows))
 
     def stage_rows(self, first_revision: int, rows: Sequence[Row]) -> None:
@@ -368,7 +368,7 @@ class RecordDatabase:
             self._delete_records(self._select_column(statement, first_revision))
             for statement in (*record_sql.PUBLISH_STAGED_ROWS, record_sql.DELETE_SUPERSEDED_ROWS):
                 self._writer.execute(statement, (first_revision,))
-            self._commit_checkpoint(checkpoint, update)
+            self._commit_checkpoint(checkpoint, update.pending)
 
     def read_chunk(
         self, first_revision: int, max_bytes: int
