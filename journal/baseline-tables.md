@@ -95,7 +95,7 @@ and 40 sites do that at once on 32 virtual CPUs. The difference has no large par
 | Noise | 0.27 | 5.7 µs a draw when warm, of which 4.4 are the library's HMAC and ChaCha20 |
 | The scan's set-up and 1,500 rows | 0.23 | |
 | Encoding and compressing the entry | 0.18 | |
-| Ledger reads and the rest | 0.16 | |
+| Ledger reads and the rest | 0.13 | |
 
 Canonicalization is 2 ms of the excess, with a flat profile: about 50 µs for each row with a new criterion.
 For a count, three quarters of the time of canonicalization and nine tenths of validation are cache misses.
