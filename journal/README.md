@@ -35,6 +35,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [signatures.md](signatures.md) | Verifying a release's signatures with a table per key |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
+| [record-storage.md](record-storage.md) | Blocks of records, a filter of absent keys, and the scrub |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |

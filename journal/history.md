@@ -87,11 +87,28 @@ and a cache of one statement took a small database's checkpoint from 70 to 46 µ
 Deferring alone took 106 to 100 µs, and a simpler statement took an absent key from 11 to 7 µs.
 
 The price is about 8 MB of memory, estimated, and time at boot. Wrong guess: that this was at most 50
-ms. A coordinator's database opens in 0.07 s after the fill of 100,000 releases and in 0.30 s after that
-of a million, nearly all of it spent reading the stored key batches. That puts its restart at 1.34x
-(0.85 to 0.97 s against 1.09 to 1.31), over the target of 1.2x. There are at most 64 batches, and the
-fill's are probably larger than live traffic's; a restart after 64 live checkpoints was not timed.
-Skipping the additions that have been indexed since, or a lower `MAX_BATCH_COUNT`, was not tried.
+ms. A coordinator's database opened in 0.07 s after the fill of 100,000 releases and in 0.30 s after that
+of a million, which put its restart at 1.34x, over the target of 1.2x. One rarely written prefix kept all
+64 batches stored, each with up to 50,000 keys that had been indexed since, and the boot copied a bucket
+once per batch. Now the stored batches hold at most 120,000 keys, and a bucket is built once. With a
+coordinator's keys, opening takes 28 ms at 100,000 releases and 34 at 600,000, against 65 and 237.
+
+Five alternating rounds of `benchmarks.history --phases latency --seconds 8` on a RAM disk, with the
+[blocks](record-storage.md) too, on a busy machine whose load peaked in the last round:
+
+| | 100,000 | 1,000,000 | Ratio of medians |
+|---|---|---|---|
+| Restart of a coordinator follower, s | 0.96, 0.87, 1.00, 0.91, 1.29 | 0.99, 1.08, 0.93, 0.99, 1.00 | 1.03 |
+| Restart of a site follower, s | 0.61, 0.77, 0.65, 0.71, 1.61 | 0.77, 0.69, 0.72, 0.73, 0.65 | 1.01 |
+| First-time p50, ms | 15.6, 15.3, 14.3, 15.6, 18.5 | 16.2, 15.9, 17.6, 16.7, 27.0 | 1.07 |
+| First-time p99, ms | 46, 31, 29, 32, 490 | 34, 37, 41, 48, 63 | 1.28 |
+| Old repeat p50, ms | 4.4, 4.3, 4.6, 4.4, 5.3 | 4.2, 4.3, 4.8, 4.1, 4.3 | 0.97 |
+| Old repeat p99, ms | 19, 8, 25, 10, 114 | 11, 24, 30, 9, 81 | 1.28 |
+| Coordinator leader's memory, MB | 74 to 77 | 75 to 82 | 1.04 |
+| Site leader's memory, MB | 58 to 66 | 57 to 68 | 0.96 |
+
+Each p99 is the fifth or the twentieth slowest request of a run, and their ranges overlap, so these runs do not
+settle whether the tail is within 1.2x.
 
 The gain shrinks as the
 B-trees outgrow the buffer: by arithmetic it is 2x at a million releases and nothing at ten million.
@@ -113,8 +130,9 @@ The traffic mix, 4,000 releases on one site, whole database file per release:
 
 Compression (zstd level 1, on the checkpoint thread) takes about 22 µs a release at a site. It finds
 the cohort that each statistic of a release repeats, and the zero bytes of int64 values. A threshold
-of 128 bytes would save 23 more bytes at a site, and one of 2,048 would lose 348. A count alone takes
-1,107 bytes at a site and 1,862 at the coordinator, the same at 20,000 releases as at a million.
+of 128 bytes would save 23 more bytes at a site, and one of 2,048 would lose 348. These figures predate
+[blocks](record-storage.md), which save a tenth. With them, a count alone takes 947 bytes at a site and
+1,630 at the coordinator, against 1,107 and 1,862, and the same at 100,000 releases as at a million.
 
 Documents, from `benchmarks.document_sizes`, for sites of 2 to 20 million rows:
 

@@ -13,7 +13,7 @@ are µs per release on a busy machine: medians of three runs, with all versions 
 
 ## Roofline
 
-A mean release has about 3 statistics. Without a change of format, a site needs, by estimate from
+A mean release has about 3 statistics. With one SQLite row per record, a site needs, by estimate from
 timings of each step:
 
 | Step | Warm, µs |
@@ -129,6 +129,6 @@ Not built:
 ## What remains
 
 The aim was missed. With batches, a site's work fell by 24% and the leader's, with the scan's Python, by
-36%. With cold caches the leader's path fell by 23%. Of the 950 µs that remain, 270 are checkpoints.
-Of the rest, about 35% is in noise, signing and sealing, and no other function has more than 3%.
+36%. With cold caches the leader's path fell by 23%. Of the 950 µs that remained, 270 were checkpoints;
+[record-storage.md](record-storage.md) continues from there. Of the rest, about 35% is in noise, signing and sealing, and no other function has more than 3%.
 Cold, the same instructions take three times as long as warm, evenly over all functions.
