@@ -76,9 +76,41 @@ The 398 MB were not reproduced, so the table above may not be all of that growth
 replicas per site, and its disk was saturated. Applied entries wait in memory for their checkpoint,
 up to twice 64 MB, and so does their part of the log.
 
-## What remains
+## An idle coordinator after a load
 
-After an overload, an idle leader stays above 100 MB: 105 after the run above, when its followers
-had 92, and 111 after heavy requests only, with 3,000 analysts. Of that, 8 MB is the retained log, up to 8 the keys that wait for their index, and 5
-SQLite's caches. Up to 32 MB were free blocks in pymalloc's arenas, each of which one surviving object
-keeps mapped. Dropping the log and those keys as an experiment freed only 10 MB.
+Version 0.2.0 had 101 MB and used 2.7 to 3.1% of a core. Both were reproduced on 40 sites of three
+replicas and 1,000 to 2,000 rows, on a busy machine, after 11,000 to 20,000 releases in a minute.
+
+| Anonymous memory, MB | Leader | Followers |
+|---|---|---|
+| 0.2.0 | 104 | 92 |
+| The retained log dropped, as an experiment | 90 | 83 |
+| SQLite's caches freed too | 85 | 78 |
+| **Both after 15 to 30 idle seconds**, with the later key filter; two runs | 89, 91 | 79, 80 |
+
+The log's 8 MB also pinned the pages around them. What remains is 47 MB of pymalloc's arenas, of which
+17 are free blocks that a surviving object keeps mapped, and 29 MB in use in the C heap. An overload,
+after which 0.2.0 kept 105 to 111 MB, was not repeated.
+
+**The scrubber** was 2.0 of those percent, by its thread's CPU time. Its first pass also read the records
+that were written meanwhile, so under load it did not end. It now covers only those that predate the
+process. Later passes start after 12 hours in place of 24, on 0.2%, and use 2% from the old start time on.
+So no pass reaches a record later than before.
+
+**The first pass still takes 2%**, for 9 minutes at 38,000 releases. A lower share would find damage later,
+and a higher one would compete with requests. Reading `contents` in its physical order was not built: it
+would not test the interior pages that a lookup uses. In 2 ms slices, with cold caches, a pass takes over
+twice the 4.3 s of CPU time that it needs in one piece.
+
+The rest is 40 statuses a second, at about 250 µs per wake-up with cold caches. Three alternating samples
+of 10 s, in the same processes:
+
+| % of a core | Leader | Followers |
+|---|---|---|
+| As in 0.2.0 | 1.24, 1.27, 1.16 | 0.69 to 0.83 |
+| No acknowledgement that repeats the last, except once in 5 s | 1.25, 1.18, 1.15 | 0.73 to 0.85 |
+| **Also no decoding or flush for a repeated status** | 0.97, 0.94, 0.94 | 0.66 to 0.73 |
+
+**Wrong guess:** that the acknowledgements were a third of the leader's time, as py-spy's samples of the
+socket write suggested. Omitting them saved 0.1 to 0.2 in an earlier set and less here, since sites then
+drift apart and wake the replica more often. Other samples of the last row reached 1.03, so there is no margin.

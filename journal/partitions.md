@@ -37,15 +37,18 @@ wait; behind a load balancer at the far end, a hand-over takes 12 round trips lo
 
 The comparison of connection lists is gone. A leader with no connection to a target runs the ping check
 every second. For a target of version 0.1.0, which answers no ping, a peer's open connection counts once
-the leader's own has timed out.
+the leader's own has timed out. With pings disabled in every replica, the three cuts took 5.5 to 6.1 s,
+one run each, and one had a second election.
 
 ## The 4 s stall
 
+The leader cannot send to its peers. Sites are 90 ms away; 3 to 6 runs each, unless stated.
+
 | Round trip between coordinators, and loss | 0.2.0 | Now |
 |---|---|---|
-| None (sites at 90 ms; now none) | 1.35 to 1.42 | 0.89 to 1.06 |
-| 40 ms, 1% | 1.43 to 2.16 | Not measured |
-| 40 ms, 1%, just as a follower returns from another partition | 1.49 to 2.69 | Not measured |
+| None | 1.35 to 1.42 | 1.16 to 1.30 |
+| 40 ms, 1% | 1.43 to 2.16 | 1.49 to 1.89 |
+| 40 ms, 1%, just as a follower returns from another partition | 1.49 to 2.69 | 1.57 to 1.87 |
 | 160 ms, 2%; an undisturbed request takes 0.7 s | 2.33 to 3.35 in 20 runs, and once about 4 s without a leader | 2.40 to 3.26 in 10 runs |
 
 Traces of the election messages showed split votes. Both followers time out within 210 ms, and the

@@ -90,7 +90,7 @@ On a busy machine an idle follower used 0.5 to 0.6% of a core and an idle leader
 each. After a backlog of 600 heavy releases a leader had 81 MB and a follower 45 MB. With the
 coordinator's window bypassed (1,800 heavy releases, seconds of backlog) a leader kept 141 MB; periodic
 `malloc_trim` brought that to 123 MB only. The rest was [unused capacity of compressed entries](memory.md). The record scrubber adds up to 2%
-of a core while its daily pass runs.
+of a core while a pass runs.
 
 ## Publishing under load
 
