@@ -154,7 +154,8 @@ static bool parse_axis(Parser *parser, PyObject *tuple, size_t segment_count, Ax
     int64_t start = 0, cell, max_value = (int64_t)((UINT64_C(1) << plane_count) - 1);
     int64_t max_cell = (int64_t)((NO_CELL - 1) / stride);
     for (size_t index = 0; index < count; index++) {
-        REQUIRE(read_integer(starts, index, index ? MAX(start, 1) : 0, index ? max_value : 0, &start));
+        int64_t min_start = index ? MAX(start, 1) : 0;
+        REQUIRE(read_integer(starts, index, min_start, index ? max_value : 0, &start));
         REQUIRE(read_integer(cells, index, -1, max_cell, &cell));
         axis->starts[index] = (uint64_t)start;
         axis->cells[index] = cell < 0 ? NO_CELL : (uint32_t)((size_t)cell * stride);

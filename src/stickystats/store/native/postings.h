@@ -54,6 +54,31 @@ INLINE size_t prefetch_postings(const Index *index, size_t block_index, Range ra
     return start;
 }
 
+/* Touches the pages that a short list of ranges reads in the rest of the stripe. A prefetch waits
+ * for its page walk, which is slow in a virtual machine. Only adjacent prefetches overlap theirs. */
+static void prefetch_pages(const Block *block, Lookup *lookup) {
+    if (block->index + 1 < lookup->prefetched_stop || lookup->range_count > MAX_PREFETCHED_RANGES)
+        return;
+    const Index *index = &lookup->index;
+    const Range *stop_range = lookup->ranges + lookup->range_count;
+    lookup->prefetched_stop = (block->index / STRIPE_BLOCKS + 1) * STRIPE_BLOCKS + 1;
+    size_t stop = MIN(lookup->prefetched_stop, block->program->block_count);
+    for (const Range *range = lookup->ranges; range < stop_range; range++) {
+        for (size_t later = block->index; later < stop; later++) {
+            prefetch(get_directory_entry(index, later, range->start), 0);
+            prefetch(get_directory_entry(index, later, range->stop), 0);
+        }
+    }
+    for (const Range *range = lookup->ranges; range < stop_range; range++) {
+        for (size_t later = block->index; later < stop; later++) {
+            size_t start =
+                index->block_starts[later] + *get_directory_entry(index, later, range->start);
+            prefetch(index->postings, 2 * start);
+            if (index->shift) prefetch(index->low_ids, 2 * start);
+        }
+    }
+}
+
 INLINE void apply_row(uint64_t *bitmap, size_t row, bool is_xor) {
     typedef uint32_t __attribute__((may_alias)) Word;
     Word bit = UINT32_C(1) << (row & 31);
@@ -102,8 +127,6 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
             prefetch(get_directory_entry(index, block_index, range.start), directory_bytes);
             prefetch(get_directory_entry(index, block_index, range.stop), directory_bytes);
         } else if (block_index + 1 < block->program->block_count) {
-            prefetch(get_directory_entry(index, block_index, range.start), 2 * directory_bytes);
-            prefetch(get_directory_entry(index, block_index, range.stop), 2 * directory_bytes);
             size_t next_start = prefetch_postings(index, block_index + 1, range);
             distance_bytes = 2 * (next_start - start) + LINE_BYTES;
         }

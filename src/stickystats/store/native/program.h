@@ -155,6 +155,7 @@ typedef struct {
     uint32_t *bitmap_ids;
     size_t range_count;
     Range *ranges; /* Of ids whose postings are read. */
+    size_t prefetched_stop; /* The block before which prefetch_pages has run. */
     /* For codes, resolve_patterns computes the bitmaps and ranges from these. */
     Vocabulary vocabulary;
     size_t pattern_count;

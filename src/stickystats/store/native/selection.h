@@ -95,9 +95,10 @@ INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *looku
 }
 
 /* Returns false for a damaged store. */
-INLINE bool select_indexed(Block *block, const Lookup *lookup, const Bitmap *mask, Bitmap *output,
+INLINE bool select_indexed(Block *block, Lookup *lookup, const Bitmap *mask, Bitmap *output,
                            bool is_xor) {
     uint64_t *words = output->words;
+    prefetch_pages(block, lookup);
     memset(words, 0, BLOCK_BYTES);
     if (!(is_xor ? flip_postings : set_postings)(block, lookup, words)) return false;
     /* Up to two bitmaps are read in the pass that applies the mask. */
