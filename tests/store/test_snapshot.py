@@ -12,7 +12,7 @@ from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import load_schema, parse_schema
 from stickystats.store import _scan
-from stickystats.store.manifest import DamagedStore, UnsupportedStore
+from stickystats.store.manifest import DamagedStore, StoreMonitor, UnsupportedStore
 from stickystats.store.snapshot import open_store
 from tests.support.loading import (
     CLEAN_CSV,
@@ -224,6 +224,28 @@ def test_damage_after_a_scan_is_detected_and_repair_is_accepted(store_directory)
     assert evaluate_statistics(store, statistic) == [[1]]
     (store_directory / name).unlink()
     with pytest.raises(DamagedStore, match=name):
+        evaluate_statistics(store, statistic)
+
+
+def replace_with_empty_file(path):
+    path.with_name("empty").touch()
+    path.with_name("empty").replace(path)
+
+
+@pytest.mark.parametrize("damage_file", [flip_bit, os.unlink, replace_with_empty_file])
+def test_scan_of_a_verified_file_detects_damage_without_its_path(
+    store_directory, damage_file, monkeypatch
+):
+    store, statistic = open_store(store_directory), {"kind": "count"}
+    path = store_directory / "rows.bin"
+    # The verdict on a file is cached only once its timestamp is in the past.
+    while store._file is None or store._file.signature is None:
+        evaluate_statistics(store, statistic)
+    with monkeypatch.context() as patch:
+        patch.delattr(StoreMonitor, "verify_files")
+        assert evaluate_statistics(store, statistic) == [[3]]
+    damage_file(path)
+    with pytest.raises(DamagedStore, match=path.name):
         evaluate_statistics(store, statistic)
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from stickystats.query.schema import Schema, decode_schema, encode_schema
-from stickystats.store.source_files import FileMonitor, hash_file
+from stickystats.store.source_files import FileMonitor, StatSignature, hash_file
 
 STORE_FORMAT = 2
 MANIFEST_NAME = "manifest.json"
@@ -113,17 +113,20 @@ class StoreMonitor:
     """Verifies a store's checksums at the first check, and again when `stat` shows a change."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
-        self._monitors = [
-            FileMonitor(directory / name, file.size_bytes, file.checksum)
+        self._monitors = {
+            name: FileMonitor(directory / name, file.size_bytes, file.checksum)
             for name, file in manifest.files.items()
-        ]
+        }
 
     def verify_files(self) -> int:
         """Return a number that increases with every change to a file. Raises DamagedStore."""
-        for monitor in self._monitors:
+        for monitor in self._monitors.values():
             try:
                 if monitor.has_changed():
                     raise DamagedStore(f"{monitor.path} does not match its checksum")
             except OSError as error:
                 raise DamagedStore(f"cannot read {monitor.path}: {error.strerror}") from error
-        return sum(monitor.version for monitor in self._monitors)
+        return sum(monitor.version for monitor in self._monitors.values())
+
+    def get_verified_signature(self, name: str) -> StatSignature | None:
+        return self._monitors[name].get_verified_signature()

@@ -1,8 +1,10 @@
 """Opening a store and evaluating statistics on it."""
 
 import mmap
+import os
 import sys
 import threading
+import weakref
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -19,6 +21,7 @@ from stickystats.store.layout import ROWS_NAME, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
 from stickystats.store.planner import Planner
 from stickystats.store.sort_index import build_sort_index
+from stickystats.store.source_files import StatSignature, get_stat_signature
 from stickystats.store.splitting import Output, ScanSplitter
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
@@ -34,7 +37,19 @@ class _MappedFile:
     mapping: mmap.mmap
     planner: Planner
     version: int
+    descriptor: int  # Of the same inode.
+    signature: StatSignature | None = None  # At which the file matched its checksum.
     is_populated: bool = False
+
+    def __post_init__(self) -> None:
+        weakref.finalize(self, os.close, self.descriptor)
+
+    def has_signature(self, signature: StatSignature | None) -> bool:
+        """Writing, unlinking or replacing the file changes it. This needs no path lookup."""
+        try:
+            return get_stat_signature(os.fstat(self.descriptor)) == signature
+        except OSError:
+            return False
 
 
 class Store:
@@ -81,13 +96,17 @@ class Store:
         # A mapping was verified at its version, so one check after the scan covers the scan.
         file = self._file or self._map_file(self._monitor.verify_files())
         while True:
+            signature = file.signature
             try:
                 values = self._scan_file(file, releases)
             except (DamagedStore, LookupError, ValueError):
                 if (version := self._monitor.verify_files()) == file.version:
                     raise
             else:
+                if file.has_signature(signature):
+                    return values
                 if (version := self._monitor.verify_files()) == file.version:
+                    file.signature = self._monitor.get_verified_signature(ROWS_NAME)
                     return values
             file = self._map_file(version)
 
@@ -124,12 +143,13 @@ class Store:
                         layout = read_layout(file)
                         sort_index = build_sort_index(file, layout, self.manifest.row_count)
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+                        planner = Planner(self.manifest.schema, layout, sort_index)
+                        mapped = _MappedFile(mapping, planner, version, os.dup(file.fileno()))
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
                 _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
-                planner = Planner(self.manifest.schema, layout, sort_index)
-                self._file = _MappedFile(mapping, planner, version)
+                self._file = mapped
             return self._file
 
 

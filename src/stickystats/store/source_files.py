@@ -111,6 +111,11 @@ class FileMonitor:
                     self._signature = signature
             return self._is_changed
 
+    def get_verified_signature(self) -> StatSignature | None:
+        """Return a signature with which the file certainly has the digest, if one is known."""
+        with self._lock:
+            return None if self._is_changed else self._signature
+
 
 class SourceMonitor:
     """Detects drift in a snapshot's sources. Thread-safe; the first check hashes every file."""
