@@ -77,7 +77,7 @@ class LocalAssembler:
             self._pool.record_demand()  # A burst must not have to wait for workers to start.
         if (total_value_count := site_count * request.value_count) > MAX_INLINE_VALUES:
             bytes_per_value = LEADER_BYTES_PER_VALUE if is_leader else FOLLOWER_BYTES_PER_VALUE
-            await prefault_heap(total_value_count * bytes_per_value)
+            await asyncio.to_thread(prefault_heap, total_value_count * bytes_per_value)
 
 
 def _run_assembly(job: AssemblyJob, thread_count: int, plans: Sequence[ResultPlan]) -> bytes:

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import gc
+import mmap
 import random
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,11 +11,15 @@ from contextlib import contextmanager
 TRIM_INTERVAL_S = 10.0
 MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
-PREFAULT_CHUNK_BYTES = 256 << 10
+MAX_PREFAULT_BYTES = 30 << 20  # Below the threshold, so that it comes from the heap.
+PREFAULT_STEP_BYTES = 2 << 20  # Meanwhile no other thread can map memory.
+_MADV_POPULATE_WRITE = 23
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
 
 _libc = ctypes.CDLL(None)
 _malloc_trim, _mallopt = getattr(_libc, "malloc_trim", None), getattr(_libc, "mallopt", None)
+_libc.malloc.restype = _libc.sbrk.restype = ctypes.c_size_t
+_INITIAL_HEAP_END = _libc.sbrk(ctypes.c_ssize_t(0)) // mmap.PAGESIZE * mmap.PAGESIZE
 
 
 def trim_heap() -> None:
@@ -48,12 +53,17 @@ def retain_freed_memory(max_retained_bytes: int = TRIM_THRESHOLD_BYTES) -> None:
         _mallopt(_M_TRIM_THRESHOLD, max_retained_bytes)
 
 
-async def prefault_heap(size_bytes: int) -> None:
-    """Fault in free memory, at 0.5 ms per MB. With `retain_freed_memory`, later buffers use it."""
-    chunks = []
-    for _ in range(size_bytes // PREFAULT_CHUNK_BYTES):
-        chunks.append(b"\1" * PREFAULT_CHUNK_BYTES)
-        await asyncio.sleep(0)
+def prefault_heap(free_bytes: int) -> None:
+    """Grow the heap to hold `free_bytes` more, and fault in the pages that a trim has returned.
+
+    Blocks for about 0.5 ms per MB, without the GIL. Needs `retain_freed_memory`, glibc and Linux
+    5.14, and otherwise has no effect.
+    """
+    _libc.free(ctypes.c_void_p(_libc.malloc(ctypes.c_size_t(min(free_bytes, MAX_PREFAULT_BYTES)))))
+    end = _libc.sbrk(ctypes.c_ssize_t(0))
+    for start in range(_INITIAL_HEAP_END, end, PREFAULT_STEP_BYTES):
+        size_bytes = ctypes.c_size_t(min(end - start, PREFAULT_STEP_BYTES))
+        _libc.madvise(ctypes.c_void_p(start), size_bytes, _MADV_POPULATE_WRITE)
 
 
 @contextmanager
