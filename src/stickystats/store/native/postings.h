@@ -127,6 +127,8 @@ INLINE bool apply_ranges(const Block *block, const Lookup *lookup, const Index *
             prefetch(get_directory_entry(index, block_index, range.start), directory_bytes);
             prefetch(get_directory_entry(index, block_index, range.stop), directory_bytes);
         } else if (block_index + 1 < block->program->block_count) {
+            prefetch(get_directory_entry(index, block_index, range.start), 2 * directory_bytes);
+            prefetch(get_directory_entry(index, block_index, range.stop), 2 * directory_bytes);
             size_t next_start = prefetch_postings(index, block_index + 1, range);
             distance_bytes = 2 * (next_start - start) + LINE_BYTES;
         }
