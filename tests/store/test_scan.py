@@ -103,6 +103,9 @@ def build_encoded_store(schema, source, encoding):
 def check_kernels(store, oracle, requests):
     statistics = [strategies.canonicalize_statistic(x, store.manifest.schema) for x in requests]
     expected = [oracle.evaluate_statistic(fields).ravel().tolist() for fields in requests]
+    store.close()  # Drops the sort index.
+    assert [values.tolist() for values in store.evaluate(statistics)] == expected
+    store.load()
     for kernel_name in _scan.get_kernel_names():
         with mock.patch.object(snapshot, "KERNEL_NAME", kernel_name):
             assert [values.tolist() for values in store.evaluate(statistics)] == expected
@@ -160,7 +163,7 @@ def list_requests():
 def create_planner(store):
     with (store.directory / ROWS_NAME).open("rb") as file:
         layout = read_layout(file)
-        sort_index = build_sort_index(file, layout, store.manifest.row_count)
+        sort_index = build_sort_index(file.fileno(), layout, store.manifest.row_count)
     return Planner(store.manifest.schema, layout, sort_index)
 
 

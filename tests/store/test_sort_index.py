@@ -1,6 +1,8 @@
 """Filters, axes and measures on the sort column against the oracle, at each size of its index."""
 
 import contextlib
+import os
+import shutil
 from unittest import mock
 
 import numpy as np
@@ -9,9 +11,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from stickystats.query.schema import parse_schema
-from stickystats.store import clustering, sort_index
+from stickystats.store import clustering, snapshot, sort_index
 from stickystats.store._scan import BLOCK_ROWS
 from stickystats.store.layout import ROWS_NAME, read_layout
+from stickystats.store.manifest import DamagedStore
 from stickystats.store.snapshot import open_store
 from tests.store.test_scan import check_kernels, create_axis
 from tests.support.oracle import Oracle
@@ -78,15 +81,18 @@ def test_sort_column_matches_the_oracle(site, bin_count, monkeypatch):
 
 def test_index_is_small_and_splits_a_span_of_a_whole_block(site):
     with (site[0] / ROWS_NAME).open("rb") as file:
-        index = sort_index.build_sort_index(file, read_layout(file), ROW_COUNT)
+        index = sort_index.build_sort_index(file.fileno(), read_layout(file), ROW_COUNT)
     assert (np.frombuffer(index.spans, np.uint32)[:2] // 2).tolist() == [1 << 15, 1 << 16]
     assert 0 < len(index.lower_counts) <= ROW_COUNT // sort_index.ROWS_PER_INDEX_BYTE
 
 
-def test_truncated_file_is_an_error(site, tmp_path):
-    with (site[0] / ROWS_NAME).open("rb") as file:
-        layout = read_layout(file)
-        file.seek(0)
-        (tmp_path / ROWS_NAME).write_bytes(file.read(layout.scalar_columns["day"].zones_offset))
-    with (tmp_path / ROWS_NAME).open("rb") as file, pytest.raises(ValueError, match="smaller"):
-        sort_index.build_sort_index(file, layout, ROW_COUNT)
+def test_truncation_during_a_load_is_an_error(site, tmp_path, monkeypatch):
+    shutil.copytree(site[0], directory := tmp_path / "store")
+
+    def truncate_and_build(*arguments):
+        os.truncate(directory / ROWS_NAME, 100)
+        return sort_index.build_sort_index(*arguments)
+
+    monkeypatch.setattr(snapshot, "build_sort_index", truncate_and_build)
+    with pytest.raises(DamagedStore, match=ROWS_NAME):
+        open_store(directory).load()

@@ -17,7 +17,7 @@ import numpy.typing as npt
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic, check_statistic
 from stickystats.store import _scan
-from stickystats.store.layout import ROWS_NAME, read_layout
+from stickystats.store.layout import ROWS_NAME, Layout, read_layout
 from stickystats.store.manifest import DamagedStore, Manifest, StoreMonitor, read_manifest
 from stickystats.store.planner import Planner
 from stickystats.store.sort_index import build_sort_index
@@ -35,11 +35,12 @@ class _MappedFile:
     """Unmapped when the last evaluation that uses it ends."""
 
     mapping: mmap.mmap
+    layout: Layout
     planner: Planner
     version: int
     descriptor: int  # Of the same inode.
     signature: StatSignature | None = None  # At which the file matched its checksum.
-    is_populated: bool = False
+    is_loaded: bool = False
 
     def __post_init__(self) -> None:
         weakref.finalize(self, os.close, self.descriptor)
@@ -70,12 +71,22 @@ class Store:
         self._monitor.verify_files()
 
     def load(self) -> None:
-        """Verify and map every page, so that no scan takes page faults. Cheap when repeated."""
+        """Verify, map every page and build the sort index. Cheap when repeated.
+
+        Scans do not wait for this. Until it ends they take page faults, and read all planes of the
+        sort column.
+        """
         file = self._map_file(self._monitor.verify_files())
-        if not file.is_populated:
-            file.is_populated = True
-            for start in range(0, len(file.mapping), _POPULATE_CHUNK_BYTES):
-                _advise_kernel(file.mapping, _MADV_POPULATE_READ, start, _POPULATE_CHUNK_BYTES)
+        if file.is_loaded:
+            return
+        file.is_loaded = True
+        for start in range(0, len(file.mapping), _POPULATE_CHUNK_BYTES):
+            _advise_kernel(file.mapping, _MADV_POPULATE_READ, start, _POPULATE_CHUNK_BYTES)
+        try:
+            sort_index = build_sort_index(file.descriptor, file.layout, self.manifest.row_count)
+        except (OSError, LookupError, ValueError) as error:
+            raise DamagedStore(f"cannot read {self.directory / ROWS_NAME}: {error}") from error
+        file.planner = Planner(self.manifest.schema, file.layout, sort_index)
 
     def evaluate(self, statistics: Sequence[Statistic]) -> list[npt.NDArray[np.int64]]:
         """Return each statistic's true values, from one pass over the rows.
@@ -141,15 +152,14 @@ class Store:
                 try:
                     with path.open("rb") as file:
                         layout = read_layout(file)
-                        sort_index = build_sort_index(file, layout, self.manifest.row_count)
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-                        planner = Planner(self.manifest.schema, layout, sort_index)
-                        mapped = _MappedFile(mapping, planner, version, os.dup(file.fileno()))
+                        planner = Planner(self.manifest.schema, layout)
+                        descriptor = os.dup(file.fileno())
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
                 _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
-                self._file = mapped
+                self._file = _MappedFile(mapping, layout, planner, version, descriptor)
             return self._file
 
 
