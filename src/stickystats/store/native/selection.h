@@ -94,11 +94,24 @@ INLINE const uint64_t *get_stored_bitmap(const Block *block, const Lookup *looku
     return (const uint64_t *)lookup->index.bitmaps + first_line * LINE_WORDS;
 }
 
+/* In a longer program, what the previous block prefetched has left the CPU's nearer caches. */
+#define MAX_SHORT_PROGRAM_LENGTH 30
+
+static void prefetch_bitmaps(const Block *block, const Lookup *lookup, const Bitmap *mask) {
+    for (size_t position = 0; position < lookup->bitmap_count; position++) {
+        const uint64_t *bitmap = get_stored_bitmap(block, lookup, position);
+        for (size_t index = 0; index < MIN(mask->line_count, PREFETCH_LINES); index++)
+            prefetch(bitmap, (size_t)mask->lines[index] * LINE_BYTES);
+    }
+}
+
 /* Returns false for a damaged store. */
 INLINE bool select_indexed(Block *block, Lookup *lookup, const Bitmap *mask, Bitmap *output,
                            bool is_xor) {
     uint64_t *words = output->words;
     prefetch_pages(block, lookup);
+    if (block->program->instruction_count > MAX_SHORT_PROGRAM_LENGTH)
+        prefetch_bitmaps(block, lookup, mask);
     memset(words, 0, BLOCK_BYTES);
     if (!(is_xor ? flip_postings : set_postings)(block, lookup, words)) return false;
     /* Up to two bitmaps are read in the pass that applies the mask. */
