@@ -31,6 +31,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
+| [scan-layouts.md](scan-layouts.md) | The sort index, and the layouts that did not halve the scan |
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning and longer batches |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [signatures.md](signatures.md) | Verifying a release's signatures with a table per key |

@@ -87,6 +87,7 @@ Quiet, from a build with timers, in ms. A line is 64 bytes; a stream delivers on
 
 Postings and memory reads are 60 to 70% of the kernel, and within 1.3 to 1.7 times their floors.
 Halving the time needs fewer postings and bytes, so another layout; see the last section.
+[scan-layouts.md](scan-layouts.md) later built four, without success, and changed the kernel again.
 
 ## Each change alone
 

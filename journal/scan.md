@@ -13,7 +13,7 @@ the variants in random order on each request, and identical builds differ by abo
 15% on one query. "Quiet" is three alternating runs on a quiet 32-core machine, a Zen 3 with AVX2.
 
 This entry describes the layout, and the kernel of 0.1.0. [scan-roofline.md](scan-roofline.md) has
-the present kernel, and corrects the roofline and the burst's figures.
+the kernel of 0.2.0, and corrects the roofline and the burst's figures.
 
 ## Result
 
