@@ -82,7 +82,7 @@ of a first-time release, and a repeat of an old release still takes 4.4 ms.
 | Checkpoints of 2 MiB, for warmer caches | 120 µs **more** per site: a checkpoint has a large fixed cost |
 | Reusing the Zstandard contexts of large entries | About 20 µs on 4% of the releases |
 
-**Wrong guesses.** That SQLite's rows were most of a checkpoint: a tenth of the rows saved a third of the
+**Wrong guesses.** That SQLite's rows were most of a checkpoint: removing nearly all saved a third of the
 time. That a follower's apply delays its acknowledgement: it already learns commits only with heartbeats.
 
 ## What bounds it now
