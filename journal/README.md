@@ -5,7 +5,8 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 
 | Entry | Subject |
 |---|---|
-| [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads, compression and the hop to a worker |
+| [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads and compression |
+| [assembly-overlap.md](assembly-overlap.md) | Fewer passes over a large document, assembly during low load, and batches for workers |
 | [answer-checks.md](answer-checks.md) | An oracle fast enough to check every site's values in a benchmark |
 | [baseline-tables.md](baseline-tables.md) | Canonicalizing, validating and rendering a cohort once per release |
 | [benchmark.md](benchmark.md) | Synthetic data, traffic, the DuckDB baseline, and checking every answer |

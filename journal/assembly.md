@@ -1,5 +1,8 @@
 # From sealed replies to the client
 
+This entry ends with version 0.2.0. [assembly-overlap.md](assembly-overlap.md) has what followed: other
+threads, another compressor, and assembly outside the workers.
+
 ## Problem
 
 The 20,000-cell histogram is 1% of the traffic. It took 135 to 178 ms at 40 sites, with a scan of
@@ -95,15 +98,15 @@ do in a sustained loop (4 threads, 3.4 times the work). In one assembly, 8 threa
 GIL four times per site ran no faster than one. A trace showed why: a woken thread started 0.5 to 1 ms
 later, often on its waker's core. A 6 µs NumPy copy, which releases the GIL, took 105 µs on 4 threads.
 
-So the signature checks run on threads that never take the GIL. `_signatures.c` has no cryptography:
-it calls libsodium's function through an address from PyNaCl's binding, which is not a public API.
-Hashing and decryption have no such address that every Python build exports, and stay on 3 threads.
+So the signature checks ran on threads that never took the GIL, and called libsodium through an address
+from PyNaCl's private binding. [Tables](signatures.md) have replaced them. Hashing has no such address
+that every Python build exports, and stays on at most 3 threads.
 
 | Tried | Result |
 |---|---|
 | Helpers that start each other, so that the caller starts only 2 | Count: 2.46 ms against 2.04 |
 | 10 signatures per thread instead of 5 | 2.46 ms against 1.95 |
-| Small documents on the event loop, `53d7fbc` | 0.7 ms faster. It stalls the loop for 2 ms, and up to 1.5 ms more per new privacy parameter. Removed |
+| Small documents on the event loop, `53d7fbc` | 0.7 ms faster. It stalls the loop for 2 ms, and up to 1.5 ms more per new privacy parameter. Removed, and [brought back](assembly-overlap.md) with both stalls shortened |
 
 ## The stored form
 

@@ -1,7 +1,7 @@
 """Sends the small assemblies that start in one iteration of the event loop to one worker.
 
 Under load, sites answer in batches. One worker with warm caches then needs about half the CPU time
-of one worker per document. See journal/assembly.md.
+of one worker per document. See journal/assembly-overlap.md.
 """
 
 import asyncio

@@ -1,7 +1,8 @@
 """Assembles documents in the replica's own process while it has few open requests.
 
 That saves two process switches, and two copies of every reply and of the document. The work that
-needs no value is done during the site rounds, when the event loop is idle. See journal/assembly.md.
+needs no value is done during the site rounds, when the event loop is idle.
+See journal/assembly-overlap.md.
 """
 
 import asyncio

@@ -2,7 +2,8 @@
  * a frame's checksum, which the library computes only for what it compresses itself.
  *
  * In noisy digits a match is an accident, and the library spends most of its time on them. Its
- * Python binding cannot turn the search off and keep the Huffman stage. See journal/assembly.md. */
+ * Python binding cannot turn the search off and keep the Huffman stage.
+ * See journal/assembly-overlap.md. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
