@@ -7,8 +7,6 @@ from setuptools import Extension, setup
 EXTENSION_NAMES = [
     "stickystats.privacy._sampler",
     "stickystats.protocol._numbers",
-    "stickystats.protocol._blocks",
-    "stickystats.protocol._curve",
 ]
 COMPILE_ARGUMENTS = ["-std=gnu11", "-O3", "-Wall", "-Wextra"]
 

@@ -13,7 +13,8 @@ was about 34 ms here, not the 53 of [release-latency.md](release-latency.md).
 ## Result
 
 Median ms of 30 histograms and 44 counts a run, in three alternating runs. The versions differ only
-in the changes below and in [signature tables](signatures.md).
+in the changes below and in [signature tables](signatures.md). **"After" includes three designs that were
+[removed](#removed-designs) before any release**, so it overstates the gain in assembly and in CPU time.
 
 | | Histogram, before | After | Count, before | After |
 |---|---|---|---|---|
@@ -38,25 +39,44 @@ memory was 103 to 117 MB instead of 98 to 105.
 
 | Change | Gain |
 |---|---|
-| A large reply is decrypted in counter mode. Its tag is checked only after a signature fails | Opening: 4.5 to 1.7 ms of CPU |
 | 32-bit values are rendered without widening | 1.3 to 0.8 ms of CPU |
-| The digits of a single large statistic are Huffman-coded without matches | Compression: about 10 to 5 ms of CPU. The client's decompression: 2.7 to 1.7 ms |
 | Tasks of 20 sites, so 2 threads hash at 40 sites | 15 ms with 1 thread, 10 with 2, and no better with 3 |
 | Each helper thread has cores of its own | 0.3 ms. In one trial without it, five threads shared one core: 21.6 against 3.4 ms |
-| A native checksum, and widening 4 sites at a time | 2,450 to 1,700 page faults in a trimmed heap |
+| Widening 4 sites at a time | 2,450 to 1,700 page faults in a trimmed heap, together with the removed checksum |
 | Assembly in the replica's process, with at most 4 open requests | Count: 3.3 to 2.5 ms. Histogram: between 1.5 ms faster and, after a trim, 1.1 ms slower |
 | Prefaulting the heap during the site rounds | After a trim, publication takes 6.9 ms instead of 10.5. Otherwise nothing |
 | The small assemblies of one loop iteration go to one worker | In bursts of 8 counts: 2.7 to 1.8 ms of worker CPU each, and 0.25 to 0.19 of the loop's. The last one returns 9 ms later |
 | The pool grows only for a job that has waited 30 ms | With the batches, 2 workers instead of 11 or 12. A start takes about 400 ms. Not timed alone |
 
 The histogram stays in the replica's process although that gains little, because at low load a worker
-has assembled nothing: it would first build its key tables (12 ms) and fault in its memory.
+has assembled nothing: it would first fault in its memory.
 
-## Huffman coding without matches
+## Removed designs
+
+Each replaced a maintained library with code of the project's own, in cryptography or in the stored
+form of a document that has been paid for. A hospital would have had to audit that code.
+
+| Design | Commits | Its gain at 40 sites | Why it was removed |
+|---|---|---|---|
+| [Ed25519 with a table per key](signatures.md), `_curve.c` | `89a584f` | 2.3 ms of CPU per release | Unaudited field arithmetic, and a second verifier beside the analyst's |
+| [Counter mode, with the tag checked only after a signature fails](seal.md) | `1ecebb3` | Opening 20,000 cells: 4.5 to 1.7 ms of CPU | It bypassed authenticated decryption |
+| Zstandard blocks without matches, and their checksum, `_blocks.c` | `b921ab1`, `c37a8c9` | Compressing 20,000 cells: about 10 to 5 ms of CPU. The client's decompression: 2.7 to 1.7 ms | An encoder bug would store a charged document that nobody can read. It served one shape, and its output was up to a third larger |
+
+`assemble_document` with 8 threads, alternating in one process on 16 shared cores. Median ms, with CPU
+time in parentheses:
+
+| Document, sites | 0.2.0 | With the three, `3a5073c` | Without them |
+|---|---|---|---|
+| Count, 40 | 2.0 (5.5) | 2.1 (2.1) | 2.8 (5.3) |
+| Baseline table, 40 | 3.9 (8.1) | 3.7 (3.7) | 4.5 (7.0) |
+| 20,000 cells, 40 | 10.6 (38) | 7.8 (19) | 10.6 (35) |
+| The same, on a busier machine | 20.4 (32) | 11.7 (17) | 23.0 (32) |
+
+### Huffman coding without matches
 
 The library spends most of its time on accidental matches, and its binding cannot disable the search
-and keep the Huffman stage. `_blocks.c` writes blocks of literals alone. The pooled array repeats its
-keys, so it still goes through the library. The result is one ordinary frame, which 0.2.0 reads.
+and keep the Huffman stage. `_blocks.c` wrote blocks of literals alone. The pooled array repeats its
+keys, so it still went through the library. The result was one ordinary frame, which every version reads.
 
 | 800,000 values, KB | Library | Huffman alone |
 |---|---|---|
@@ -65,8 +85,8 @@ keys, so it still goes through the library. The result is one ordinary frame, wh
 | About 5 rows a cell, σ = 3 | 659 | 684 |
 | About 100 rows a cell, σ = 3 | 899 | 896 |
 
-Only one fragment of a frame can come from the library, since a second would assume a fresh history of
-offsets. So a large document of several statistics keeps the library's threads.
+Only one fragment of a frame could come from the library, since a second would assume a fresh history of
+offsets. So a large document of several statistics kept the library's threads.
 
 ## What failed
 
@@ -75,7 +95,7 @@ offsets. So a large document of several statistics keeps the library's threads.
 | 4 hashing threads | 17 to 18 ms, against 20 on one thread. They slept 125 times on the GIL, with almost no run-queue delay |
 | Prefaulting by filling buffers on the event loop (`a667f2d`) | It added about 1 ms to the prepare round. Now a thread calls `MADV_POPULATE_WRITE` |
 | Sending the appends before the leader's own log write | No change in publication |
-| A count's signatures on 2, 3 or 4 threads | 0.3 ms faster on 2, and no more on 3 or 4. Not kept |
+| A count's signatures, with tables, on 2, 3 or 4 threads | 0.3 ms faster on 2, and no more on 3 or 4. Not kept |
 | A dummy assembly shortly before, to warm the caches | 0.2 ms. Not kept |
 | The sampler in 64-bit arithmetic | 17% faster, or 0.2 ms a site, but the Gaussian needs 128 bits in general. Branch-free trials added nothing to that |
 | Four other forms of the field multiplication | At best 6% faster |
@@ -86,6 +106,8 @@ Not built: noise during the scan, since at full size that round is bound by CPU.
 worker as they arrive, since the loop is already 2.4 ms behind when the last one leaves its site.
 
 ## What bounds it
+
+Measured with the three removed designs.
 
 - **Assembly, 10 ms:** 1.9 to open, then about 5.4 for SHA-256 of 6.4 MB, which the signature format
   fixes and the GIL keeps on 2 threads, 0.7 to verify, and thread wake-ups.

@@ -1,7 +1,7 @@
 # From sealed replies to the client
 
-This entry ends with version 0.2.0. [assembly-overlap.md](assembly-overlap.md) has what followed: other
-threads, another compressor, and assembly outside the workers.
+This entry ends with version 0.2.0. [assembly-overlap.md](assembly-overlap.md) has what followed: assembly
+outside the workers, batches, and a compressor that was removed again.
 
 ## Problem
 
@@ -99,8 +99,8 @@ GIL four times per site ran no faster than one. A trace showed why: a woken thre
 later, often on its waker's core. A 6 µs NumPy copy, which releases the GIL, took 105 µs on 4 threads.
 
 So the signature checks ran on threads that never took the GIL, and called libsodium through an address
-from PyNaCl's private binding. [Tables](signatures.md) have replaced them. Hashing has no such address
-that every Python build exports, and stays on at most 3 threads.
+from PyNaCl's private binding. The [public API on 3 threads](signatures.md) has replaced them. Hashing has
+no such address that every Python build exports, and stays on at most 3 threads.
 
 | Tried | Result |
 |---|---|

@@ -46,8 +46,13 @@ two different replies to one release would reuse a keystream.
 | 200 | 20,000 | | 450 µs | 61 ms |
 
 Opening a small release costs 7 µs a site, mostly key derivation and cipher set-up. Verifying a
-signature took over 100 µs; [assembly.md](assembly.md) has what followed, the 32-bit format, and
-why a large reply is opened without its tag.
+signature took over 100 µs; [assembly.md](assembly.md) has what followed and the 32-bit format.
+
+`1ecebb3` decrypted a reply of more than 2,048 values in counter mode, and checked the tag only after a
+signature had failed. That cut opening from 4.5 to 1.7 ms of CPU at 40 sites and 20,000 values. It was
+removed before any release: it reimplemented half of RFC 5297, processed unauthenticated plaintext, and
+left the reply's integrity to an argument about the signature. Every reply now goes through the
+library's authenticated decryption, a large one on 3 threads.
 
 ## Limits
 

@@ -4,7 +4,7 @@
 
 A coordinator verifies one Ed25519 signature per site and release. At 40 sites that was 2.6 of the
 3.5 ms of a mean assembly (CPU time, on the benchmark's traffic), and at 200 sites it is five times as
-much. Threads shortened the wait, for 1.6 ms more CPU time, and called libsodium through an address
+much. Version 0.2.0 shortened the wait with native threads, which called libsodium through an address
 from a private module of PyNaCl.
 
 ## Roofline
@@ -16,29 +16,44 @@ With tables of multiples of B and of each A, it needs 96 additions and a share o
 
 ## Options
 
-One thread, busy machine.
+Median ms of 60 calls, with CPU time in parentheses. The options alternated in one process on 16 shared
+cores, with 8 ms of sleep before each call.
 
-| Option | µs per signature | Remark |
+| Option | 40 signatures | 200 signatures |
 |---|---|---|
-| OpenSSL, through `cryptography` | 105 | |
-| libsodium, through PyNaCl's public API | 57 to 63 | Python threads did not [scale](assembly.md#threads) on such short calls |
-| A batch equation | Not built | No dependency has one. It also accepts some signatures that a single check rejects, so a site could have a document published that analysts cannot verify |
-| **Tables** | 16 to 19, of which 3 are Python | 0.3 ms and 61 KB per key, once per process |
+| Native threads, 8, on `nacl._sodium` (0.2.0, `903c337`) | 1.0 (4.7) | 3.0 (18.0) |
+| A table per key, in `_curve.c` (`89a584f`) | 1.1 (1.1) | 4.9 (4.9) |
+| PyNaCl's public API, 1 thread | 3.4 (3.4) | 16.9 (16.9) |
+| The same, 2 Python threads | 2.1 (3.8) | 9.3 (17.9) |
+| **The same, 3** | 1.8 (4.1) | 6.9 (18.9) |
+| The same, 4 | 1.8 (4.6) | 6.0 (19.6) |
+| The same, 8 | 2.9 (6.8) | 11.6 (30.2) |
 
-Wrong guess: 8 µs, from a multiplication of 10 ns. It takes about 20 ns here, as libsodium's does.
-Disabling GCC's vectorizer seemed to save a third, and BMI2 more. Alternating in one process, both
-were within 3%.
+`VerifyKey` costs 1% more than `nacl.bindings`. OpenSSL, through `cryptography`, took 105 µs a signature
+where libsodium took 60. No dependency has a batch equation. It would also accept some signatures that a
+single check rejects, so a site could have a document published that analysts cannot verify.
 
-## Why the project has curve arithmetic of its own
+## Decision
 
-Neither library exposes a table for a public key, so `_curve.c` has the field and point arithmetic.
-Hashing, scalar reduction and the validation of keys stay with `hashlib`, Python and libsodium. The risk
-is bounded:
+`VerifyKey` on at most 3 threads, for coordinators and analysts alike. Against 0.2.0, a count's assembly
+at 40 sites takes 0.9 ms longer, and 1.5 ms on a busier machine. At 200 sites it takes 5 ms longer, with
+about the same CPU time. In return there is no native code and no private import.
 
-- Every input is public, so timing reveals nothing. Signing stays with OpenSSL.
-- Nobody has to trust it. An analyst's `verify` uses libsodium alone. The coordinator's check only keeps
-  a cheating site from having a document published that fails there.
-- It checks libsodium's equation, and compares the encoded R. It also requires a key of prime order,
-  which every honestly generated key has. So it accepts a subset of what libsodium accepts.
-- The tests compare its points with libsodium's, on scalars at the limits of every window, and run both
-  verifiers on unreduced scalars, points of small order and every single-bit change.
+## Why the tables were removed
+
+Neither library exposes a table for a public key, so `89a584f` added 311 lines of field and point
+arithmetic. They saved 2.3 ms of CPU per release at 40 sites and 12 ms at 200, for 61 KB per key. Their
+tests agreed with libsodium, and every input was public.
+
+They were removed before any release. Carry bugs in field arithmetic can be too rare for random tests,
+and nobody had audited this implementation. The coordinator and the analyst also had different
+verifiers: where they disagreed, a charged release would never be published, or would fail `verify`.
+
+## Wrong guesses
+
+- That Python threads do not [scale](assembly.md#threads) on calls of 60 µs. Eight do not, but three
+  nearly halve the time.
+- 8 µs a signature with tables, from a multiplication of 10 ns. It took about 20 ns, as libsodium's does,
+  and a signature 16 to 19 µs with warm caches.
+- Disabling GCC's vectorizer seemed to save a third of that, and BMI2 more. Alternating in one process,
+  both were within 3%.

@@ -57,11 +57,11 @@ class LocalAssembler:
         if plans is None:
             return None
         value_count = sum(plan.statistic.value_count for plan in plans)
+        thread_count = min(self._pool.core_count, MAX_THREAD_COUNT)
         if len(job.replies) * value_count <= MAX_INLINE_VALUES:
-            return _run_assembly(job, 1, plans)
+            return _run_assembly(job, thread_count, plans)
         if self._thread_lock.locked():
             return None
-        thread_count = min(self._pool.core_count, MAX_THREAD_COUNT)
         async with self._thread_lock:
             return await asyncio.to_thread(_run_assembly, job, thread_count, plans)
 

@@ -5,7 +5,7 @@ Verification checks the signatures, renders the document again and compares the 
 escapes it.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
 from itertools import chain
@@ -15,8 +15,13 @@ import msgspec
 import numpy as np
 import zstandard
 
-from stickystats.protocol.compression import compress_digits, compress_fragments
-from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
+from stickystats.protocol.compression import compress_fragments
+from stickystats.protocol.parallel import (
+    MAX_SITE_THREAD_COUNT,
+    map_in_threads,
+    split_sites,
+    start_task,
+)
 from stickystats.protocol.results import (
     AnyIntArray,
     IntArray,
@@ -29,7 +34,7 @@ from stickystats.protocol.results import (
 )
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, get_signed_message, open_replies
-from stickystats.protocol.signatures import Item, verify_signatures, verify_with_tables
+from stickystats.protocol.signatures import verify_signatures
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.query.statistic import Statistic, decode_statistic, decode_without_filter
@@ -37,10 +42,6 @@ from stickystats.query.statistic import Statistic, decode_statistic, decode_with
 DOCUMENT_FORMAT = 1
 _MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
 _MIN_THREADED_VALUES = 4096  # Per site.
-_MAX_TAG_CHECKED_VALUES = 2048  # Per site. Up to here, opening without the tag is no faster.
-# Hashing takes the GIL once per site, and more threads would queue for it.
-_MAX_SITE_THREAD_COUNT = 3
-_LAST_POOLED_INDEX = -3  # Among the fragments: the ends of its result and of the document follow.
 _WIDENED_BYTES = 640 << 10  # At a time: they stay in the cache, and each step takes the GIL.
 _VALUE_TYPE = np.dtype("<i8")
 
@@ -132,20 +133,11 @@ def assemble_document(
         )
     plans = plans or [plan_definition(item, len(job.snapshots)) for item in job.definitions]
     value_count = sum(plan.statistic.value_count for plan in plans)
-    open_all = partial(open_replies, job.roster, job.release_id, job.replies, value_count)
-    opened = open_all(checks_tags=value_count <= _MAX_TAG_CHECKED_VALUES)
-    is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
-    try:
-        with _render_signed_document(
-            release, plans, *opened, verify_with_tables, thread_count
-        ) as fragments:
-            if is_large and len(plans) == 1:
-                stored = compress_digits(list(fragments), _LAST_POOLED_INDEX, thread_count)
-            else:
-                stored = compress_fragments(fragments, thread_count if is_large else 1)
-    except InvalidReply:
-        open_all(checks_tags=True)  # After a wrong share, the signer is not the one at fault.
-        raise
+    site_thread_count = _get_site_thread_count(value_count, thread_count)
+    opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
+    with _render_signed_document(release, plans, *opened, thread_count) as fragments:
+        is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
+        stored = compress_fragments(fragments, thread_count if is_large else 1)
     return stored
 
 
@@ -167,9 +159,7 @@ def verify_document(document: bytes, roster: Roster) -> None:
         rows = [_extract_values(name, fields.statistics, statistics) for name in roster.site_names]
         plan_all = partial(plan_result, site_count=len(rows))
         plans = list(map(plan_all, release.definitions, statistics))
-        with _render_signed_document(
-            release, plans, signatures, np.stack(rows), verify_signatures
-        ) as fragments:
+        with _render_signed_document(release, plans, signatures, np.stack(rows)) as fragments:
             expected = b"".join(fragments)
     except InvalidDocument:
         raise
@@ -199,7 +189,7 @@ def _identify_release(
 
 
 def _get_site_thread_count(value_count: int, thread_count: int) -> int:
-    return min(thread_count, _MAX_SITE_THREAD_COUNT) if value_count >= _MIN_THREADED_VALUES else 1
+    return min(thread_count, MAX_SITE_THREAD_COUNT) if value_count >= _MIN_THREADED_VALUES else 1
 
 
 @contextmanager
@@ -208,41 +198,35 @@ def _render_signed_document(
     plans: Sequence[ResultPlan],
     signatures: Sequence[bytes],
     matrix: AnyIntArray,
-    verify_items: Callable[[Sequence[Item]], list[bool]],
     thread_count: int = 1,
 ) -> Iterator[Iterator[bytes]]:
-    """Yield the JSON in fragments, while other threads check the signatures of `matrix`'s rows.
+    """Yield the JSON in fragments, and verify the signatures of `matrix`'s rows.
 
     Entry or exit raises InvalidReply, so nothing made from the JSON may be used before the exit.
     """
     site_thread_count = _get_site_thread_count(matrix.shape[1], thread_count)
 
-    def verify_sites(sites: slice) -> list[bool]:
-        keys = [member.signing_key for member in release.roster.members[sites]]
-        messages = _iterate_signed_messages(release, matrix, sites)
-        return verify_items(list(zip(signatures[sites], messages, keys, strict=True)))
+    def verify_sites() -> list[bool]:
+        get_messages = partial(_get_signed_messages, release, matrix)
+        groups = map_in_threads(get_messages, split_sites(*matrix.shape), site_thread_count)
+        keys = [member.signing_key for member in release.roster.members]
+        items = zip(signatures, chain.from_iterable(groups), keys, strict=True)
+        return verify_signatures(list(items), thread_count)
 
-    get_results = start_task(
-        partial(map_in_threads, verify_sites, split_sites(*matrix.shape), site_thread_count),
-        is_background=site_thread_count > 1,
-    )
+    get_results = start_task(verify_sites, is_background=site_thread_count > 1)
     tables = _split_values(release.roster, [plan.statistic for plan in plans], matrix)
     yield _render_document(release, signatures, plans, tables, thread_count)
     _reject_sites(
         release.roster,
-        [not is_valid for is_valid in chain.from_iterable(get_results())],
+        [not is_valid for is_valid in get_results()],
         "the signature does not match the snapshot, as_of and values",
     )
 
 
-def _iterate_signed_messages(
-    release: _Release, matrix: AnyIntArray, sites: slice
-) -> Iterator[bytes]:
+def _get_signed_messages(release: _Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
     names, snapshots, as_of = release.roster.site_names, release.snapshots, release.as_of
-    get_message = partial(get_signed_message, release.release_id)
-    return map(
-        get_message, names[sites], snapshots[sites], as_of[sites], _widen_rows(matrix[sites])
-    )
+    get_message, rows = partial(get_signed_message, release.release_id), _widen_rows(matrix[sites])
+    return list(map(get_message, names[sites], snapshots[sites], as_of[sites], rows))
 
 
 def _widen_rows(matrix: AnyIntArray) -> Iterator[memoryview]:

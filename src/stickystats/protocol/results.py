@@ -125,7 +125,7 @@ def plan_result(definition: bytes, statistic: Statistic, site_count: int) -> Res
 def render_result(
     plan: ResultPlan, site_keys: tuple[bytes, ...], values: AnyIntArray, thread_count: int = 1
 ) -> Iterator[bytes]:
-    """Yield the JSON object in fragments, of which the last but one is the pooled array.
+    """Yield the JSON object in fragments.
 
     `site_keys` are the site names as JSON strings, and `values` has shape (sites, value_count).
     """

@@ -22,11 +22,11 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member
+from stickystats.protocol.parallel import map_in_threads
 from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -35,9 +35,6 @@ NARROW_SEAL_FORMAT = 2
 SHARE_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
 _TAG_SIZE_BYTES = 16
-# RFC 5297, section 2.6: the second half of the key and the tag, less two bits, set up counter mode.
-_CMAC_KEY_SIZE_BYTES = 16
-_COUNTER_MASK = 2**128 - 1 - 2**63 - 2**31
 _HEADER = bytes([SEAL_FORMAT])
 _NARROW_HEADER = bytes([NARROW_SEAL_FORMAT])
 _VALUE_TYPES: dict[int, np.dtype[np.integer]] = {
@@ -149,12 +146,11 @@ def open_replies(
     release_id: bytes,
     replies: Sequence[Buffer],
     value_count: int,
-    checks_tags: bool = True,
+    thread_count: int = 1,
 ) -> tuple[list[bytes], NDArray[np.integer]]:
     """Return the sites' signatures, which the caller verifies, and one row of values per site.
 
-    `replies` are in roster order. The values are int32 if every reply is narrow. A tag takes
-    most of a large reply's time. Without `checks_tags`, only its signature shows a wrong plaintext.
+    `replies` are in roster order. The values are int32 if every reply is narrow.
     """
     site_names = roster.site_names
     site_count = len(site_names)
@@ -167,16 +163,13 @@ def open_replies(
     matrix = np.empty((site_count, value_count), _VALUE_TYPES[matrix_format])
     # An assignment to the array would release the GIL, which costs more than the copy.
     matrix_bytes, row_size_bytes = matrix.data.cast("B"), matrix[0].nbytes
-    signatures = []
-    for index, name in enumerate(site_names):
-        reply = memoryview(replies[index])
+
+    def open_reply(index: int) -> bytes:
+        name, reply = site_names[index], memoryview(replies[index])
         share = combined_shares[index * SHARE_SIZE_BYTES : (index + 1) * SHARE_SIZE_BYTES]
-        header, ciphertext = reply[: len(_HEADER)], reply[ciphertext_offset:]
+        cipher = _create_cipher(release_id, name, share)
         try:
-            if checks_tags:
-                plaintext = _create_cipher(release_id, name, share).decrypt(ciphertext, [header])
-            else:
-                plaintext = _apply_keystream(_derive_site_key(release_id, name, share), ciphertext)
+            plaintext = cipher.decrypt(reply[ciphertext_offset:], [reply[: len(_HEADER)]])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
@@ -184,21 +177,14 @@ def open_replies(
                 "is invalid",
                 site_names,
             ) from None
-        signatures.append(plaintext[:SIGNATURE_SIZE_BYTES])
         values = memoryview(plaintext)[SIGNATURE_SIZE_BYTES:]
         if reply[0] == matrix_format:
             matrix_bytes[index * row_size_bytes : (index + 1) * row_size_bytes] = values
         else:
             matrix[index] = np.frombuffer(values, _VALUE_TYPES[reply[0]])
-    return signatures, matrix
+        return plaintext[:SIGNATURE_SIZE_BYTES]
 
-
-def _apply_keystream(key: bytes, ciphertext: memoryview) -> bytes:
-    """Decrypt AES-SIV without checking its tag."""
-    counter = int.from_bytes(ciphertext[:_TAG_SIZE_BYTES]) & _COUNTER_MASK
-    mode = modes.CTR(counter.to_bytes(_TAG_SIZE_BYTES))
-    decryptor = Cipher(algorithms.AES(key[_CMAC_KEY_SIZE_BYTES:]), mode).decryptor()
-    return decryptor.update(ciphertext[_TAG_SIZE_BYTES:])
+    return map_in_threads(open_reply, range(site_count), thread_count), matrix
 
 
 def _check_sizes(site_names: list[str], replies: Sequence[Buffer], value_count: int) -> None:
@@ -233,8 +219,4 @@ def _derive_pair_key(
 
 
 def _create_cipher(release_id: bytes, site_name: str, combined_share: bytes) -> AESSIV:
-    return AESSIV(_derive_site_key(release_id, site_name, combined_share))
-
-
-def _derive_site_key(release_id: bytes, site_name: str, combined_share: bytes) -> bytes:
-    return hash_fields("seal-key", combined_share, release_id, site_name.encode())
+    return AESSIV(hash_fields("seal-key", combined_share, release_id, site_name.encode()))
