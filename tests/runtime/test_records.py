@@ -10,27 +10,15 @@ import zstandard
 
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
-from stickystats.consensus.messages import Checkpoint, Row
 from stickystats.runtime import key_filter, key_pages, pending_keys, record_blocks, record_reader
-from stickystats.runtime.records import RecordDatabase
-
-
-def create_database(directory, on_damage=lambda error: None):
-    directory.mkdir(exist_ok=True)
-    return closing(RecordDatabase(directory, directory / "damaged", on_damage))
-
-
-def create_checkpoint(index):
-    return Checkpoint(index, 1, b"state %d" % index, {"a": b"nonce"}, [(1, 1)])
-
-
-def create_rows(index, records):
-    first_revision = get_first_revision(index)
-    return [Row(first_revision + n, *record) for n, record in enumerate(records.items())]
-
-
-def write_records(database, index, records):
-    database.write_checkpoint(create_checkpoint(index), create_rows(index, records))
+from tests.support.records import (
+    create_ascending_records,
+    create_checkpoint,
+    create_database,
+    create_rows,
+    execute_statement,
+    write_records,
+)
 
 
 @pytest.fixture
@@ -47,11 +35,6 @@ def key_locations(request, monkeypatch):
         monkeypatch.setattr(pending_keys, limit_name, 0)
 
 
-def execute_statement(directory, statement):
-    with closing(sqlite3.connect(directory / "records.sqlite")) as connection, connection:
-        return connection.execute(statement).fetchall()
-
-
 def count_paged_keys(directory):
     bodies = execute_statement(directory, "SELECT body FROM key_pages")
     return sum(len(msgspec.msgpack.decode(body, type=key_pages.KeyPage).keys) for (body,) in bodies)
@@ -64,10 +47,6 @@ def transfer_records(source, target, first_index, max_bytes=1 << 30):
         target.stage_rows(revision, rows)
         revision = rows[-1].revision + 1 if rows else None
     target.install_checkpoint(checkpoint)
-
-
-def create_ascending_records(start, count):
-    return {b"a" + number.to_bytes(8): b"%d" % number for number in range(start, start + count)}
 
 
 @pytest.mark.parametrize(

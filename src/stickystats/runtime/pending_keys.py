@@ -46,7 +46,7 @@ class Update(NamedTuple):
     batch: KeyBatch
     keys_to_index: KeyRevisions
     keys_to_page: dict[bytes, KeyRevisions]  # By the lower bound of their first page.
-    superseded_revisions: list[int]
+    superseded_keys: KeyRevisions
 
 
 def _count_keys(buckets: Buckets) -> int:
@@ -96,10 +96,10 @@ class PendingKeys(NamedTuple):
         for row in rows:
             additions[row.key[:PREFIX_BYTES]][row.key] = row.revision
         buckets = dict(self.buckets)
-        superseded_revisions = []
+        superseded_keys = []
         for prefix, added in additions.items():
             previous = buckets.get(prefix, {})
-            superseded_revisions += [previous[key] for key in added.keys() & previous.keys()]
+            superseded_keys += [(key, previous[key]) for key in added.keys() & previous.keys()]
             buckets[prefix] = previous | added
         keys_to_index, keys_to_page, page_ends = [], {}, dict(self.page_ends)
         due_prefixes = buckets if indexes_all else self._select_due_prefixes(buckets, len(rows))
@@ -121,7 +121,7 @@ class PendingKeys(NamedTuple):
             KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum, page_ends),
             keys_to_index,
             keys_to_page,
-            superseded_revisions,
+            superseded_keys,
         )
 
     def _can_page_keys(

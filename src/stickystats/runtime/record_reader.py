@@ -55,7 +55,8 @@ def verify_row_revisions(
     """Compare the `revisions` of the rows that a range of `contents` gave with their copy."""
     expected = connection.execute(record_sql.SUM_REVISIONS, (first_revision, end_revision))
     # The sum catches a corrupt cell pointer, which repeats one row in place of another.
-    if expected.fetchall() != [(len(revisions), sum(item % 1000003 for item in revisions))]:
+    revision_sum = sum(revision % record_sql.REVISION_MODULUS for revision in revisions)
+    if expected.fetchall() != [(len(revisions), revision_sum)]:
         raise CorruptData(f"records from revision {first_revision} on are missing")
 
 

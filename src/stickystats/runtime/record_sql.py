@@ -26,18 +26,28 @@ SELECT_CONTENTS = "SELECT * FROM contents NOT INDEXED WHERE revision >= ? ORDER 
 SELECT_REVISIONS = """
 SELECT * FROM contents NOT INDEXED WHERE revision >= ? AND revision < ? ORDER BY revision
 """
-SUM_REVISIONS = """
-SELECT count(*), coalesce(sum(revision % 1000003), 0)
+REVISION_MODULUS = 1000003  # SQLite's `sum` fails on overflow.
+SUM_REVISIONS = f"""
+SELECT count(*), coalesce(sum(revision % {REVISION_MODULUS}), 0)
 FROM contents INDEXED BY revisions_copy WHERE revision >= ? AND revision < ?
 """
-SELECT_REPLACED_BY_NEW_KEYS = "SELECT keys.revision FROM new_keys CROSS JOIN keys USING (key)"
+# A scan ignores the dividers in interior pages. One that is too small fails the first seek, and one
+# that is too large fails the second.
+_SEEK = "(SELECT revision FROM contents NOT INDEXED WHERE revision >= {} ORDER BY revision LIMIT 1)"
+SELECT_FAILED_SEEK = f"""
+SELECT revision FROM contents AS item INDEXED BY revisions_copy WHERE revision >= ? AND revision < ?
+AND ({_SEEK.format("item.revision")} IS NOT item.revision
+    OR {_SEEK.format("item.revision + 1")} <= item.revision) LIMIT 1
+"""
+SELECT_REPLACED_BY_NEW_KEYS = "SELECT key, keys.revision FROM new_keys CROSS JOIN keys USING (key)"
 INDEX_NEW_KEYS = (
     "INSERT OR REPLACE INTO keys SELECT key, revision FROM new_keys",
     "INSERT OR IGNORE INTO keys_copy SELECT key FROM new_keys",
     "DELETE FROM new_keys",
 )
 SELECT_REPLACED_BY_STAGED_ROWS = """
-SELECT keys.revision FROM contents AS staged CROSS JOIN keys USING (key) WHERE staged.revision >= ?
+SELECT key, keys.revision FROM contents AS staged CROSS JOIN keys USING (key)
+WHERE staged.revision >= ?
 """
 SELECT_STAGED_KEYS = "SELECT key FROM contents WHERE revision >= ? AND key BETWEEN ? AND ?"
 PUBLISH_STAGED_ROWS = (

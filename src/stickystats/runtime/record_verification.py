@@ -1,7 +1,8 @@
 """The steps of a scrub, which cost a fraction of a read of every record: no block is decoded.
 
-Each row of `contents` and of `key_pages` is verified once, by its checksum. Only an entry of the
-B-tree `keys` has none, so its revision is looked up. Each function yields after a short step.
+Each row of `contents` and of `key_pages` is verified by its checksum, and by a seek to each end of
+its range. Only an entry of the B-tree `keys` has no checksum, so its revision is looked up. Each
+function yields after a short step.
 """
 
 import sqlite3
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from stickystats.consensus.disk import PAST_ALL_KEYS
 from stickystats.runtime import record_sql
 from stickystats.runtime.key_pages import PageEnds, read_page
-from stickystats.runtime.record_blocks import contains_record, verify_row
+from stickystats.runtime.record_blocks import CorruptData, contains_record, verify_row
 from stickystats.runtime.record_reader import list_indexed_keys, verify_row_revisions
 
 STEP_BYTES = 256 * 1024
@@ -41,6 +42,8 @@ def _verify_next_rows(
             break
     cursor.close()
     verify_row_revisions(connection, first_revision, end_revision, revisions)
+    if connection.execute(record_sql.SELECT_FAILED_SEEK, (first_revision, end_revision)).fetchall():
+        raise CorruptData(f"a seek from revision {first_revision} on finds the wrong row")
     return end_revision
 
 

@@ -53,8 +53,9 @@ DATABASE_VERSION = 4  # An earlier version lacks only tables, which are created 
 ROWS_PER_STATEMENT = 128
 SCAN_KEY_COUNT = 128
 
-# A corrupt cell can change its type.
-_DATABASE_ERRORS = (sqlite3.Error, CorruptData, TypeError, AttributeError, UnicodeDecodeError)
+# A corrupt cell can change its type, and a misplaced page has valid rows of another table.
+_TYPE_ERRORS = (TypeError, AttributeError, UnicodeDecodeError, msgspec.DecodeError)
+_DATABASE_ERRORS = (sqlite3.Error, CorruptData, *_TYPE_ERRORS)
 _CORRUPTION_CODES = {
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -295,24 +296,24 @@ class RecordDatabase:
     def _delete_staged_rows(self, first_revision: int) -> None:
         self._writer.execute("DELETE FROM contents WHERE revision >= ?", (first_revision,))
 
-    def _select_column(self, statement: str, *parameters: object) -> list[Any]:
-        return [value for (value,) in self._writer.execute(statement, parameters)]
-
-    def _delete_records(self, revisions: Iterable[int | None]) -> None:
-        """Delete the records that still exist at `revisions`, and rewrite their blocks."""
-        remaining, row_revision = {item for item in revisions if item is not None}, -1
-        for revision in sorted(remaining):
+    def _delete_records(self, items: Iterable[tuple[bytes, int | None]]) -> None:
+        """Delete those (key, revision) records that still exist, and rewrite their blocks."""
+        keys, row_revision = {revision: key for key, revision in items if revision is not None}, -1
+        for revision in sorted(keys):
             if revision <= row_revision:
                 continue
             row_revision, block = record_reader.read_block(self._writer, revision)
-            kept = block.exclude_revisions(remaining)
+            # A revision from `keys` has no checksum, and a scrub cannot detect a wrong deletion.
+            if any(keys.get(row.revision, row.key) != row.key for row in block.rows):
+                raise CorruptData(f"a revision in row {row_revision} belongs to another key")
+            kept = block.exclude_revisions(keys)
             if len(kept.rows) < len(block.rows):
                 self._writer.execute("DELETE FROM contents WHERE revision = ?", (row_revision,))
                 if kept.rows:
                     self._insert_rows("contents", iter([encode_block(row_revision, kept)]))
 
     def _delete_paged_records(self, keys: Iterable[bytes]) -> None:
-        self._delete_records([find_paged_revision(self._writer, key) for key in keys])
+        self._delete_records((key, find_paged_revision(self._writer, key)) for key in keys)
 
     def _plan_update(self, index: int, rows: Sequence[Row], indexes_all: bool = False) -> Update:
         def has_indexed_keys(first_key: bytes, end_key: bytes) -> bool:
@@ -322,14 +323,14 @@ class RecordDatabase:
 
     def _store_update(self, update: Update) -> None:
         writer = self._writer
-        self._delete_records(update.superseded_revisions)
+        self._delete_records(update.superseded_keys)
         for lower_bound, items in update.keys_to_page.items():
             self._insert_rows("key_pages", encode_pages(lower_bound, items))
         if keys := [key for key, _ in update.keys_to_index]:
             self._filter.add_keys(keys)
             self._delete_paged_records(filter(self._pending.is_in_paged_range, keys))
             self._insert_rows("new_keys", iter(update.keys_to_index))
-            self._delete_records(self._select_column(record_sql.SELECT_REPLACED_BY_NEW_KEYS))
+            self._delete_records(writer.execute(record_sql.SELECT_REPLACED_BY_NEW_KEYS))
             for statement in record_sql.INDEX_NEW_KEYS:
                 writer.execute(statement)
         writer.execute("DELETE FROM key_batches WHERE id < ?", [min(update.pending.batch_sizes)])
@@ -356,18 +357,18 @@ class RecordDatabase:
             self._insert_rows("contents", encode_records(rows))
 
     def install_checkpoint(self, checkpoint: Checkpoint) -> None:
-        first_revision = self._get_first_staged_revision()
+        writer, first_revision = self._writer, self._get_first_staged_revision()
         with self._write_transaction():
             update = self._plan_update(checkpoint.index, [], indexes_all=True)
             self._store_update(update)
             self._filter.clear_range()
             for bounds in update.pending.page_ends.items():
-                keys = self._select_column(record_sql.SELECT_STAGED_KEYS, first_revision, *bounds)
-                self._delete_paged_records(keys)
+                rows = writer.execute(record_sql.SELECT_STAGED_KEYS, (first_revision, *bounds))
+                self._delete_paged_records([key for (key,) in rows])
             statement = record_sql.SELECT_REPLACED_BY_STAGED_ROWS
-            self._delete_records(self._select_column(statement, first_revision))
+            self._delete_records(writer.execute(statement, (first_revision,)))
             for statement in (*record_sql.PUBLISH_STAGED_ROWS, record_sql.DELETE_SUPERSEDED_ROWS):
-                self._writer.execute(statement, (first_revision,))
+                writer.execute(statement, (first_revision,))
             self._commit_checkpoint(checkpoint, update.pending)
 
     def read_chunk(
