@@ -35,9 +35,10 @@ def key_locations(request, monkeypatch):
         monkeypatch.setattr(pending_keys, limit_name, 0)
 
 
-def count_paged_keys(directory):
+def read_paged_keys(directory):
     bodies = execute_statement(directory, "SELECT body FROM key_pages")
-    return sum(len(msgspec.msgpack.decode(body, type=key_pages.KeyPage).keys) for (body,) in bodies)
+    pages = [msgspec.msgpack.decode(body, type=key_pages.KeyPage) for (body,) in bodies]
+    return {key for page in pages for key in page.keys}
 
 
 def transfer_records(source, target, first_index, max_bytes=1 << 30):
@@ -82,8 +83,8 @@ def test_keys_stay_readable_while_each_limit_indexes_them(database, tmp_path, mo
         assert len(batches) <= pending_keys.MAX_BATCH_COUNT
         stored_count = sum(len(added) for batch in batches for added in batch.additions.values())
         assert stored_count <= pending_keys.MAX_STORED_KEY_COUNT
-    indexed_count = len(execute_statement(tmp_path / "data", "SELECT * FROM keys"))
-    assert len(expected) / 2 < indexed_count + count_paged_keys(tmp_path / "data")
+    indexed_keys = {key for (key,) in execute_statement(tmp_path / "data", "SELECT key FROM keys")}
+    assert len(expected) / 2 < len(indexed_keys | read_paged_keys(tmp_path / "data"))
     database.install_checkpoint(create_checkpoint(40))
     assert len(database.read_chunk(0, 1 << 30)[0]) == len(expected)
 
@@ -177,7 +178,7 @@ def test_overwrites_and_transfers_match_a_dictionary(database, tmp_path, monkeyp
             target.install_checkpoint(create_checkpoint(50))
             assert len(target.read_chunk(0, 1 << 30)[0]) == len(expected)
         assert follower.read_chunk(0, 1 << 30) == database.read_chunk(0, 1 << 30)
-    assert count_paged_keys(tmp_path / "data") > 100 < count_paged_keys(tmp_path / "follower")
+    assert all(len(read_paged_keys(tmp_path / name)) > 100 for name in ("data", "follower"))
 
 
 @pytest.mark.parametrize("page_number", [1, 2, 3])

@@ -37,6 +37,7 @@ EXPECTED_COVERAGE = {
     "boot from checkpoint",
     "boot interrupted",
     "boot trusted",
+    "charge repaired",
     "conflicting calls",
     "coordinator rolled back",
     "crash at send",
@@ -77,16 +78,6 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
-
-
-def test_swarm_reaches_the_repair_of_a_charge():
-    """About one seed in 110 does, so any change of timing can remove it from the first 150."""
-    seeds = (
-        seed
-        for seed in range(1500)
-        if Simulation(seed, "swarm").profile.rollback_target == "coordinator"
-    )
-    assert any(run_passing_seeds([seed])["charge repaired"] for seed in seeds)
 
 
 def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch):
