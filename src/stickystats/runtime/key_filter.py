@@ -30,6 +30,15 @@ FROM (SELECT key FROM {} WHERE key >= ? ORDER BY key LIMIT ?)
 """
 
 
+def _read_hashes(
+    connection: sqlite3.Connection, table: str, first_key: bytes, key_count: int
+) -> tuple[bytes, tuple[int, ...]]:
+    """Return the last of `key_count` keys from `first_key` on, and the hashes of all of them."""
+    statement = _SELECT_HASHES.format(table)
+    last_key, text = connection.execute(statement, (first_key, key_count)).fetchone()
+    return last_key or b"", struct.unpack(f"<{len(text) // 8}I", bytes.fromhex(text))
+
+
 class KeyFilter:
     """Any thread may call `may_contain`. Bits are set before the keys are committed."""
 
@@ -56,14 +65,13 @@ class KeyFilter:
         if self._end_key == PAST_ALL_KEYS or self._scanned_count >= MAX_SCANNED_KEY_COUNT:
             return
         key_count = max(MIN_EXTENSION_KEY_COUNT, EXTENSION_KEYS_PER_ROW * written_row_count)
-        result, copied_result = (
-            writer.execute(_SELECT_HASHES.format(table), (self._end_key, key_count)).fetchone()
-            for table in ("keys", "keys_copy")
+        (last_key, hashes), (copied_key, copied_hashes) = (
+            _read_hashes(writer, table, self._end_key, key_count) for table in ("keys", "keys_copy")
         )
-        if result != copied_result:
+        # SQLite does not guarantee the order of `group_concat`.
+        has_equal_hashes = hashes == copied_hashes or sorted(hashes) == sorted(copied_hashes)
+        if last_key != copied_key or not has_equal_hashes:
             raise CorruptData("the two key indexes differ")
-        last_key, text = result
-        hashes = struct.unpack(f"<{len(text) // 8}I", bytes.fromhex(text))
         self._add_hashes(hashes)
         self._scanned_count += len(hashes)
         self._end_key = last_key + b"\0" if len(hashes) == key_count else PAST_ALL_KEYS
