@@ -6,6 +6,7 @@ from contextlib import suppress
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
 from stickystats.consensus import messages as consensus_messages
@@ -68,7 +69,7 @@ def create_payloads(message_strategy, encode=messages.encode):
         (messages.decode_site_message, messages.SiteMessage),
         (messages.decode_network_snapshot, messages.NetworkSnapshot),
         (messages.decode_roster, Roster),
-        (site_commands.decode_steward_command, site_commands.StewardCommand),
+        (Decoder(site_commands.StewardCommand).decode, site_commands.StewardCommand),
         (coordinator_commands.decode_entry, coordinator_commands.AnyEntry),
     ],
     ids=["coordinator", "site", "snapshot", "roster", "steward", "entry"],

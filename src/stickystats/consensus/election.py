@@ -52,7 +52,7 @@ class Election:
     def record_leader_loss(self) -> None:
         self.deadline_ms = self._lease_end_ms = self._raft.now_ms
 
-    def excuse_stall(self, stall_ms: float) -> None:
+    def extend_timeouts(self, stall_ms: float) -> None:
         """Allow time to read the heartbeats that arrived, or fell due, during a local stall."""
         raft = self._raft
         if raft.leader_name is not None and self._stall_extension_count < MAX_STALL_EXTENSIONS:

@@ -25,7 +25,7 @@ class Follower:
             self._round_number = message.round_number
         index = message.previous_index
         if not self._has_entry(index, message.previous_term):
-            self._reject(message)
+            self._reject_append(message)
             return
         for entry in message.entries:
             index += 1
@@ -38,9 +38,9 @@ class Follower:
             self.received_index, self.needs_state_transfer = index, False
         elif message.is_log_start:
             self.needs_state_transfer = False
-        self.learn_commit(message.commit_index)
+        self.advance_commit(message.commit_index)
 
-    def learn_commit(self, leader_commit_index: int) -> None:
+    def advance_commit(self, leader_commit_index: int) -> None:
         self._leader_commit_index = max(self._leader_commit_index, leader_commit_index)
         index = min(self._leader_commit_index, self.received_index)
         self._raft.commit_index = max(self._raft.commit_index, index)
@@ -53,7 +53,7 @@ class Follower:
             raise DamagedState(f"committed entry {index} differs from the leader's (term {term})")
         return is_present
 
-    def _reject(self, message: Append) -> None:
+    def _reject_append(self, message: Append) -> None:
         raft = self._raft
         self.needs_state_transfer |= message.is_log_start
         hint_index = raft.log.find_possible_match(message.previous_index, message.previous_term)

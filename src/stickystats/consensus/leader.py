@@ -181,7 +181,7 @@ class Leader:
             return True
         return False
 
-    def excuse_stall(self, stall_ms: float) -> None:
+    def extend_timeouts(self, stall_ms: float) -> None:
         self._quorum_deadline_ms += stall_ms
 
     def choose_successor(self, required_name: str | None = None) -> None:

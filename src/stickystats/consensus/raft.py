@@ -96,9 +96,9 @@ class Raft:
         stall_ms = overdue_ms if overdue_ms < elapsed_ms else elapsed_ms
         if stall_ms > self.settings.stall_threshold_ms:
             if self.leader:
-                self.leader.excuse_stall(stall_ms)
+                self.leader.extend_timeouts(stall_ms)
             else:
-                self.election.excuse_stall(stall_ms)
+                self.election.extend_timeouts(stall_ms)
 
     def set_connected(self, name: str, is_connected: bool) -> None:
         if is_connected:

@@ -35,7 +35,7 @@ class Reads:
     def receive_reply(self, reply: ReadReply) -> None:
         raft = self._raft
         if raft.follower and reply.term == raft.term:
-            raft.follower.learn_commit(reply.commit_index)
+            raft.follower.advance_commit(reply.commit_index)
         if self._requested and reply.request_id == self._get_request_id():
             self._confirmed.append((reply, self._requested))
             self._requested = []

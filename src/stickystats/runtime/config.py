@@ -138,8 +138,8 @@ def load_group_config(directory: Path | str) -> GroupConfig:
     """Load `group.toml` from a site's or the coordinator's `directory`."""
     path = Path(directory) / GROUP_CONFIG_NAME
     if not path.exists():
-        nearby = [*path.parent.glob(f"*/{path.name}"), *path.parent.glob(f"../{path.name}")]
-        examples = ", ".join(os.path.normpath(other.parent) for other in sorted(nearby)[:3])
+        candidates = [*path.parent.glob(f"*/{path.name}"), *path.parent.glob(f"../{path.name}")]
+        examples = ", ".join(os.path.normpath(other.parent) for other in sorted(candidates)[:3])
         raise ConfigError(
             f"{directory} is not a site's or the coordinator's directory: {path} does not exist"
             + (f"; did you mean {examples}?" if examples else "")

@@ -78,15 +78,11 @@ def _count_recovery_polls(earlier_infos: dict[Connection, TcpInfo]) -> int:
     The path then works, and the pongs wait for a retransmission. A proxy acknowledges bytes that it
     cannot deliver, but its short round trip adds little.
     """
-    infos = [(connection.read_tcp_info(), earlier) for connection, earlier in earlier_infos.items()]
-    round_trip_us = max(
-        (
-            it.round_trip_us
-            for it, earlier in infos
-            if it.acknowledged_bytes > earlier.acknowledged_bytes
-        ),
-        default=0,
-    )
+    round_trip_us = 0
+    for connection, earlier_info in earlier_infos.items():
+        info = connection.read_tcp_info()
+        if info.acknowledged_bytes > earlier_info.acknowledged_bytes:
+            round_trip_us = max(round_trip_us, info.round_trip_us)
     return int(RECOVERY_ROUND_TRIP_COUNT * round_trip_us / 1e6 / PONG_POLL_INTERVAL_S)
 
 

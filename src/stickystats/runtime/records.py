@@ -28,7 +28,6 @@ from stickystats.consensus.messages import Checkpoint, Row
 from stickystats.runtime import record_reader, record_sql, record_verification
 from stickystats.runtime.key_filter import KeyFilter
 from stickystats.runtime.key_pages import encode_pages, find_paged_revision
-from stickystats.runtime.log import set_aside_file
 from stickystats.runtime.pending_keys import (
     PREFIX_BYTES,
     KeyBatch,
@@ -43,6 +42,7 @@ from stickystats.runtime.record_blocks import (
     encode_records,
     pack_records,
 )
+from stickystats.runtime.segment_files import set_aside_file
 from stickystats.store.manifest import sync_path
 
 T = TypeVar("T")

@@ -101,7 +101,7 @@ class _ClientConnection:
         self._authorize = authorize
         self._next_call_id = 0
         self._pending: dict[int, asyncio.Future[Response | None]] = {}
-        self.connection = Connection(self._attach, "rpc")
+        self.connection = Connection(self._attach_connection, "rpc")
         self.dial_task: asyncio.Task[OSError | None] | None = None
 
     async def dial(self, address: str, context: ssl.SSLContext) -> OSError | None:
@@ -133,7 +133,7 @@ class _ClientConnection:
             raise ConnectionError(self.connection.close_reason)
         return response
 
-    def _attach(self, connection: Connection) -> None:
+    def _attach_connection(self, connection: Connection) -> None:
         self._authorize(connection)
         connection.on_frame = self._receive_response
         connection.on_close = self._fail_calls

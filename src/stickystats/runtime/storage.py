@@ -12,9 +12,9 @@ from typing import Any
 from stickystats.consensus.disk import Disk, DiskJob
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import NodeConfig
-from stickystats.runtime.log import SegmentFiles, create_directory
 from stickystats.runtime.memory import trim_heap
 from stickystats.runtime.records import RecordDatabase
+from stickystats.runtime.segment_files import SegmentFiles, create_directory
 from stickystats.runtime.witness import WitnessFile
 
 # Longer than the interval between checkpoints, so a replica under load keeps its heap.

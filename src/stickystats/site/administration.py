@@ -62,7 +62,7 @@ class Administration:
         if isinstance(command, commands.CreateDataset):
             return self._create_dataset(command)
         if isinstance(command, commands.Resume):
-            return self._resume(command)
+            return self._resume_site(command)
         dataset = self.get_dataset(command.dataset)
         match command:
             case commands.PinRoster():
@@ -77,7 +77,7 @@ class Administration:
             case commands.PublishSnapshot():
                 kind, detail = "publish", self._publish(dataset, command)
             case commands.RetireSnapshot():
-                kind, detail = "retire", self._retire(dataset, command.snapshot)
+                kind, detail = "retire", self._retire_snapshot(dataset, command.snapshot)
             case commands.RestoreCharges():
                 return self._restore_charges(dataset, command)
         self._audit.append_steward_event(kind, command.dataset, detail)
@@ -198,7 +198,7 @@ class Administration:
         dataset.source_version += 1
         dataset.drifted_hosts = []
 
-    def _retire(self, dataset: Dataset, name: str) -> str:
+    def _retire_snapshot(self, dataset: Dataset, name: str) -> str:
         if name not in dataset.snapshots:
             known = ", ".join(dataset.snapshots) or "none"
             raise ValueError(f"there is no snapshot {name!r}; published snapshots: {known}")
@@ -224,7 +224,7 @@ class Administration:
             "restore_charges", command.dataset, detail, command.snapshot, definitions
         )
 
-    def _resume(self, command: commands.Resume) -> None:
+    def _resume_site(self, command: commands.Resume) -> None:
         state = self._state
         if not self._audit.is_authentic(command.position):
             raise ValueError("the ledger position was not signed by this site")

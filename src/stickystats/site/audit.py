@@ -79,7 +79,7 @@ class AuditTrail:
 
     def get_position(self) -> Position:
         sequence, chain_hash = self._state.sequence, self._state.chain_hash
-        return Position(sequence, chain_hash, self._sign(sequence, chain_hash))
+        return Position(sequence, chain_hash, self._sign_position(sequence, chain_hash))
 
     def is_missing(self, position: Position) -> bool:
         """Return whether this site once signed `position`, and its chain now lacks it."""
@@ -93,9 +93,9 @@ class AuditTrail:
         return self.is_authentic(position)
 
     def is_authentic(self, position: Position) -> bool:
-        expected = self._sign(position.sequence, position.chain_hash)
+        expected = self._sign_position(position.sequence, position.chain_hash)
         return hmac.compare_digest(position.signature, expected)
 
-    def _sign(self, sequence: int, chain_hash: bytes) -> bytes:
+    def _sign_position(self, sequence: int, chain_hash: bytes) -> bytes:
         message = sequence.to_bytes(8) + chain_hash
         return hashlib.blake2s(message, key=self._position_key).digest()

@@ -178,7 +178,6 @@ AnyEntry = (
 # Large entries hold small int64 values or repeated filters, and shrink severalfold.
 MIN_COMPRESSED_ENTRY_BYTES = 8192
 _entry_decoder: msgspec.msgpack.Decoder[AnyEntry] = msgspec.msgpack.Decoder(AnyEntry)
-decode_steward_command = msgspec.msgpack.Decoder(StewardCommand).decode
 decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode
 
 
