@@ -6,6 +6,7 @@ from stickystats.consensus import segments
 from stickystats.consensus.errors import UnrecoverableState, UnsupportedFormat
 from stickystats.consensus.messages import ReadReply
 from stickystats.consensus.reads import Reads
+from stickystats.consensus.witness import WITNESS_VERSION
 from tests.support.memory_disk import Files
 from tests.support.raft_cluster import start_group
 
@@ -32,6 +33,15 @@ def test_torn_tail_is_not_damage(tail):
     cluster.restart("b", files)
     assert cluster.nodes["b"].replica.is_trusted
     assert cluster.nodes["b"].disk.set_aside_count == 0
+
+
+@pytest.mark.parametrize("version", [WITNESS_VERSION, WITNESS_VERSION + 1])
+def test_only_a_witness_of_a_known_version_makes_a_replica_trusted(version):
+    cluster = start_loaded_group()
+    node = cluster.nodes["b"]
+    node.disk.witness = bytes([version]) + node.disk.witness[1:]
+    cluster.restart("b", node.disk.copy_files())
+    assert node.replica.is_trusted == (version == WITNESS_VERSION)
 
 
 def test_no_corrupt_log_byte_leaves_a_trusted_replica_without_its_entries():

@@ -262,6 +262,7 @@ def test_invalid_message_is_dropped(payload, caplog):
     cluster = start_group()
     cluster.deliver("b", "a", payload)
     assert "dropping a consensus message from b" in caplog.text
+    assert ("has format version 2" in caplog.text) == payload.startswith(b"\x02")
     cluster.commit(b"x")
 
 
