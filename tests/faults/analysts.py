@@ -6,7 +6,6 @@ import random
 import ssl
 import tomllib
 from contextlib import suppress
-from decimal import Decimal
 from pathlib import Path
 
 import aiohttp
@@ -16,7 +15,8 @@ import zstandard
 from benchmarks.traffic import DATASET, HEAVY_SHAPES, Traffic
 from stickystats.client.client import Client
 from stickystats.client.errors import RateLimited, Refused, ReleasePending, Unavailable
-from tests.faults.record import Call, Json, RecordWriter, Request
+from tests.faults import statistics as generated
+from tests.faults.record import Call, Estimate, Json, RecordWriter, Request
 
 RESPONSE_TIMEOUT_S = 12.0  # Beyond the `wait` of the call.
 RETRY_DELAY_S = 0.25
@@ -43,8 +43,12 @@ BEHAVIOUR_WEIGHTS = {
     "request_large_histogram": 1,
     "use_python_client": 4,
     "use_revoked_token": 1,
+    "request_exact_values": 6,
+    "request_large_body": 1,
+    "estimate_saved_release": 5,
+    "request_burst": 0.1,
 }
-_WHERE_REWORDINGS = ("NOT (NOT ({}))", "({}) AND 1 = 1", "FALSE OR ({})", "({0}) AND ({0})")
+BURST_REQUEST_COUNT = 120  # Above 64 active attempts, calls, replies and assemblies are batched.
 
 
 class _DocumentHead(msgspec.Struct):
@@ -113,16 +117,6 @@ class Api:
                 await asyncio.sleep(RETRY_DELAY_S)
 
 
-def reword_statistic(statistic: Json, source: random.Random) -> Json:
-    reworded = dict(statistic)
-    reworded["where"] = source.choice(_WHERE_REWORDINGS).format(statistic["where"])
-    if "by" in statistic:
-        reworded["by"] = statistic["by"][::-1]
-    unit = "rho" if "rho" in statistic else "epsilon"
-    reworded[unit] = f"{Decimal(statistic[unit]):.6f}"
-    return reworded
-
-
 class Analysts:
     def __init__(self, api: Api, writer: RecordWriter, seed: int):
         self._api = api
@@ -132,6 +126,7 @@ class Analysts:
         self._names: list[str] = []
         self._requests: list[Request] = []
         self._keyed_calls: list[Call] = []
+        self._saved_posts: list[tuple[Call, str]] = []  # With the document's network snapshot.
         self._revocation_lock = asyncio.Lock()
         self._network_snapshots: dict[str, None] = {}
         self.release_ids: dict[str, None] = {}
@@ -216,6 +211,36 @@ class Analysts:
         (request,) = self._traffic.generate_requests(1, ("large_histogram",))
         await self._complete_request(self.create_request(json.loads(request.body)["statistics"]))
 
+    async def request_exact_values(self) -> None:
+        request = self.create_request(generated.create_exact_statistics(self._random))
+        analyst = self._random.choice(self._names[LIMITED_ANALYST_COUNT:])
+        await self._complete_request(request, analyst)
+
+    async def request_large_body(self) -> None:
+        """Send a request that is screened for syntax errors: with one, and then without."""
+        statistics = [generated.pad_condition(self._create_broad_count(x)) for x in range(3)]
+        await self.post_request(request := self.create_request(statistics), has_syntax_error=True)
+        await self._complete_request(request)
+
+    async def request_burst(self) -> None:
+        await asyncio.gather(*(self.request_new() for _ in range(BURST_REQUEST_COUNT)))
+
+    async def estimate_saved_release(self) -> None:
+        if not self._saved_posts:
+            return
+        post, snapshot = self._select_recent(self._saved_posts)
+        url, start_s = self._random.choice(self._api.urls), self._writer.get_time_s()
+        statistics = self._requests[post.request_number].statistics
+        status, body = await self._api.send_request(
+            "POST",
+            f"{url}/v1/estimates",
+            self._random.choice(self._names),
+            json={"dataset": DATASET, "snapshot": snapshot, "statistics": statistics},
+        )
+        fields = json.loads(body) if body else {}
+        fields.pop("statistics", None)
+        self._writer.write_event(Estimate(post.release_id, url, start_s, status, fields))
+
     async def use_python_client(self) -> None:
         """Record a `Client.release`, with all its retries and hedged copies, as one POST."""
         request = self.create_request()
@@ -274,7 +299,9 @@ class Analysts:
         statistics = request.statistics
         # A rewording may double the code patterns, which a long list has no room for.
         if self._random.random() < 0.5 and all(len(item["where"]) < 5000 for item in statistics):
-            statistics = [reword_statistic(item, self._random) for item in statistics]
+            statistics = [generated.reword_statistic(item, self._random) for item in statistics]
+        if call.has_syntax_error:
+            statistics = [*statistics, generated.create_invalid_count(self._random)]
         if key is not None:
             self._keyed_calls.append(call)
         return await self._finish_call(
@@ -322,6 +349,8 @@ class Analysts:
             call.document_digest = self._writer.write_document(body)
             self.roster_ids.add(fields["roster"])
             self._network_snapshots[fields["snapshot"]] = None
+            if call.method == "POST":
+                self._saved_posts.append((call, fields["snapshot"]))
         else:
             call.fields = fields = json.loads(body) if body else {}
         if "id" in fields:
@@ -330,10 +359,10 @@ class Analysts:
         self._writer.write_event(call)
         return call
 
-    def _create_broad_count(self) -> Json:
+    def _create_broad_count(self, variant: int = 0) -> Json:
         """Return a new count of most rows, which tells a site's snapshots apart despite noise."""
         number = len(self._requests)
-        where = f"zip3 <> {number % 1000} AND age <> {number // 1000}"
+        where = f"zip3 <> {number % 1000} AND age <> {number // 1000 + 40 * variant}"
         return {"kind": "count", "where": where, "rho": "0.05"}
 
     def _create_key(self) -> str | None:

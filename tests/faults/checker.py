@@ -13,21 +13,22 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.checks.documents import check_structure
-from benchmarks.native_site import COLUMNS, SCHEMA_TEXT
+from benchmarks.native_site import COLUMNS, SCHEMA_TEXT, NativeSite, ensure_database
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
 from stickystats.protocol.document import InvalidDocument, verify_document
-from tests.faults import ledger_checks
+from tests.faults import disks, ledger_checks
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.history import History, Release, is_forbidden, is_rejected
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Failure, Json, Record
+from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
 from tests.support import oracle
 
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
+_MAX_UNINDEXED_ROW_COUNT = 10_000  # Above this, the oracle looks codes up in sorted tables.
 
 
 def check_documents_are_complete(history: History) -> Iterator[str]:
@@ -41,17 +42,45 @@ def check_documents_are_complete(history: History) -> Iterator[str]:
             for digest in {call.document_digest for call in calls} - {None}:
                 verify_document(history.record.documents[digest], roster)
             statistics = [history.statistics[item] for item in release.statistic_ids]
-            request = {"dataset": DATASET, "statistics": statistics}
-            check_structure(request, release.document, roster.site_names)
+            _check_structure(statistics, release.document, roster.site_names)
         except (AssertionError, InvalidDocument, KeyError) as error:
             yield f"document {release.id}: {error!r}"
+
+
+def _check_structure(statistics: list[Json], document: Json, site_names: list[str]) -> None:
+    """`check_structure` has no rule for a variance, so that is checked here."""
+    other_statistics, other_results = [], []
+    for statistic, result in zip(statistics, document["statistics"], strict=True):
+        if statistic["kind"] == "variance":
+            assert list(result["sites"]) == site_names, f"sites are {list(result['sites'])}"
+            _check_pooled_variances(statistic, result)
+        else:
+            other_statistics.append(statistic)
+            other_results.append(result)
+    request = {"dataset": DATASET, "statistics": other_statistics}
+    check_structure(request, document | {"statistics": other_results}, site_names)
+
+
+def _check_pooled_variances(statistic: Json, result: Json) -> None:
+    sums = sum(oracle.get_site_values(result, site) for site in result["sites"])
+    for cell, (cross_sum, lower_sum, upper_sum) in zip(
+        result["pooled"], sums.tolist(), strict=True
+    ):
+        if min(cross_sum, lower_sum, upper_sum) > 0:
+            total = cross_sum + lower_sum + upper_sum
+            share = lower_sum / total - ((lower_sum + cross_sum / 2) / total) ** 2
+            expected = min(max(share, 0), 0.25) * (statistic["upper"] - statistic["lower"]) ** 2
+            assert math.isclose(cell["estimate"], expected, abs_tol=1e-4), (
+                f"expected pooled variance {expected}, got {cell}"
+            )
 
 
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
         is_unauthenticated = call.status == 401 and call.analyst == REVOKED_ANALYST
-        is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated
+        is_invalid = call.status == 400 and call.has_syntax_error
+        is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
         if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"
 
@@ -60,6 +89,21 @@ def check_revoked_tokens_are_refused(history: History) -> Iterator[str]:
     for call in history.calls:
         if call.has_revoked_token and call.status not in (0, 401, 429, 503):
             yield f"a revoked token was accepted: {call}"
+
+
+def check_invalid_requests_are_rejected(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if call.has_syntax_error and call.status not in (0, 400, 429, 503):
+            yield f"a syntax error was not reported: {call}"
+
+
+def check_estimates_find_saved_releases(history: History) -> Iterator[str]:
+    """After any client has a document, every replica estimates it as saved, free and allowed."""
+    for estimate in history.record.select_events(Estimate):
+        expected = {"id": estimate.release_id, "saved": True, "cost": "0", "refusals": []}
+        actual = {name: estimate.fields.get(name) for name in expected}
+        if estimate.status not in (0, 429, 503) and actual != expected:
+            yield f"the release was saved, but then: {estimate}"
 
 
 def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
@@ -268,9 +312,13 @@ def _check_snapshot(
     source_directory: Path, snapshot: str, statistics: dict[bytes, tuple[Json, dict]]
 ) -> list[str]:
     violations = []
-    path = Source.parse_snapshot(snapshot).ensure_file(source_directory)
-    with closing(oracle.Oracle(SCHEMA_TEXT, path)) as evaluator:
-        evaluator.connection.execute("CREATE TABLE loaded AS FROM source")
+    source = Source.parse_snapshot(snapshot)
+    if source.row_count > _MAX_UNINDEXED_ROW_COUNT:
+        evaluator = NativeSite(ensure_database(source, source_directory, thread_count=1))
+    else:
+        evaluator = oracle.Oracle(SCHEMA_TEXT, source.ensure_file(source_directory))
+    with closing(evaluator):
+        evaluator.connection.execute("CREATE TEMPORARY TABLE loaded AS FROM source")
         for statistic, draws in statistics.values():
             true_values = evaluator.evaluate_statistic(statistic, "loaded")
             for values, label in draws.values():
@@ -291,6 +339,8 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P1", ledger_checks.check_charges_precede_documents),
     ("P2", check_saved_releases_stay_identical),
     ("P2", ledger_checks.check_ledgers_lose_nothing),
+    ("P2", check_estimates_find_saved_releases),
+    ("P2", disks.check_replicas_hold_equal_records),
     ("P3", check_draws_are_sticky),
     ("P3", check_idempotency_keys),
     ("P3", check_requests_publish_once),
@@ -302,6 +352,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P5", check_drift_refuses_new_releases),
     ("P6", check_other_responses_have_no_values),
     ("API", check_revoked_tokens_are_refused),
+    ("API", check_invalid_requests_are_rejected),
     ("P7", check_accepted_requests_finish),
     ("P7", ledger_checks.check_no_reservation_remains),
     ("P7", check_no_failure_was_observed),
@@ -309,6 +360,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P8", check_roster_order),
     ("P8", check_policies_are_enforced),
     ("P8", ledger_checks.check_ledgers_agree),
+    ("P8", disks.check_stores_match_snapshots),
 ]
 
 

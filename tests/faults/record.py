@@ -7,6 +7,7 @@ Times are seconds on the recorder's monotonic clock.
 import hashlib
 import threading
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -52,6 +53,17 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     fields: Json = {}  # The body of any response but a document.
     is_final: bool = False  # Made after the faults ended.
     has_revoked_token: bool = False  # Its replacement was confirmed before `start_s`.
+    has_syntax_error: bool = False  # In a statistic that was appended to the request.
+
+
+class Estimate(msgspec.Struct, tag=True):
+    """An estimate for a request and snapshot whose document a client already had."""
+
+    release_id: str
+    url: str
+    start_s: float
+    status: int
+    fields: Json  # The response, without its statistics.
 
 
 class Action(msgspec.Struct, tag=True):
@@ -99,6 +111,18 @@ class Catalogue(msgspec.Struct, tag=True):
     rosters: dict[str, Json]
 
 
+class Disk(msgspec.Struct, tag=True):
+    """A replica's data directory, once its group has checkpointed its whole log."""
+
+    group: str
+    node: str
+    checkpoint_index: int
+    digest: str  # Of the checkpoint's state and of every record.
+    record_count: int
+    failed_lookup_count: int  # Of the keys that a scan returns.
+    snapshots: list[str]  # Those that have a store.
+
+
 class Failure(msgspec.Struct, tag=True):
     """A violation that the recorder or the injector observed itself, such as a crashed node."""
 
@@ -106,7 +130,17 @@ class Failure(msgspec.Struct, tag=True):
 
 
 Event = (
-    Header | Request | Call | Action | Fault | SiteSample | CoordinatorSample | Catalogue | Failure
+    Header
+    | Request
+    | Call
+    | Estimate
+    | Action
+    | Fault
+    | SiteSample
+    | CoordinatorSample
+    | Catalogue
+    | Disk
+    | Failure
 )
 
 
@@ -126,7 +160,7 @@ class RecordWriter:
 
     def write_event(self, event: Event) -> None:
         with self._lock:
-            self._file.write(msgspec.json.encode(event) + b"\n")
+            self._file.write(encode_events([event]))
             self._file.flush()
 
     def write_document(self, document: bytes) -> str:
@@ -146,6 +180,10 @@ class Record:
 
     def select_events(self, event_type: type) -> list[Any]:
         return [event for event in self.events if isinstance(event, event_type)]
+
+
+def encode_events(events: Iterable[Event]) -> bytes:
+    return msgspec.json.Encoder().encode_lines(events)
 
 
 def get_digest(document: bytes) -> str:

@@ -36,6 +36,7 @@ class Options:
     rate_per_s: float = 20.0
     action_interval_s: float = 1.5
     actions: Sequence[str] = ACTION_NAMES
+    extra_row_count: int = 0
 
 
 class Recorder:
@@ -91,11 +92,13 @@ class Recorder:
                 self._source_directory,
                 self.writer,
                 options.seed,
+                options.extra_row_count,
             )
         await self._run_on_every_site(
             lambda x: self._operator.is_member(x.site) and stewards.prepare_site(x)
         )
         await self._analysts.create_accounts(options.rate_per_s * options.duration_s)
+        await self._analysts.request_exact_values()  # So that every record has such a document.
 
     async def _run_on_every_site(self, function: Callable[[stewards.Steward], object]) -> None:
         await asyncio.gather(*(asyncio.to_thread(function, x) for x in self.stewards.values()))

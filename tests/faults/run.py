@@ -20,8 +20,20 @@ from benchmarks.traffic import DATASET
 from stickystats.cluster import processes
 from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults.checker import check_record
+from tests.faults.disks import inspect_disks
 from tests.faults.injector import CONCURRENT_FAULT_COUNT, FAULTS, Injector
-from tests.faults.record import Action, Call, Fault, Record, SiteSample, read_record
+from tests.faults.record import (
+    EVENTS_NAME,
+    Action,
+    Call,
+    Disk,
+    Estimate,
+    Fault,
+    Record,
+    SiteSample,
+    encode_events,
+    read_record,
+)
 from tests.faults.recorder import ACTION_NAMES, SOURCES_NAME, Options, Recorder
 from tests.support.network import Network, start_network
 from tests.support.organisations import add_site
@@ -30,6 +42,7 @@ RECORD_NAME = "record"
 MAX_PRINTED_VIOLATIONS = 5
 CALL_FAULT_RATE = 0.005
 REPLICA_COUNT = 3
+EXTRA_ROW_COUNT = 140_000  # Three blocks of a store, and 24 segments in its sort index.
 REMOTE_FAULT_INTERVAL_S = 10.0  # Leaves time for the faults that are injected from outside.
 
 
@@ -86,6 +99,9 @@ def record_run(
         injector.check_replicas()
 
     recorder.record_run(inject_faults if faults else None)
+    nodes = [network.nodes[name] for group in local_groups for name in network.get_names(group)]
+    with (directory / RECORD_NAME / EVENTS_NAME).open("ab") as file:
+        file.write(encode_events(inspect_disks(nodes)))
 
 
 def summarize_record(record: Record) -> dict[str, Counter]:
@@ -97,6 +113,8 @@ def summarize_record(record: Record) -> dict[str, Counter]:
         "totals": Counter(
             calls=len(calls),
             documents=len(record.documents),
+            estimates=len(record.select_events(Estimate)),
+            disks=len(record.select_events(Disk)),
             ledger_samples=len(record.select_events(SiteSample)),
             faults=len(record.select_events(Fault)),
         ),
@@ -131,6 +149,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=Options.duration_s, help="in seconds")
     parser.add_argument("--rate", type=float, default=Options.rate_per_s, help="sessions a second")
     parser.add_argument("--sites", type=int, default=3, help="one more joins during the run")
+    parser.add_argument(
+        "--extra-rows", type=int, default=EXTRA_ROW_COUNT, help="of sites 1, 21, 41 and so on"
+    )
     parser.add_argument("--actions", nargs="*", choices=ACTION_NAMES, default=ACTION_NAMES)
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
     return parser.parse_args()
@@ -140,7 +161,13 @@ def main() -> bool:
     arguments = parse_arguments()
     if arguments.check:
         return report_record(arguments.check)
-    options = Options(arguments.seed, arguments.duration, arguments.rate, actions=arguments.actions)
+    options = Options(
+        arguments.seed,
+        arguments.duration,
+        arguments.rate,
+        actions=arguments.actions,
+        extra_row_count=arguments.extra_rows,
+    )
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
         if arguments.cluster:

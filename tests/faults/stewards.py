@@ -31,6 +31,7 @@ AMPLE_BUDGET = 1_000_000
 ROW_COUNTS = (3000, 4500, 3500, 5000, 4000)
 # Sites beyond this count reuse other sites' rows, which bounds the oracle's work.
 DISTINCT_SITE_COUNT = 5
+LARGE_SITE_PERIOD = 20
 POLICY_CHANGES = {
     "pause": commands.UpdatePolicy(DATASET, is_paused=True),
     "forbid=sex": commands.UpdatePolicy(DATASET, forbidden_columns=("sex",)),
@@ -41,9 +42,19 @@ _SOURCE_LOCK = threading.Lock()
 
 
 class Steward:
-    def __init__(self, site_directory: Path, source_directory: Path, writer: RecordWriter, seed):
+    def __init__(
+        self,
+        site_directory: Path,
+        source_directory: Path,
+        writer: RecordWriter,
+        seed: int,
+        extra_row_count: int,
+    ):
+        """`extra_row_count` applies only to one site in LARGE_SITE_PERIOD, from the first."""
         self.site_directory = site_directory
         self.site = site_directory.name
+        self.site_number = int(self.site.rpartition("-")[2])
+        self.extra_row_count = extra_row_count if self.site_number % LARGE_SITE_PERIOD == 1 else 0
         self.writer = writer
         self.random = random.Random(f"{seed} {self.site}")
         self.action_lock = threading.Lock()
@@ -163,8 +174,8 @@ def prepare_site(steward: Steward) -> None:
 
 def rotate_snapshot(steward: Steward, retire_previous: bool = False) -> None:
     number = steward.publication_count = steward.publication_count + 1
-    site_index = int(steward.site.rpartition("-")[2]) % DISTINCT_SITE_COUNT
-    source = Source(ROW_COUNTS[number % len(ROW_COUNTS)], site_index, number)
+    row_count = ROW_COUNTS[number % len(ROW_COUNTS)] + steward.extra_row_count
+    source = Source(row_count, steward.site_number % DISTINCT_SITE_COUNT, number)
     with _SOURCE_LOCK:
         path = source.ensure_file(steward.source_directory)
     shutil.copyfile(path, steward.get_published_path(source))

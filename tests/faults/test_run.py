@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.query.identity import get_draw_id
-from tests.faults.checker import CHECKS, check_record
+from tests.faults.checker import CHECKS, check_documents_are_complete, check_record
 from tests.faults.history import History
 from tests.faults.injector import FAULTS
 from tests.faults.ledger_checks import check_ledgers_lose_nothing
@@ -19,6 +19,8 @@ from tests.faults.record import (
     Call,
     Catalogue,
     CoordinatorSample,
+    Disk,
+    Estimate,
     Failure,
     Fault,
     Request,
@@ -28,6 +30,7 @@ from tests.faults.record import (
 )
 from tests.faults.recorder import SOURCES_NAME, Options
 from tests.faults.run import record_local_run, summarize_record
+from tests.faults.statistics import EXACT_RHO
 
 SITE = "site-01"
 OTHER_SITE = "site-02"
@@ -53,6 +56,7 @@ def test_promises_hold_under_every_fault(record_directory, original_record):
     assert summary["actions"].keys() >= {"policy", "store_loss"}
     assert summary["actions"]["roster"] > 1
     assert summary["calls"].keys() >= {"200", "202", "quota_exceeded"}
+    assert summary["totals"]["disks"] == 15
 
 
 def find_call(record, **fields):
@@ -86,9 +90,9 @@ def add_later_refusal(record, code):
     )
 
 
-def edit_document(record, edit):
-    """Change the document of the probe, and return a call that got the changed one."""
-    call = get_probe(record)
+def edit_document(record, edit, call=None):
+    """Change the document of `call` or of the probe, and return a call that got the changed one."""
+    call = call or get_probe(record)
     document = json.loads(record.documents[call.document_digest])
     edit(document)
     encoded = json.dumps(document, separators=(",", ":")).encode()
@@ -96,8 +100,8 @@ def edit_document(record, edit):
     return replace(call, document_digest=get_digest(encoded))
 
 
-def replace_document(record, edit):
-    edited = edit_document(record, edit)
+def replace_document(record, edit, call=None):
+    edited = edit_document(record, edit, call)
     for call in record.select_events(Call):
         if call.release_id == edited.release_id and call.status == 200:
             call.document_digest = edited.document_digest
@@ -288,6 +292,37 @@ def diverge_ledgers(record):
     record.select_events(CoordinatorSample)[-1].sites[SITE]["budget"]["charged"] = "1000"
 
 
+def accept_syntax_error(record):
+    get_probe(record).has_syntax_error = True
+
+
+def estimate_saved_release_as_new(record):
+    release_id = get_probe(record).release_id
+    fields = {"id": release_id, "saved": False, "cost": "0.05", "refusals": []}
+    record.events.append(Estimate(release_id, "", LATER_S, 200, fields))
+
+
+def get_disk(record):
+    return next(disk for disk in record.select_events(Disk) if disk.group == SITE)
+
+
+def diverge_replicas(record):
+    get_disk(record).digest = "another"
+
+
+def hide_key_from_lookups(record):
+    get_disk(record).failed_lookup_count = 1
+
+
+def keep_retired_store(record):
+    record.events += [Action(kind, SITE, "retired", 0.0, 0.0) for kind in ("publish", "retire")]
+    get_disk(record).snapshots.append("retired")
+
+
+def lose_store(record):
+    get_disk(record).snapshots.pop()
+
+
 EXPECTED_CHECKS = {
     drop_site: "P1 check_documents_are_complete",
     publish_before_commit: "P1 check_charges_precede_documents",
@@ -322,6 +357,12 @@ EXPECTED_CHECKS = {
     redirect_without_drop: "P8 check_roster_order",
     accept_revoked_token: "API check_revoked_tokens_are_refused",
     diverge_ledgers: "P8 check_ledgers_agree",
+    accept_syntax_error: "API check_invalid_requests_are_rejected",
+    estimate_saved_release_as_new: "P2 check_estimates_find_saved_releases",
+    diverge_replicas: "P2 check_replicas_hold_equal_records",
+    hide_key_from_lookups: "P2 check_replicas_hold_equal_records",
+    keep_retired_store: "P8 check_stores_match_snapshots",
+    lose_store: "P8 check_stores_match_snapshots",
 }
 
 
@@ -349,3 +390,33 @@ def test_checker_rejects_a_value_beyond_the_noise_bound(record_directory, origin
     record = copy.deepcopy(original_record)
     replace_document(record, lambda document: add_to_value(document, 200))
     assert "P8 check_values" in check_record(record, record_directory / SOURCES_NAME, [])
+
+
+def find_exact_call(record):
+    """Return a call whose document has the statistics of `create_exact_statistics`."""
+    requests = record.select_events(Request)
+    numbers = {x.number for x in requests if all(y.get("rho") == EXACT_RHO for y in x.statistics)}
+    calls = record.select_events(Call)
+    return next(call for call in calls if call.status == 200 and call.request_number in numbers)
+
+
+def test_checker_rejects_an_exact_count_that_is_off_by_one(record_directory, original_record):
+    def add_one_row(document):
+        next(iter(document["statistics"][0]["sites"].values()))["values"][0] += 1
+
+    record = copy.deepcopy(original_record)
+    replace_document(record, add_one_row, find_exact_call(record))
+    assert "P8 check_values" in check_record(record, record_directory / SOURCES_NAME, [])
+
+
+def test_checker_rejects_a_wrong_pooled_variance(original_record, monkeypatch):
+    def add_to_variances(document):
+        for cell in document["statistics"][-1]["pooled"]:
+            cell["estimate"] = (cell["estimate"] or 0) + 0.01
+
+    # Verification renders with the product's code, so it would accept that code's own error.
+    monkeypatch.setattr("tests.faults.checker.verify_document", lambda *_: None)
+    record = copy.deepcopy(original_record)
+    replace_document(record, add_to_variances, find_exact_call(record))
+    (message,) = check_documents_are_complete(History(record))
+    assert "expected pooled variance" in message
