@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from stickystats.query import limits
 from stickystats.query.description import format_where
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.parser import parse_where
+from stickystats.query.parser import TermCache, parse_where
 from stickystats.query.predicate import HasCode, Predicate
 from stickystats.query.schema import parse_schema
 from stickystats.query.simplify import Simplifier
@@ -27,15 +27,15 @@ in = { type = "boolean" }
 """)
 
 
-def parse_text(text, parsed_conjuncts=None):
+def parse_text(text, cache=None):
     check_where_size(text)
     check_where_tokens(text)
-    return parse_where(text, Simplifier(PATIENTS), parsed_conjuncts)
+    return parse_where(text, Simplifier(PATIENTS), cache)
 
 
-def parse_or_describe(text, parsed_conjuncts):
+def parse_or_describe(text, cache):
     try:
-        return parse_text(text, parsed_conjuncts)
+        return parse_text(text, cache)
     except InvalidRequest as error:
         return str(error)
 
@@ -179,11 +179,11 @@ CONTINUATIONS += ["AND", " and", "' AND ", ") AND ("]
 
 @given(st.lists(st.tuples(st.sampled_from(TERMS), st.sampled_from(CONTINUATIONS)), max_size=5))
 def test_shared_terms_change_no_predicate_and_no_error(parts):
-    parsed_conjuncts = {}
+    cache = TermCache()
     for count in range(len(parts) + 1):
         for term in TERMS:
             text = "".join(map("".join, parts[:count])) + term
-            assert parse_or_describe(text, parsed_conjuncts) == parse_or_describe(text, None)
+            assert parse_or_describe(text, cache) == parse_or_describe(text, None)
 
 
 @pytest.mark.parametrize(
@@ -204,12 +204,21 @@ def test_text_splits_only_at_the_outermost_conjunction(text, expected):
 
 
 def test_cohort_is_parsed_once_for_the_expressions_that_extend_it():
-    parsed_conjuncts, cohort = {}, "age BETWEEN 5 AND 9 AND has_code(diagnoses, 'E1*')"
-    parse_text(cohort, parsed_conjuncts)
-    cohort_conjuncts = dict(parsed_conjuncts)
-    parse_text(f"{cohort} AND smoker", parsed_conjuncts)
-    assert len(parsed_conjuncts) == 3
-    assert all(parsed_conjuncts[text] is terms for text, terms in cohort_conjuncts.items())
+    cache, cohort = TermCache(), "age BETWEEN 5 AND 9 AND has_code(diagnoses, 'E1*')"
+    parse_text(cohort, cache)
+    cohort_conjuncts = dict(cache.by_text)
+    parse_text(f"{cohort} AND smoker", cache)
+    assert len(cache.by_text) == 3
+    assert all(cache.by_text[text] is terms for text, terms in cohort_conjuncts.items())
+
+
+def test_duplicate_conjunct_is_simplified_once():
+    outcomes = []
+    for count in (1, 100):
+        simplifier = Simplifier(PATIENTS)
+        text = " AND ".join(["(sex < 'other' OR smoker)"] * count)
+        outcomes.append((parse_where(text, simplifier, TermCache()), simplifier.step_count))
+    assert outcomes[0] == outcomes[1]
 
 
 @given(
@@ -218,4 +227,4 @@ def test_cohort_is_parsed_once_for_the_expressions_that_extend_it():
 )
 def test_code_test_has_the_same_outcome_with_and_without_tokens(start, parts):
     text = f"{start}{''.join(parts)})"
-    assert parse_or_describe(text, {}) == parse_or_describe(text, None)
+    assert parse_or_describe(text, TermCache()) == parse_or_describe(text, None)

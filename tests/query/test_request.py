@@ -240,6 +240,14 @@ def test_deep_json_is_too_large():
         decode_request(b"[" * 1_000_000)
 
 
+@pytest.mark.parametrize("template", ["{} AND {}", "{} OR {}", "((((((({}))))))) AND {}"])
+def test_shared_first_term_counts_once_toward_the_step_limit(template):
+    term = f"clinic BETWEEN '{1:0200}' AND '{2:0200}'"
+    cases = [template.format(term, f"income = {index}") for index in range(256)]
+    [statistic] = canonicalize_body(encode_body([build_histogram({"cases": cases})]), WIDE_SCHEMA)
+    assert len(set(statistic.axes[0].cases)) == 256
+
+
 @pytest.mark.parametrize("operator", ["<>", ">"])
 def test_category_expansion_is_bounded(operator):
     cases = [" OR ".join([f"clinic {operator} '{0:0200}'"] * 10) + " " * i for i in range(256)]

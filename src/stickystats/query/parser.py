@@ -12,7 +12,7 @@ Each rule returns both the rows where it is true and those where it is false, so
 the result is two-valued with no negation left.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from stickystats.query import limits
@@ -44,6 +44,7 @@ from stickystats.query.tokens import (
 )
 from stickystats.query.units import parse_date, parse_number
 
+_TERM_ENDS = ("AND", "OR", END)  # No rule distinguishes these in its lookahead past a whole term.
 _TRUTH_VALUES = {"TRUE": True, "FALSE": False}
 _HINTS = {
     "'": "this string has no closing quote",
@@ -61,23 +62,28 @@ _STEPS_PER_LIST_VALUE = 4
 # The expression and each parenthesis add at most two levels of AND and OR, and a comparison one.
 _MAX_SHALLOW_PARENTHESES = (limits.MAX_PREDICATE_DEPTH - 3) // 2
 
-# The rows for which each outermost conjunct is true, by its text.
-ParsedConjuncts = dict[str, tuple[Predicate, ...]]
+
+class TermCache:
+    """The outermost terms of one request's expressions. A hit costs no canonicalization steps."""
+
+    def __init__(self) -> None:
+        # The rows for which each result of `split_conjuncts` is true.
+        self.by_text: dict[str, tuple[Predicate, ...]] = {}
+        # For other expressions, the tokens and the result of the last term at each token index.
+        self.by_index: dict[int, tuple[list[str], Condition]] = {}
 
 
-def parse_where(
-    text: str, simplifier: Simplifier, parsed_conjuncts: ParsedConjuncts | None = None
-) -> Predicate:
+def parse_where(text: str, simplifier: Simplifier, cache: TermCache | None = None) -> Predicate:
     """Return the simplified predicate for the rows where `text` is true.
 
     `text` must have passed `check_where_tokens`, which bounds the recursion. Category leaves still
     hold indexes: see Simplifier.name_categories. Expressions of one schema may share
-    `parsed_conjuncts`, so that those which extend one cohort parse its terms once.
+    `cache`, so that those which extend one cohort parse its terms once.
     """
     simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * get_where_size(text))
-    terms = [] if parsed_conjuncts is None else _parse_conjuncts(text, simplifier, parsed_conjuncts)
+    terms = [] if cache is None else _parse_conjuncts(text, simplifier, cache)
     if not terms:
-        predicate = _Parser(text, simplifier).parse_expression().when_true
+        predicate = _Parser(text, simplifier).parse_expression(cache or TermCache()).when_true
     else:
         predicate = And(tuple(terms)) if len(terms) > 1 else terms[0]
     if text.count("(") > _MAX_SHALLOW_PARENTHESES:
@@ -88,14 +94,15 @@ def parse_where(
 def check_syntax(text: str, schema: Schema) -> None:
     """Raise the InvalidRequest that `parse_where` would, unless it is for a limit."""
     with suppress(TooLarge):
-        _Parser(text, Simplifier(schema)).parse_expression()
+        _Parser(text, Simplifier(schema)).parse_expression(TermCache())
 
 
-def _parse_conjuncts(text: str, simplifier: Simplifier, parsed: ParsedConjuncts) -> list[Predicate]:
+def _parse_conjuncts(text: str, simplifier: Simplifier, cache: TermCache) -> list[Predicate]:
     """Return no terms unless `text` is a valid conjunction."""
     terms: list[Predicate] = []
-    step_count = simplifier.step_count
-    for part in split_conjuncts(text):
+    step_count, parsed = simplifier.step_count, cache.by_text
+    # A duplicate would be simplified again, without the steps of parsing that bound that work.
+    for part in dict.fromkeys(split_conjuncts(text)):
         if part not in parsed:
             try:
                 predicate = _parse_conjunct(part, simplifier)
@@ -126,8 +133,8 @@ class _Parser:
         self._operands: dict[str, Operand] = {}  # Literals and columns, by token.
         self._comparisons: dict[tuple[str, ...], tuple[Condition, int]] = {}
 
-    def parse_expression(self) -> Condition:
-        condition = self._parse_disjunction()
+    def parse_expression(self, cache: TermCache) -> Condition:
+        condition = self._parse_disjunction(lambda: self._parse_outermost_term(cache))
         self._expect_token(END, "AND, OR or the end of the expression")
         return condition
 
@@ -136,13 +143,26 @@ class _Parser:
         self._expect_token(END, "the end of the conjunct")
         return condition
 
-    def _parse_disjunction(self) -> Condition:
+    def _parse_outermost_term(self, cache: TermCache) -> Condition:
+        start = self._index
+        if start in cache.by_index:
+            tokens, condition = cache.by_index[start]
+            stop = start + len(tokens)
+            if self._tokens[start:stop] == tokens and self._keywords[stop] in _TERM_ENDS:
+                self._index = stop
+                return condition
+        condition = self._parse_negation()
+        if self._keywords[self._index] in _TERM_ENDS:
+            cache.by_index[start] = (self._tokens[start : self._index], condition)
+        return condition
+
+    def _parse_disjunction(self, parse_term: Callable[[], Condition]) -> Condition:
         alternatives, keywords = [], self._keywords
         while True:
-            terms = [self._parse_negation()]
+            terms = [parse_term()]
             while keywords[self._index] == "AND":
                 self._index += 1
-                terms.append(self._parse_negation())
+                terms.append(parse_term())
             alternatives.append(_conjoin_conditions(terms))
             if keywords[self._index] != "OR":
                 return _disjoin_conditions(alternatives)
@@ -155,7 +175,7 @@ class _Parser:
             is_negated = not is_negated
         if keyword == "(" and self._peek_token(2) != ")":
             self._index += 1
-            condition = self._parse_disjunction()
+            condition = self._parse_disjunction(self._parse_negation)
             self._expect_token(")", "AND, OR or ')'")
             condition = self._parse_truth_test(condition)
         elif keyword == "HAS_CODE" and self._peek_token(1) == "(":

@@ -34,7 +34,7 @@ from stickystats.query.limits import (
     MAX_WHERE_BYTES,
 )
 from stickystats.query.margins import resolve_cost
-from stickystats.query.parser import ParsedConjuncts, check_syntax, parse_where
+from stickystats.query.parser import TermCache, check_syntax, parse_where
 from stickystats.query.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.schema import Column, Schema
 from stickystats.query.screening import is_likely_invalid
@@ -179,7 +179,7 @@ class _Canonicalizer:
         self._encoder = FilterEncoder(self._simplifier)
         self._checked_texts: set[str] = set()
         self._predicates_by_text: dict[str, Predicate] = {}
-        self._parsed_conjuncts: ParsedConjuncts = {}
+        self._term_cache = TermCache()
 
     def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")
@@ -250,7 +250,7 @@ class _Canonicalizer:
     def _build_predicate(self, text: str, measure: Measure | None = None) -> Predicate:
         predicate = self._predicates_by_text.get(text)
         if predicate is None:
-            predicate = parse_where(text, self._simplifier, self._parsed_conjuncts)
+            predicate = parse_where(text, self._simplifier, self._term_cache)
             self._predicates_by_text[text] = predicate
         if measure is not None:
             column = self._schema.get_column(measure.column)
