@@ -103,12 +103,11 @@ def build_encoded_store(schema, source, encoding):
 def check_kernels(store, oracle, requests):
     statistics = [strategies.canonicalize_statistic(x, store.manifest.schema) for x in requests]
     expected = [oracle.evaluate_statistic(fields).ravel().tolist() for fields in requests]
-    store.close()  # Drops the sort index.
-    assert [values.tolist() for values in store.evaluate(statistics)] == expected
-    store.load()
-    for kernel_name in _scan.get_kernel_names():
-        with mock.patch.object(snapshot, "KERNEL_NAME", kernel_name):
-            assert [values.tolist() for values in store.evaluate(statistics)] == expected
+    for prepare_store in (store.close, store.load):  # The sort index with one bin, then with all.
+        prepare_store()
+        for kernel_name in _scan.get_kernel_names():
+            with mock.patch.object(snapshot, "KERNEL_NAME", kernel_name):
+                assert [values.tolist() for values in store.evaluate(statistics)] == expected
 
 
 @settings(max_examples=EXAMPLE_COUNT, deadline=None, suppress_health_check=list(HealthCheck))
