@@ -86,11 +86,13 @@ def test_index_is_small_and_splits_a_span_of_a_whole_block(site):
     assert 0 < len(index.lower_counts) <= ROW_COUNT // sort_index.ROWS_PER_INDEX_BYTE
 
 
-def test_truncation_during_a_load_is_an_error(site, tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_single_bin", [True, False])
+def test_truncation_during_a_load_is_an_error(site, tmp_path, monkeypatch, has_single_bin):
     shutil.copytree(site[0], directory := tmp_path / "store")
 
     def truncate_and_build(*arguments):
-        os.truncate(directory / ROWS_NAME, 100)
+        if arguments[-1] == has_single_bin:
+            os.truncate(directory / ROWS_NAME, 100)
         return sort_index.build_sort_index(*arguments)
 
     monkeypatch.setattr(snapshot, "build_sort_index", truncate_and_build)
