@@ -86,13 +86,11 @@ def test_index_is_small_and_splits_a_span_of_a_whole_block(site):
     assert 0 < len(index.lower_counts) <= ROW_COUNT // sort_index.ROWS_PER_INDEX_BYTE
 
 
-@pytest.mark.parametrize("has_single_bin", [True, False])
-def test_truncation_during_a_load_is_an_error(site, tmp_path, monkeypatch, has_single_bin):
+def test_truncation_during_a_load_is_an_error(site, tmp_path, monkeypatch):
     shutil.copytree(site[0], directory := tmp_path / "store")
 
     def truncate_and_build(*arguments):
-        if arguments[-1] == has_single_bin:
-            os.truncate(directory / ROWS_NAME, 100)
+        os.truncate(directory / ROWS_NAME, 100)
         return sort_index.build_sort_index(*arguments)
 
     monkeypatch.setattr(snapshot, "build_sort_index", truncate_and_build)

@@ -79,7 +79,7 @@ _Steps = tuple[Sequence[int], Sequence[int], int]
 class Planner:
     """Immutable, so threads share it."""
 
-    def __init__(self, schema: Schema, layout: Layout, sort_index: SortIndex | None) -> None:
+    def __init__(self, schema: Schema, layout: Layout, sort_index: SortIndex | None = None) -> None:
         self._layout = layout
         self._columns = {
             name: _Column(

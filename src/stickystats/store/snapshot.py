@@ -73,8 +73,8 @@ class Store:
     def load(self) -> None:
         """Verify, map every page and build the sort index. Cheap when repeated.
 
-        Scans do not wait for this. Until it ends they take page faults, and use a sort index with a
-        single bin.
+        Scans do not wait for this. Until it ends they take page faults, and read all planes of the
+        sort column.
         """
         file = self._map_file(self._monitor.verify_files())
         if file.is_loaded:
@@ -83,9 +83,10 @@ class Store:
         for start in range(0, len(file.mapping), _POPULATE_CHUNK_BYTES):
             _advise_kernel(file.mapping, _MADV_POPULATE_READ, start, _POPULATE_CHUNK_BYTES)
         try:
-            file.planner = self._create_planner(file.descriptor, file.layout, has_single_bin=False)
+            sort_index = build_sort_index(file.descriptor, file.layout, self.manifest.row_count)
         except (OSError, LookupError, ValueError) as error:
             raise DamagedStore(f"cannot read {self.directory / ROWS_NAME}: {error}") from error
+        file.planner = Planner(self.manifest.schema, file.layout, sort_index)
 
     def evaluate(self, statistics: Sequence[Statistic]) -> list[npt.NDArray[np.int64]]:
         """Return each statistic's true values, from one pass over the rows.
@@ -152,18 +153,14 @@ class Store:
                     with path.open("rb") as file:
                         layout = read_layout(file)
                         mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-                        planner = self._create_planner(file.fileno(), layout, has_single_bin=True)
+                        planner = Planner(self.manifest.schema, layout)
                         descriptor = os.dup(file.fileno())
-                except (OSError, LookupError, ValueError) as error:
+                except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot map {path}: {error}") from error
                 _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
                 _scan.install_fault_handler()
                 self._file = _MappedFile(mapping, layout, planner, version, descriptor)
             return self._file
-
-    def _create_planner(self, descriptor: int, layout: Layout, has_single_bin: bool) -> Planner:
-        sort_index = build_sort_index(descriptor, layout, self.manifest.row_count, has_single_bin)
-        return Planner(self.manifest.schema, layout, sort_index)
 
 
 def _advise_kernel(mapping: mmap.mmap, advice: int, start: int, size_bytes: int) -> None:

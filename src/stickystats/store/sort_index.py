@@ -1,8 +1,7 @@
 """An in-memory index of the sort column, which turns a bound into one row position per span.
 
 A span is a part of one segment within one block, so its values are sorted. The index is derived
-when a store is loaded. Until then it has a single bin, which the zone map narrows to about a line.
-native/sorted_runs.h reads it.
+when a store is loaded. native/sorted_runs.h reads it.
 """
 
 import os
@@ -27,17 +26,14 @@ class SortIndex(NamedTuple):
     """native/parser.c reads this as a tuple, in this field order."""
 
     max_block_span_count: int
-    zones_offset: int
     bin_starts: bytes  # uint64[bin + 1]: ascending stored values, from 0 to 2**plane_count.
     first_spans: bytes  # uint32[block + 1]
     spans: bytes  # uint32[span]: twice its stop within the block, plus 1 if its values descend.
     lower_counts: bytes  # uint16[bin + 1][span]: the number of its rows below the bin's start.
 
 
-def build_sort_index(
-    descriptor: int, layout: Layout, row_count: int, has_single_bin: bool = False
-) -> SortIndex | None:
-    """Return None if the store has no sort column. With `has_single_bin`, no plane is read.
+def build_sort_index(descriptor: int, layout: Layout, row_count: int) -> SortIndex | None:
+    """Return None if the store has no sort column.
 
     Raises OSError, LookupError or ValueError if it is damaged. The file is read and not mapped,
     since a truncation would end the process with SIGBUS.
@@ -46,24 +42,21 @@ def build_sort_index(
     if column is None or row_count == 0:
         return None
     stops, is_descending = _list_spans(descriptor, layout, row_count)
-    if has_single_bin:
-        bin_starts = np.array([0, 1 << column.plane_count], np.uint64)
-    else:
-        bin_starts = _choose_bin_starts(descriptor, column, row_count, len(stops))
+    index_bytes = min(row_count // ROWS_PER_INDEX_BYTE, MAX_INDEX_BYTES)
+    bin_count = min(index_bytes // (2 * len(stops)) - 2, MAX_BIN_COUNT)
+    bin_starts = _choose_bin_starts(descriptor, column, row_count, bin_count)
     first_spans = stops.searchsorted(np.arange(0, row_count + BLOCK_ROWS, BLOCK_ROWS), "right")
     block_stops = (stops - 1) % BLOCK_ROWS + 1
-    lower_counts = np.zeros((len(bin_starts), len(stops)), np.uint16)
-    lower_counts[-1] = np.diff(stops, prepend=0)
-    decoded_blocks = () if has_single_bin else pairwise(first_spans.tolist())
-    for block_index, (first, stop) in enumerate(decoded_blocks):
+    lower_counts = np.empty((len(bin_starts), len(stops)), np.uint16)
+    for block_index, (first, stop) in enumerate(pairwise(first_spans.tolist())):
         values = _decode_block(descriptor, column, block_index, int(block_stops[stop - 1]))
         inner_starts = bin_starts[:-1].astype(values.dtype)
         for span, rows in enumerate(pairwise([0, *block_stops[first:stop].tolist()]), first):
             ascending = values[slice(*rows)][:: -1 if is_descending[span] else 1]
             lower_counts[:-1, span] = ascending.searchsorted(inner_starts)
+            lower_counts[-1, span] = len(ascending)
     return SortIndex(
         int(np.diff(first_spans).max()),
-        column.zones_offset,
         bin_starts.tobytes(),
         first_spans.astype(np.uint32).tobytes(),
         (2 * block_stops + is_descending).astype(np.uint32).tobytes(),
@@ -91,14 +84,12 @@ def _list_spans(descriptor: int, layout: Layout, row_count: int) -> tuple[_Array
 
 
 def _choose_bin_starts(
-    descriptor: int, column: ScalarColumn, row_count: int, span_count: int
+    descriptor: int, column: ScalarColumn, row_count: int, bin_count: int
 ) -> _Array:
     """Return about equally frequent bins, with the lines' minimums and maximums as the sample.
 
     Each start has as many trailing zeros as possible, so a bin's values differ in few planes.
     """
-    index_bytes = min(row_count // ROWS_PER_INDEX_BYTE, MAX_INDEX_BYTES)
-    bin_count = min(index_bytes // (2 * span_count) - 2, MAX_BIN_COUNT)
     sample_length = 2 * -(-row_count // LINE_ROWS)
     sample = np.sort(_read_array(descriptor, column.zones_offset, sample_length, np.uint64))
     quantiles = sample[np.arange(1, bin_count) * sample_length // max(1, bin_count)].tolist()

@@ -104,13 +104,12 @@ static bool parse_sort_index(Parser *parser, PyObject *tuple, Axis *axis) {
     PyObject *arrays[4];
     const uint64_t *bin_starts;
     const uint16_t *lower_counts;
-    size_t zones_offset, start_count, first_span_count, lower_count_count;
+    size_t start_count, first_span_count, lower_count_count;
     ALLOCATE(axis->sort_index, 1);
     ALLOCATE(axis->sort_bounds, axis->interval_count);
     SortIndex *index = axis->sort_index;
-    UNPACK(tuple, "nnSSSS", SIZE(index->max_block_span_count), SIZE(zones_offset), &arrays[0],
-           &arrays[1], &arrays[2], &arrays[3]);
-    LOCATE(index->zones, zones_offset, parser->program.line_count);
+    UNPACK(tuple, "nSSSS", SIZE(index->max_block_span_count), &arrays[0], &arrays[1], &arrays[2],
+           &arrays[3]);
     BORROW(bin_starts, arrays[0], start_count);
     BORROW(index->first_spans, arrays[1], first_span_count);
     BORROW(index->spans, arrays[2], index->span_count);

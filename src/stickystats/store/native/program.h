@@ -61,17 +61,12 @@ typedef struct Column {
     struct Column *next;
 } Column;
 
-typedef struct {
-    uint64_t minimum, maximum;
-} Zone;
-
 /* See sort_index.py. */
 typedef struct {
     size_t span_count;
     size_t max_block_span_count;
     const uint32_t *first_spans;
     const uint32_t *spans;
-    const Zone *zones; /* Per line. */
 } SortIndex;
 
 /* An interval's start in the sort index. Per span, the rows that are below it number at least

@@ -38,23 +38,6 @@ static void resolve_ties(const Block *block, const Axis *axis, const Tie *ties, 
     }
 }
 
-/* Narrows the ties in [*start, *stop) for an interval that starts at `value`, by a binary search of
- * the zones of their whole lines. */
-INLINE void narrow_ties(const Zone *zones, uint64_t value, bool is_descending, size_t *start,
-                        size_t *stop) {
-    for (size_t low = (*start + LINE_ROWS - 1) / LINE_ROWS, high = *stop / LINE_ROWS; low < high;) {
-        size_t line = (low + high) / 2;
-        bool is_below = zones[line].maximum < value;
-        if (!is_below && zones[line].minimum < value) {
-            *start = line * LINE_ROWS;
-            *stop = *start + LINE_ROWS;
-            return;
-        }
-        if (is_below == is_descending) *stop = (high = line) * LINE_ROWS;
-        else *start = (low = line + 1) * LINE_ROWS;
-    }
-}
-
 /* Removes empty runs and merges equal neighbours; returns the new number of runs. */
 static size_t merge_runs(Run *runs, size_t run_count) {
     size_t count = 0;
@@ -79,7 +62,6 @@ static size_t list_sorted_runs(const Block *block, const Axis *axis, const Bitma
     size_t stop_span = index->first_spans[block->index + 1], span_start = 0, tie_count = 0;
     if (stop_span > index->span_count || stop_span - first_span > index->max_block_span_count)
         return 0;
-    const Zone *zones = index->zones + block->index * BLOCK_LINES;
     Tie ties[MAX_PENDING_TIES];
     Run *run = block->program->sorted_runs;
     for (size_t span = first_span; span < stop_span; span++) {
@@ -94,8 +76,6 @@ static size_t list_sorted_runs(const Block *block, const Axis *axis, const Bitma
             if (low > high || high > row_count) return 0;
             size_t start = is_descending ? span_stop - high : span_start + low;
             size_t stop = start + high - low;
-            if (high - low > LINE_ROWS)
-                narrow_ties(zones, axis->starts[interval], is_descending, &start, &stop);
             uint32_t cell = groups->cell + axis->cells[interval - !is_descending];
             *run = (Run){(uint32_t)start, cell, groups->value};
             /* The words of a line without rows are undefined, which at worst adds ties. */
