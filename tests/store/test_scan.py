@@ -267,3 +267,21 @@ def test_truncation_during_a_scan_is_an_error_and_not_a_crash(site, monkeypatch)
         path.write_bytes(content)
         assert store.evaluate([statistic])[0].tolist() == expected
     assert results == [False, False]
+
+
+def test_variance_is_exact_if_the_weighted_count_of_a_plane_wraps_to_zero(tmp_path):
+    """A chunk has 2**12 rows. Only the AVX-512 kernel chooses bit counting for 53 planes."""
+    lower, row_count = 1 << 52, 3 * 4096
+    values = lower + np.arange(row_count) % 1001
+    values[0] = 0
+    columns = {"id": np.arange(row_count), "sorted": values, "unsorted": values[::-1]}
+    schema_text = 'dataset = "test"\nkey = "id"\n[columns]\n' + "".join(
+        f'{name} = {{ type = "integer", min = 0, max = {10**18} }}\n'
+        for name in ("sorted", "unsorted")
+    )
+    pq.write_table(pa.table(columns), source := tmp_path / "rows.parquet")
+    store = build_encoded_store(parse_schema(schema_text), source, "default")
+    variance = {"kind": "variance", "lower": lower, "upper": lower + 1000, "rho": "1"}
+    with contextlib.closing(Oracle(schema_text, source)) as oracle:
+        for name in ("sorted", "unsorted"):
+            check_kernels(store, oracle, [variance | {"column": name}])

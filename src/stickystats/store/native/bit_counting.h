@@ -58,9 +58,10 @@ static void add_inside_rows(const Chunk *chunk, const ChunkRows *rows, size_t ce
     uint64_t sum = 0, square_sum = 0, lower = aggregation->lower;
     size_t plane_words = chunk->plane_words;
     for (size_t plane = 0; plane < aggregation->inside_plane_count; plane++) {
-        uint64_t plane_sum = count_plane_rows(chunk, rows, planes, plane * plane_words) << plane;
+        uint64_t row_count = count_plane_rows(chunk, rows, planes, plane * plane_words);
+        uint64_t plane_sum = row_count << plane; /* From plane 52 up, this can wrap to 0. */
         sum += plane_sum;
-        if (aggregation->values_per_cell == 2 || plane_sum == 0) continue;
+        if (aggregation->values_per_cell == 2 || row_count == 0) continue;
         ChunkRows plane_rows;
         FOR_EACH_RUN_VECTOR(chunk, line, word)
             VECTOR_AT(plane_rows.lines[line] + word) =
