@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from stickystats.query.predicate import TRUE, And, Predicate, count_nodes
-from stickystats.query.predicate_codec import encode_where
+from stickystats.query.predicate_codec import encode_conjunction, encode_where
 from stickystats.query.simplify import Simplifier
 
 
@@ -32,7 +32,6 @@ class FilterEncoder:
             terms, encodings, node_counts = zip(
                 *map(self.encode_filter, predicate.terms), strict=True
             )
-            encoded = b'{"and":[%b]}' % b",".join(encodings)
-            return Filter(And(terms), encoded, 1 + sum(node_counts))
+            return Filter(And(terms), encode_conjunction(encodings), 1 + sum(node_counts))
         named = self._simplifier.name_categories(predicate)
         return Filter(named, encode_where(named), count_nodes([named]))

@@ -29,10 +29,7 @@ def _hash_label(label: str, *fields: bytes) -> "HASH":
 
 
 def get_statistic_id(definition: bytes) -> bytes:
-    """As `hash_fields("statistic", definition)`, without the loop."""
-    state = _hash_label("statistic").copy()
-    state.update(_encode_length(len(definition)) + definition)
-    return state.digest()
+    return hash_fields("statistic", definition)
 
 
 def get_draw_id(lineage: bytes, snapshot: str, statistic_id: bytes) -> bytes:

@@ -65,6 +65,10 @@ def encode_where(predicate: Predicate) -> bytes:
     return msgspec.json.encode(_encode_node(predicate))
 
 
+def encode_conjunction(encoded_terms: Sequence[bytes | msgspec.Raw]) -> bytes:
+    return b'{"and":[%b]}' % b",".join(encoded_terms)
+
+
 def _encode_node(node: Predicate) -> NodeFields:
     if isinstance(node, RangeSet):
         if node.type == "boolean":

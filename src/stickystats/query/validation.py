@@ -15,7 +15,7 @@ from stickystats.privacy.amounts import Cost
 from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
 from stickystats.query.predicate import FALSE, TRUE, And, Predicate, iterate_leaves
-from stickystats.query.predicate_codec import PredicateDecoder
+from stickystats.query.predicate_codec import PredicateDecoder, encode_conjunction
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import (
     DEFINITION_VERSION,
@@ -130,7 +130,7 @@ class DefinitionValidator:
         if not encoded.startswith(b'{"and":'):
             return self._validate_term(encoded, depth=1)
         encodings = _decode_conjunction(encoded).terms
-        if len(encodings) < 2 or b'{"and":[%b]}' % b",".join(encodings) != encoded:
+        if len(encodings) < 2 or encode_conjunction(encodings) != encoded:
             raise ValueError("the conjunction is not canonical")
         predicates, columns = [], _NO_COLUMNS
         for encoding in encodings:
