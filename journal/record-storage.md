@@ -85,6 +85,30 @@ of a first-time release, and a repeat of an old release still takes 4.4 ms.
 **Wrong guesses.** That SQLite's rows were most of a checkpoint: removing nearly all saved a third of the
 time. That a follower's apply delays its acknowledgement: it already learns commits only with heartbeats.
 
+## Review
+
+By a model that wrote none of the code. No run lost a record, served a wrong one, or changed a charge.
+
+| Check | Extent |
+|---|---|
+| The ledger against that of 0.2.0, on random entries with restores | 2 million steps; every write and every state is equal |
+| Databases of versions 2, 3 and 4, each with its release's code, against a dictionary | 75 seeds: 162 upgrades, 316 backups and 809 state transfers, between every pair of versions |
+| A kill or an error at each `pwrite64` and `fdatasync` of an upgrade, a checkpoint and a transfer, by `strace` | 426 runs; each left a whole checkpoint. Power loss was not simulated. |
+| Flipped bits and misplaced pages | 820 files; no wrong read |
+
+It found three gaps in the handling of corruption, now closed and in `tests/runtime/test_record_faults.py`:
+
+- The faster scrub no longer sought pending and paged records. It therefore missed a corrupt divider
+  in an interior page of `contents`, which a scan ignores and a read does not. It now seeks both ends of
+  each row's range, in one statement per step: 25 to 26 µs per saved release, against 24 to 30 without.
+- As in 0.2.0, a corrupt revision in `keys` made an overwrite delete another key's record from both
+  B-trees of `contents`. A state transfer would omit that record, and the faster scrub would not notice.
+  A deletion now compares the key.
+- As in 0.2.0, a page of `key_batches` in the position of the checkpoint's has a valid checksum and the wrong
+  type. Every boot then raised a decoding error, and no repair began.
+
+`cluster backup` checks the structure of its copy, but not the checksums of the records.
+
 ## What bounds it now
 
 No part is large. Of a replica's checkpoint, about a fifth each is compression, the commit, the other

@@ -211,6 +211,25 @@ def test_absent_key_needs_no_query_once_the_filter_covers_it(database, monkeypat
     assert query_counts[0] > query_counts[1] > query_counts[2] == 250
 
 
+def test_key_at_the_end_of_the_filter_range_is_found(database, monkeypatch):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    monkeypatch.setattr(key_filter, "MIN_EXTENSION_KEY_COUNT", 1)
+    database.stage_rows(0, create_rows(1, {b"": b"value", b"next": b"value"}))
+    database.install_checkpoint(create_checkpoint(1))
+    for index in range(2, 6):
+        assert database.get(b"") == database.get(b"next") == b"value"
+        write_records(database, index, {})
+
+
+@pytest.mark.parametrize("key_index", [0, 300, -1])
+def test_indexed_key_is_overwritten_among_ascending_keys(database, monkeypatch, key_index):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    records = create_ascending_records(0, pending_keys.MAX_BUCKET_KEY_COUNT + 1)
+    write_records(database, 1, {list(records)[key_index]: b"old"})
+    write_records(database, 2, records)
+    assert {key: database.get(key) for key in records} == records
+
+
 @pytest.mark.parametrize("table", ["keys", "keys_copy"])
 def test_filter_is_not_built_from_an_index_that_hides_a_key(database, tmp_path, monkeypatch, table):
     monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
