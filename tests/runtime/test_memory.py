@@ -54,3 +54,22 @@ def test_prefaulted_heap_takes_few_page_faults_and_keeps_its_content():
     output = subprocess.check_output([sys.executable, "-c", PREFAULT_PROGRAM])
     trimmed_count, prefaulted_count = map(int, output.split())
     assert prefaulted_count < trimmed_count / 4
+
+
+FRAGMENTED_HEAP_PROGRAM = """
+from benchmarks.usage import read_memory_mb
+from stickystats.runtime import memory
+
+memory.retain_freed_memory()
+live_buffers = [b"x" * 2**20 for _ in range(200)][19::20]
+memory.trim_heap()
+initial_mb = read_memory_mb("self")
+memory.prefault_heap(6 * 2**20)
+print(read_memory_mb("self") - initial_mb)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
+def test_large_fragmented_heap_is_not_prefaulted(pytestconfig):
+    command = [sys.executable, "-c", FRAGMENTED_HEAP_PROGRAM]
+    assert float(subprocess.check_output(command, cwd=pytestconfig.rootpath)) < 8

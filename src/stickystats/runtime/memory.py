@@ -12,6 +12,7 @@ TRIM_INTERVAL_S = 10.0
 MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
 MAX_PREFAULT_BYTES = 30 << 20  # Below the threshold, so that it comes from the heap.
+MAX_PREFAULTED_HEAP_BYTES = 128 << 20  # Prefaulting makes every trimmed page resident again.
 PREFAULT_STEP_BYTES = 2 << 20  # Meanwhile no other thread can map memory.
 _MADV_POPULATE_WRITE = 23
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
@@ -61,6 +62,8 @@ def prefault_heap(free_bytes: int) -> None:
     """
     _libc.free(ctypes.c_void_p(_libc.malloc(ctypes.c_size_t(min(free_bytes, MAX_PREFAULT_BYTES)))))
     end = _libc.sbrk(ctypes.c_ssize_t(0))
+    if end - _INITIAL_HEAP_END > MAX_PREFAULTED_HEAP_BYTES:
+        return
     for start in range(_INITIAL_HEAP_END, end, PREFAULT_STEP_BYTES):
         size_bytes = ctypes.c_size_t(min(end - start, PREFAULT_STEP_BYTES))
         _libc.madvise(ctypes.c_void_p(start), size_bytes, _MADV_POPULATE_WRITE)
