@@ -1,6 +1,7 @@
 import http.client
 import re
 import shutil
+import socket
 import ssl
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from stickystats.cluster import metrics
 from stickystats.cluster.groups import write_credentials
 from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.wsgi_server import ServerCredentials
 from stickystats.runtime.certificates import create_authority, issue_certificate
 from tests.support import ages
 from tests.support.network import run_command
@@ -77,25 +79,39 @@ def test_exporter_reports_every_metric_and_no_count_leaves_the_site(network):
     assert not re.search(r"\b73,?519\b", status + logs)
 
 
-def test_exporter_requires_client_certificates_beyond_loopback(network, tmp_path):
+@pytest.fixture
+def tls_exporter(network, tmp_path):
+    """Yields the port, and credentials that serve as the client's too."""
     (port,) = allocate_ports(1)
-    with pytest.raises(ValueError, match="not loopback"):
-        metrics.start_exporter(network.directory, f"0.0.0.0:{port}", None)
     authority = create_authority("monitoring")
-    files = metrics.ServerCredentials(*(tmp_path / name for name in ("leaf", "key", "authority")))
+    files = ServerCredentials(*(tmp_path / name for name in ("leaf", "key", "authority")))
     write_credentials(issue_certificate(authority, "monitoring", "leaf", ["127.0.0.1"]), *files[:2])
     files.client_authority_file.write_bytes(authority.certificate)
     server = metrics.start_exporter(network.directory, f"127.0.0.1:{port}", files)
-    try:
-        context = ssl.create_default_context(cafile=files.client_authority_file)
-        with pytest.raises(OSError):
-            scrape_samples(http.client.HTTPSConnection("127.0.0.1", port, context=context))
-        context.load_cert_chain(*files[:2])
-        samples = scrape_samples(http.client.HTTPSConnection("127.0.0.1", port, context=context))
-        assert get_values(samples, "up") == [1] * 4
-    finally:
-        server.shutdown()
-        server.server_close()
+    yield port, files
+    server.shutdown()
+    server.server_close()
+
+
+def test_exporter_requires_client_certificates_beyond_loopback(network, tls_exporter):
+    port, files = tls_exporter
+    with pytest.raises(ValueError, match="not loopback"):
+        metrics.start_exporter(network.directory, f"0.0.0.0:{port}", None)
+    context = ssl.create_default_context(cafile=files.client_authority_file)
+    with pytest.raises(OSError):
+        scrape_samples(http.client.HTTPSConnection("127.0.0.1", port, context=context))
+    context.load_cert_chain(*files[:2])
+    samples = scrape_samples(http.client.HTTPSConnection("127.0.0.1", port, context=context))
+    assert get_values(samples, "up") == [1] * 4
+
+
+def test_connection_without_a_handshake_does_not_block_scrapes(tls_exporter):
+    port, files = tls_exporter
+    context = ssl.create_default_context(cafile=files.client_authority_file)
+    context.load_cert_chain(*files[:2])
+    with socket.create_connection(("127.0.0.1", port)):
+        connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=20, context=context)
+        assert get_values(scrape_samples(connection), "up") == [1] * 4
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")

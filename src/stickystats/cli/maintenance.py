@@ -111,14 +111,14 @@ def export_metrics(
     """Print every replica's metrics in the Prometheus format, or serve them."""
     import signal
 
-    from stickystats.cluster import metrics
+    from stickystats.cluster import metrics, wsgi_server
 
     if listen is None:
         print(metrics.format_metrics(directory), end="")
         return
     credentials = None
     if certificate and key and client_authority:
-        credentials = metrics.ServerCredentials(certificate, key, client_authority)
+        credentials = wsgi_server.ServerCredentials(certificate, key, client_authority)
     elif certificate or key or client_authority:
         raise ValueError("--certificate, --key and --client-authority are only valid together")
     metrics.start_exporter(directory, listen, credentials)

@@ -7,13 +7,13 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from socketserver import BaseServer
-from typing import NamedTuple
 
 import msgspec
-from prometheus_client import CollectorRegistry, Metric, generate_latest, start_http_server
+from prometheus_client import CollectorRegistry, Metric, generate_latest, make_wsgi_app
 from prometheus_client.registry import Collector
 
 from stickystats.cluster.status import Node, StatusClient, list_nodes
+from stickystats.cluster.wsgi_server import ServerCredentials, start_server
 from stickystats.runtime.config import is_loopback, parse_address
 from stickystats.runtime.operations import Sample
 from stickystats.runtime.rpc import RpcError
@@ -54,14 +54,6 @@ COUNTERS = {
 HISTOGRAMS = {"http_duration_seconds": "The duration of API requests, long-polls included."}
 
 
-class ServerCredentials(NamedTuple):
-    """The exporter's own certificate and key, and the authority of permitted clients."""
-
-    certificate_file: Path
-    key_file: Path
-    client_authority_file: Path
-
-
 class ReplicaCollector(Collector):
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -93,23 +85,12 @@ def start_exporter(
 ) -> BaseServer:
     """Serve scrapes on a thread. An address that is not loopback requires `credentials`."""
     host, port = parse_address(address)
-    registry = _create_registry(directory)
-    if credentials is None:
-        if not is_loopback(host):
-            raise ValueError(
-                f"{host} is not loopback; set --certificate, --key and --client-authority, "
-                "so that only your Prometheus server can read the metrics"
-            )
-        return start_http_server(port, host, registry)[0]
-    return start_http_server(
-        port,
-        host,
-        registry,
-        certfile=str(credentials.certificate_file),
-        keyfile=str(credentials.key_file),
-        client_cafile=str(credentials.client_authority_file),
-        client_auth_required=True,
-    )[0]
+    if credentials is None and not is_loopback(host):
+        raise ValueError(
+            f"{host} is not loopback; set --certificate, --key and --client-authority, "
+            "so that only your Prometheus server can read the metrics"
+        )
+    return start_server(make_wsgi_app(_create_registry(directory)), host, port, credentials)
 
 
 def _create_registry(directory: Path) -> CollectorRegistry:
