@@ -279,6 +279,14 @@ def test_invalid_configuration(tmp_path, text, expected_message):
         Client.from_config(path)
 
 
+def test_configuration_may_have_a_byte_order_mark(start_server, tmp_path):
+    server, path = start_server(SAVED), tmp_path / "client.toml"
+    path.write_text(f'urls = ["{server.url}"]\r\ntoken = "secret"\r\n', "utf-8-sig")
+    with Client.from_config(path) as client:
+        client.get_release("aa")
+    assert server.requests[0][1]["Authorization"] == "Bearer secret"
+
+
 def test_newer_document_format_is_refused():
     with pytest.raises(errors.UnsupportedFormat, match="format 2"):
         Release(b'{"format": 2}')

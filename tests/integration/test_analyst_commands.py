@@ -26,9 +26,12 @@ def test_json_output_is_the_exact_document(network, tmp_path):
     expected = network.request_release([statistic])
     path = tmp_path / "request.json"
     path.write_text(json.dumps({"dataset": "patients", "statistics": [statistic]}))
+    path_with_bom = tmp_path / "bom.json"
+    path_with_bom.write_text(path.read_text(), "utf-8-sig")
     for arguments in (
         ["count", "patients", "--where", "age > 64", "--rho", "0.01"],
         ["release", path],
+        ["release", path_with_bom],
         ["show", expected.json()["id"]],
     ):
         assert run_command(*arguments, "--json").stdout.encode() == expected.body

@@ -184,8 +184,9 @@ def request_release(
 ) -> None:
     """Request several statistics atomically, from a JSON file."""
     try:
+        text = request_file.read().decode("utf-8-sig")
         # Decimals stay text, so that no float touches a cost.
-        request = msgspec.json.Decoder(_Request, float_hook=str).decode(request_file.read())
+        request = msgspec.json.Decoder(_Request, float_hook=str).decode(text)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidRequest(f"the request file is invalid: {error}") from None
     options = replace(

@@ -106,8 +106,7 @@ class Client:
                 f"no client configuration: give the path of client.toml, or set {CONFIG_VARIABLE}"
             )
         try:
-            with open(path, "rb") as file:
-                config = msgspec.convert(tomllib.load(file), _Config)
+            config = msgspec.convert(tomllib.loads(Path(path).read_text("utf-8-sig")), _Config)
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"cannot read client configuration {path}: {error}") from None
         ca_file = Path(path).parent / config.ca_file if config.ca_file else None

@@ -105,7 +105,7 @@ def _update_client_config(directory: Path, old: NodeConfig, new: NodeConfig) -> 
     path = directory / CLIENT_CONFIG_NAME
     if not path.exists():
         return []
-    fields = tomllib.loads(path.read_text(encoding="utf-8"))
+    fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     scheme = "https" if old.api_certificate_file else "http"
     old_url, new_url = f"{scheme}://{old.api_address}", f"{scheme}://{new.api_address}"
     fields["urls"] = [new_url if url == old_url else url for url in fields["urls"]]

@@ -21,7 +21,7 @@ def reset_token(directory: Path, name: str, client_config_path: Path | None = No
         client.submit_command(command)
         return token
     if client_config_path.exists():
-        fields = tomllib.loads(client_config_path.read_text(encoding="utf-8"))
+        fields = tomllib.loads(client_config_path.read_text(encoding="utf-8-sig"))
     else:
         fields = _describe_api(directory)
     with open_private_file(client_config_path) as file:
