@@ -177,10 +177,15 @@ def test_verification_fails(release, old, new, site_count, roster_id, message):
         altered.verify(encode_roster(site_count), roster_id=roster_id)
 
 
-@pytest.mark.parametrize("roster", [b"[]", b'{"format": 2}', b"\xff"])
+@pytest.mark.parametrize("roster", [b"[]", b'{"format": 1}', b"\xff"])
 def test_unreadable_roster_is_refused(release, roster):
     with pytest.raises(errors.UnsupportedFormat, match="roster"):
         release.verify(roster)
+
+
+def test_newer_roster_format_is_refused(release):
+    with pytest.raises(errors.UnsupportedFormat, match="the roster has format 2"):
+        release.verify(b'{"format": 2}')
 
 
 def test_pickle_holds_only_the_document(release):

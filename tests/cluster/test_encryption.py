@@ -38,13 +38,20 @@ def test_wrong_passphrase_damage_and_truncation_are_errors():
         decrypt_bytes(encrypted, "another long passphrase")
     flipped = encrypted[:1000] + bytes([encrypted[1000] ^ 1]) + encrypted[1001:]
     # The final chunk is empty here, so the second case ends exactly at a chunk boundary.
-    for damaged in (flipped, encrypted[:-17], encrypted[:-1], encrypted[:30], encrypted + b"x"):
+    for damaged in (
+        flipped,
+        encrypted[:-17],
+        encrypted[:-1],
+        encrypted[:20],
+        encrypted[:30],
+        encrypted + b"x",
+    ):
         with pytest.raises(ValueError, match="truncated"):
             decrypt_bytes(damaged)
 
 
 def test_other_formats_and_a_short_passphrase_are_refused():
-    with pytest.raises(ValueError, match="newer format"):
+    with pytest.raises(ValueError, match="newer format than 1; upgrade"):
         decrypt_bytes(encrypt_bytes(b"").replace(MAGIC, MAGIC.replace(b"1", b"2")))
     with pytest.raises(ValueError, match="not a backup"):
         decrypt_bytes(b"id,age\n")

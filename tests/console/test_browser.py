@@ -195,6 +195,15 @@ def test_keyboard_alone_releases_a_count(page, network):
     expect(page.locator(".sites tbody tr")).to_have_count(2)
 
 
+def test_newer_document_format_is_refused(page, network):
+    release_id = "0" * 64
+    sign_in(page, network.url, network.token)
+    page.route(f"**/v1/releases/{release_id}*", lambda route: route.fulfill(json={"format": 2}))
+    expect(page.get_by_label("Where")).to_be_visible()
+    page.goto(f"{network.url}/#/releases/{release_id}")
+    expect(page.get_by_role("alert")).to_contain_text("has format 2; this console reads format 1")
+
+
 def test_large_release_is_paged_and_filtered(page, network):
     axes = [{"column": "age", "edges": list(range(101))}, {"column": "ward"}]
     document = network.request_release([{"kind": "histogram", "by": axes, "rho": "0.01"}]).json()

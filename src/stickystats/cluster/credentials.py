@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from stickystats.cluster.groups import read_authority, write_credentials
 from stickystats.cluster.status import STATUS_TIMEOUT_S, list_nodes
+from stickystats.consensus.errors import check_format_version
 from stickystats.runtime.certificates import get_serial, is_issued_by, issue_certificate
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.connection import ADMIN_NAME
@@ -36,10 +37,13 @@ class Leaf(NamedTuple):
     hosts: tuple[str, ...] = ()
 
 
-class _Superseded(msgspec.Struct):
+class _Version(msgspec.Struct):
+    format: int = SUPERSEDED_FORMAT
+
+
+class _Superseded(_Version):
     """The serial numbers, in hex and by holder, of the certificates that were replaced."""
 
-    format: int = SUPERSEDED_FORMAT
     serials: dict[str, list[str]] = {}
 
 
@@ -115,10 +119,10 @@ def _read_superseded(group_directory: Path) -> _Superseded:
     path = group_directory / SUPERSEDED_NAME
     if not path.exists():
         return _Superseded()
-    superseded = msgspec.json.decode(path.read_bytes(), type=_Superseded)
-    if superseded.format != SUPERSEDED_FORMAT:
-        raise ValueError(f"{path} has format {superseded.format}, not {SUPERSEDED_FORMAT}")
-    return superseded
+    content = path.read_bytes()
+    version = msgspec.json.decode(content, type=_Version).format
+    check_format_version(str(path), version, SUPERSEDED_FORMAT)
+    return msgspec.json.decode(content, type=_Superseded)
 
 
 def _is_own_certificate(path: Path, authority: bytes) -> bool:

@@ -67,11 +67,10 @@ class EncryptingWriter(io.RawIOBase):
 class DecryptingReader(io.RawIOBase):
     def __init__(self, source: BinaryIO, passphrase: str) -> None:
         magic = source.read(len(MAGIC))
-        if magic != MAGIC:
-            is_newer = magic.startswith(MAGIC_PREFIX)
-            raise ValueError(
-                "the backup has a newer format" if is_newer else "this is not a backup"
-            )
+        if not magic.startswith(MAGIC_PREFIX):
+            raise ValueError("this is not a backup")
+        if not MAGIC.startswith(magic):
+            raise ValueError("the backup has a newer format than 1; upgrade stickystats")
         salt, header = source.read(pwhash.argon2id.SALTBYTES), source.read(_HEADER_BYTES)
         if len(header) < _HEADER_BYTES:
             raise ValueError("the backup is truncated")
