@@ -73,7 +73,7 @@ def create_analyst(
         credentials = client.create_analyst(name, amounts, is_administrator=is_administrator)
         _print_credentials(credentials, as_json)
         quotas = {} if is_administrator else client.get_analyst(name).quota
-    if unlimited := [dataset for dataset, it in quotas.items() if it.total is None]:
+    if unlimited := [dataset for dataset, quota in quotas.items() if quota.total is None]:
         print_warning(
             f"{name} has no quota for {', '.join(unlimited)}, and can spend the sites' "
             "whole budgets there; set one with `stickystats analyst quota`"

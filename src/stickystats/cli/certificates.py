@@ -44,7 +44,7 @@ def revoke_certificates(
     """Revoke every certificate that the holder has had, and issue it a new one."""
     path = credentials.renew_certificates(directory, holder)[0].certificate_file
     is_local = any(
-        it.name == holder and get_node_pid(it.config_path) for it in list_nodes(directory)
+        node.name == holder and get_node_pid(node.config_path) for node in list_nodes(directory)
     )
     try:
         # First, because no command can reach the replica once its certificate is revoked.

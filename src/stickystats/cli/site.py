@@ -197,7 +197,7 @@ def show_ledger(
         for entry in entries:
             print_json(entry)
     else:
-        rows = ([it.draw, it.dataset, it.snapshot, it.state, it.cost] for it in entries)
+        rows = ([row.draw, row.dataset, row.snapshot, row.state, row.cost] for row in entries)
         print_table(["draw", "dataset", "snapshot", "state", "cost"], rows, text_count=4)
 
 

@@ -149,7 +149,10 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         offer["roster"] = _describe_roster(approval.previous_roster, roster)
         offer["roster"]["is_transitional"] = approval.is_transitional
     if approval.schemas:
-        schemas = [msgspec.json.decode(encode_schema(decode_schema(it))) for it in approval.schemas]
+        schemas = [
+            msgspec.json.decode(encode_schema(decode_schema(encoded)))
+            for encoded in approval.schemas
+        ]
         count = approval.previous_schema_count
         previous_columns = schemas[count - 1]["columns"] if count else {}
         offer["schema"] = {

@@ -183,7 +183,7 @@ class Client:
         """Return the cost, margins and expected refusals of `release`, without charging."""
         snapshot = snapshot or self._pinned_snapshots.get(dataset)
         body = encode_request(dataset, statistics, snapshot, self.purpose)
-        return self._call("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
+        return self._call_api("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
 
     def search(
         self, text: str = "", *, dataset: str | None = None, limit: int = 50
@@ -197,7 +197,7 @@ class Client:
             query = urlencode(
                 {key: value for key, value in fields.items() if value not in (None, "")}
             )
-            page = self._call("GET", f"/v1/releases?{query}", CataloguePage)
+            page = self._call_api("GET", f"/v1/releases?{query}", CataloguePage)
             entries += page.releases
             if (before := page.next) is None:
                 break
@@ -208,14 +208,14 @@ class Client:
         return self._wait_for_release("GET", _build_path("releases", release_id))
 
     def get_dataset(self, name: str) -> Dataset:
-        return self._call("GET", _build_path("datasets", name), Dataset)
+        return self._call_api("GET", _build_path("datasets", name), Dataset)
 
     def list_datasets(self) -> list[Dataset]:
-        return self._call("GET", "/v1/datasets", dict[str, list[Dataset]])["datasets"]
+        return self._call_api("GET", "/v1/datasets", dict[str, list[Dataset]])["datasets"]
 
     def get_roster(self, roster_id: str) -> dict[str, Any]:
         """Return the site names and public keys of the roster that a document names."""
-        return self._call("GET", _build_path("rosters", roster_id), dict[str, Any])
+        return self._call_api("GET", _build_path("rosters", roster_id), dict[str, Any])
 
     def create_analyst(
         self,
@@ -225,36 +225,38 @@ class Client:
         is_administrator: bool = False,
     ) -> Credentials:
         fields = {"name": name, "quota": dict(quota or {}), "is_administrator": is_administrator}
-        return self._call("POST", "/v1/analysts", Credentials, fields)
+        return self._call_api("POST", "/v1/analysts", Credentials, fields)
 
     def get_analyst(self, name: str | None = None) -> Analyst:
         """Return the analyst `name` (default: the caller) with its quotas."""
         path = "/v1/me" if name is None else _build_path("analysts", name)
-        return self._call("GET", path, Analyst)
+        return self._call_api("GET", path, Analyst)
 
     def list_analysts(self) -> list[Analyst]:
-        return self._call("GET", "/v1/analysts", dict[str, list[Analyst]])["analysts"]
+        return self._call_api("GET", "/v1/analysts", dict[str, list[Analyst]])["analysts"]
 
     def set_quota(self, name: str, quota: Mapping[str, Number]) -> Analyst:
         """Replace all quotas of `name`. A dataset that is not in `quota` has no limit."""
-        return self._call("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
+        return self._call_api("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
 
     def update_quota(self, name: str, changes: Mapping[str, Number | None]) -> Analyst:
         """Atomically change the quotas of the datasets in `changes`. `None` removes a limit."""
-        return self._call("PATCH", _build_path("analysts", name, "quota"), Analyst, dict(changes))
+        return self._call_api(
+            "PATCH", _build_path("analysts", name, "quota"), Analyst, dict(changes)
+        )
 
     def replace_token(self, name: str) -> Credentials:
         """Issue a new token to `name`, which revokes the previous one."""
-        return self._call("POST", _build_path("analysts", name, "token"), Credentials)
+        return self._call_api("POST", _build_path("analysts", name, "token"), Credentials)
 
     def revoke_token(self, name: str) -> Analyst:
         """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
-        return self._call("DELETE", _build_path("analysts", name, "token"), Analyst)
+        return self._call_api("DELETE", _build_path("analysts", name, "token"), Analyst)
 
     def _fetch_roster(self, roster_id: str) -> bytes:
         return msgspec.json.encode(self.get_roster(roster_id))
 
-    def _call(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
+    def _call_api(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
         response = self._pool.send_request(
             method,
             path,

@@ -165,7 +165,8 @@ async def _redeem_invitation(
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     tasks = [
-        asyncio.create_task(call_until_answered(*it)) for it in invitation.coordinators.items()
+        asyncio.create_task(call_until_answered(name, address))
+        for name, address in invitation.coordinators.items()
     ]
     done, pending = await asyncio.wait(tasks, timeout=timeout_s, return_when="FIRST_COMPLETED")
     for task in pending:
@@ -173,7 +174,8 @@ async def _redeem_invitation(
     await asyncio.gather(*pending, return_exceptions=True)
     if not done:
         reasons = [
-            f"{name} at {invitation.coordinators[name]}: {it}" for name, it in failures.items()
+            f"{name} at {invitation.coordinators[name]}: {reason}"
+            for name, reason in failures.items()
         ]
         raise JoinError(
             f"no coordinator accepted the invitation within {timeout_s:g} s "

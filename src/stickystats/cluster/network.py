@@ -76,7 +76,10 @@ def create_coordinator(
     administrator = commands.CreateAnalyst(ADMINISTRATOR_NAME, token_hash, is_administrator=True)
     write_genesis(directory, [administrator])
     scheme = "https" if placement.has_hosts else "http"
-    client_config = {"urls": [f"{scheme}://{it.api}" for it in replicas.values()], "token": token}
+    client_config = {
+        "urls": [f"{scheme}://{addresses.api}" for addresses in replicas.values()],
+        "token": token,
+    }
     if placement.has_hosts:
         # Relative inside the coordinator's directory, which is copied to other machines.
         is_inside = client_config_path.parent == directory
@@ -105,7 +108,7 @@ class OperatorClient:
             raise ConfigError(f"{directory} is a site's directory, not the coordinator's")
 
     def get_overview(self) -> NetworkOverview:
-        return msgspec.msgpack.decode(self._call(DESCRIBE_METHOD, b""), type=NetworkOverview)
+        return msgspec.msgpack.decode(self._call_leader(DESCRIBE_METHOD, b""), type=NetworkOverview)
 
     def get_dataset(self, name: str) -> DatasetOverview:
         datasets = {dataset.name: dataset for dataset in self.get_overview().datasets}
@@ -179,9 +182,9 @@ class OperatorClient:
         self.submit_command(commands.RemoveSite(site, is_forced))
 
     def submit_command(self, command: commands.Command) -> None:
-        self._call(commands.SUBMIT_METHOD, encode(command))
+        self._call_leader(commands.SUBMIT_METHOD, encode(command))
 
-    def _call(self, method: str, payload: bytes) -> bytes:
+    def _call_leader(self, method: str, payload: bytes) -> bytes:
         async def call_coordinator() -> bytes:
             async with GroupClient(self._config) as client:
                 return await client.call_leader(method, payload, self._timeout_s)

@@ -39,11 +39,11 @@ def allocate_ports(count: int) -> list[int]:
 def get_excluded_ports() -> range:
     """Return the ports that an outgoing connection could take while their replica is stopped.
 
-    The result is empty if they leave no room in PORT_RANGE.
+    The result is empty if they leave fewer than MIN_SPARE_PORT_COUNT ports of PORT_RANGE.
     """
     low, high = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
-    has_room = max(low - PORT_RANGE.start, PORT_RANGE.stop - high) >= MIN_SPARE_PORT_COUNT
-    return range(low, high + 1) if has_room else range(0)
+    has_enough_ports = max(low - PORT_RANGE.start, PORT_RANGE.stop - high) >= MIN_SPARE_PORT_COUNT
+    return range(low, high + 1) if has_enough_ports else range(0)
 
 
 def can_bind(host: str, port: int = 0) -> bool:

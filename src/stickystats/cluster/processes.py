@@ -66,8 +66,8 @@ def stop_cluster(directory: Path, node: str | None = None, host: str | None = No
         for item in nodes:
             for signal_number in signals:
                 signal_node(item, signal_number)
-        deadline = time.monotonic() + STOP_TIMEOUT_S
-        while time.monotonic() < deadline:
+        deadline_s = time.monotonic() + STOP_TIMEOUT_S
+        while time.monotonic() < deadline_s:
             nodes = [item for item in nodes if get_node_pid(item.config_path)]
             if not nodes:
                 _reap_children()
@@ -103,7 +103,7 @@ def select_nodes(nodes: Sequence[Node], name: str | None, host: str | None) -> l
 async def _start_nodes(
     selected: Sequence[Node], all_nodes: Sequence[Node] | None, timeout_s: float
 ) -> list[str]:
-    deadline = time.monotonic() + timeout_s
+    deadline_s = time.monotonic() + timeout_s
     started: dict[str, subprocess.Popen[bytes]] = {}
     config_paths = {node.name: node.config_path for node in selected}
     _reap_children()
@@ -127,7 +127,7 @@ async def _start_nodes(
                 reasons = await client.find_unready_reasons(all_nodes, statuses)
             if not reasons:
                 return list(started)
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline_s:
                 summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
                 raise ClusterError(f"the cluster is not ready after {timeout_s:g} s: {summary}")
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(statuses) / 20))

@@ -43,7 +43,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         parse_address(address)
     node = next((node for node in nodes if node.name == name), None)
     if node is None:
-        if addresses.site is None or all(name not in it.config.coordinators for it in nodes):
+        if addresses.site is None or all(name not in site.config.coordinators for site in nodes):
             raise ValueError(
                 f"{directory} has no replica {name!r}; for a coordinator replica of another "
                 "organisation, pass its name and --site-address"
@@ -56,9 +56,9 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
     changed_files = [
         write_config(
-            path, updated if path == node.config_path else replace(it, peers=updated.peers)
+            path, updated if path == node.config_path else replace(config, peers=updated.peers)
         )
-        for path, it in list_nodes(group_directory)
+        for path, config in list_nodes(group_directory)
     ]
     group_config = replace(load_group_config(group_directory), peers=updated.peers)
     changed_files.append(write_config(group_directory / GROUP_CONFIG_NAME, group_config))
@@ -77,7 +77,7 @@ def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:
         raise ValueError(f"pass --address, the new HOST:PORT of {config.name}")
     if config.role == "site" and (addresses.site or addresses.api):
         raise ValueError("--site-address and --api-address apply to a coordinator replica only")
-    if addresses.group in (it for name, it in config.peers.items() if name != config.name):
+    if addresses.group in (peer for name, peer in config.peers.items() if name != config.name):
         raise ValueError(f"another replica of {config.group} has the address {addresses.group}")
     host = parse_address(addresses.group)[0]
 

@@ -52,7 +52,9 @@ def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
 
     async def get_group_statuses() -> list[NodeStatus]:
         async with StatusClient() as client:
-            return await client.get_statuses([it for it in nodes if it.name in node.config.peers])
+            return await client.get_statuses(
+                [peer for peer in nodes if peer.name in node.config.peers]
+            )
 
     statuses = uvloop.run(get_group_statuses())
     for status in statuses:
@@ -76,7 +78,9 @@ def override_quorum(directory: Path, name: str) -> None:
                 spawn_node(node, overrides_quorum=True)
             else:
                 raise ClusterError(f"{name} does not respond; stop it and run this on its machine")
-            await _wait_for_boot(client, node, status, lambda it: it.state != "recovering")
+            await _wait_for_boot(
+                client, node, status, lambda current: current.state != "recovering"
+            )
 
     uvloop.run(boot_replica())
 
@@ -94,7 +98,9 @@ async def _restart_member(
             f"without {node.name}, {node.config.group} would have {trusted_count} trusted replicas "
             f"of {len(node.config.peers)} and no quorum; start the others, or pass --allow-downtime"
         )
-    commit_index = max(it.details.get("commit_index", 0) for it in (previous, *statuses.values()))
+    commit_index = max(
+        status.details.get("commit_index", 0) for status in (previous, *statuses.values())
+    )
 
     def is_ready(status: NodeStatus) -> bool:
         details = status.details

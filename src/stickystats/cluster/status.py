@@ -115,7 +115,8 @@ class StatusClient:
         groups = dict.fromkeys(status.group for status in statuses)
         reasons = [f"{group} has no leader" for group in groups if group not in leaders]
         reasons += [f"{item.name} is recovering" for item in statuses if item.state == "recovering"]
-        coordinator = next((n for n in nodes if n.name == leaders.get(COORDINATOR_GROUP)), None)
+        coordinator_name = leaders.get(COORDINATOR_GROUP)
+        coordinator = next((node for node in nodes if node.name == coordinator_name), None)
         if reasons or coordinator is None:
             return reasons
         try:
