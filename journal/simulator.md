@@ -132,7 +132,7 @@ Seeds that detect each, of the first 64 of its preset.
 `quota_reserved_once` showed in 1 of 64 seeds until its preset sent bursts of up to 30 requests. The
 commit-and-abort rule is barely reachable with an honest coordinator, so one fault sends both calls.
 
-## Three more sweeps of 100,000 seeds
+## More sweeps of 100,000 seeds
 
 | Commit, first seed | Failed | Cause | Fix |
 |---|---|---|---|
@@ -145,3 +145,4 @@ commit-and-abort rule is barely reachable with an honest coordinator, so one fau
 | 51f1008, 7,000,000 | 1 (7026600) | A site was rolled back to nothing just as the coordinator logged its join. `site restore` read the view before that entry and an open attempt after it, and stopped with "unknown dataset", having changed nothing. | The comparison reads the views again when it meets an unknown dataset. |
 | 80c99f4, 8,000,000 | 1 (8007625) | The check was wrong. Two entries were committed on a majority, but not yet applied, when the backup was taken. The restore and override then dropped one of those two replicas, and the other applied them from its stored commit index. | The checker tests such entries against the majority at the time of the backup, and remembers their term and index. |
 | 9628704, 9,000,000 | 0 | | |
+| 3a5073c, 10,000,000 | 1 (10026781) | A site voted no, was rolled back and was restored. A coordinator leader that had been paused and deposed then prepared the refused attempts again, got a yes, and committed them there. No value opened, but the site kept two charges that the coordinator lacked. | The restore also brings the ranges of closed attempt numbers, which the site refuses. Rejected: restoring only the floor, which misses attempts that closed above an open one; and refusing older coordinator terms, which a rollback of the coordinator repeats. |

@@ -1,5 +1,7 @@
 """Bugs that the simulator found, as scenarios that do not depend on a seed's timing."""
 
+import pytest
+
 from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
 from stickystats.coordinator.archive import Saved
 from stickystats.coordinator.commands import ProposeRoster
@@ -13,6 +15,7 @@ from stickystats.site.commands import (
     SetBudget,
     UpdatePolicy,
 )
+from stickystats.site.participant import CLOSED_REFUSAL
 from tests.simulation.direct import HonestCoordinator, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
 from tests.support.raft_cluster import start_group
@@ -128,3 +131,52 @@ def test_request_whose_attempt_number_a_site_has_closed_is_published_under_a_new
     assert all(
         not account.reserved for account in machine.state.datasets[DATASET].accounts.values()
     )
+
+
+def restore_empty_site(coordinator, name):
+    """Return the site `name` after a rollback to its genesis, a restore and a restart."""
+    pages = []
+    coordinator.sites[name].application.query_history(
+        messages.HistoryQuery(1, "view", 0), pages.append
+    )
+    coordinator.exchange_messages(0, "site-c")
+    (page,) = pages
+    site = HonestSite(name, "10")
+    site.submit(Resume(page.position, page.views, closed_ranges=page.closed_ranges))
+    site.submit(UpdatePolicy(DATASET, is_paused=False))
+    site.restart()
+    return site
+
+
+@pytest.mark.parametrize("is_refusal_logged", [True, False])
+def test_deposed_leader_cannot_charge_a_refused_attempt_at_a_restored_site(is_refusal_logged):
+    coordinator = HonestCoordinator()
+    machine = coordinator.application.machine
+    release_id = coordinator.admit_request(FIRST).release_id
+    number = machine.get_release(release_id).attempt
+    coordinator.sites["site-b"].submit(UpdatePolicy(DATASET, is_paused=True))
+    position = messages.Position(0, bytes(32), bytes(32))
+    coordinator.receive("site-c", messages.Replies(position, [messages.Vote(number, None)]))
+    coordinator.exchange_messages(1000, None if is_refusal_logged else "site-c")
+    assert coordinator.sites["site-a"].dataset.attempts[number].state == "aborted"
+    assert (release_id not in machine.state.requests) == is_refusal_logged
+    site = restore_empty_site(coordinator, "site-b")
+    (vote,) = site.send_calls(create_prepare(number, [FIRST]))
+    assert vote.refusal == CLOSED_REFUSAL
+    assert site.send_calls(messages.Commit(DATASET, number)) == [messages.NotPrepared(number)]
+    assert site.get_account() == ("0", "0")
+    assert site.dataset.get_last_attempt() == number
+    call = create_prepare(number + 1, [FIRST], floor=number + 1)
+    assert site.send_calls(call) == [messages.Vote(number + 1, None)]
+    assert site.dataset.closed_ranges == ()
+
+
+def test_restored_site_votes_on_the_attempts_that_are_open():
+    coordinator = HonestCoordinator()
+    release_ids = [coordinator.admit_request(query).release_id for query in (FIRST, SECOND)]
+    numbers = [coordinator.application.machine.get_release(key).attempt for key in release_ids]
+    site = restore_empty_site(coordinator, "site-b")
+    for number, query in zip(numbers, (FIRST, SECOND), strict=True):
+        assert site.send_calls(create_prepare(number, [query])) == [messages.Vote(number, None)]
+    (vote,) = site.send_calls(create_prepare(numbers[0] - 1, [FIRST]))
+    assert vote.refusal == CLOSED_REFUSAL

@@ -317,8 +317,8 @@ class Coordinator:
         def answer_query() -> None:
             self._history_query_counts[link.name] -= 1
             if self.driver is not None and link.name in self.machine.state.sites:
-                position, may_be_committed = self._get_position(link), self.driver.may_be_committed
-                page = read_history(self.machine, link.name, position, query, may_be_committed)
+                position = self._get_position(link)
+                page = read_history(self.machine, link.name, position, query, self.driver)
                 self._history_pages.append((peer, encode(page)))
 
         # Without the read barrier, a deposed leader would omit the latest charges.

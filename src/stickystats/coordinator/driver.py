@@ -136,12 +136,15 @@ class Driver:
         attempt = self._active.get(request.attempt)
         return None if attempt is None else sorted(link.name for link in attempt.round.unanswered)
 
+    def is_aborted(self, request: Request) -> bool:
+        attempt = self._active.get(request.attempt)
+        return bool(attempt and attempt.refusals and attempt.phase in ("aborting", "closing"))
+
     def may_be_committed(self, request: Request, site: str) -> bool:
         """Return whether this leader or an earlier one may have received the site's values."""
         attempt = self._active.get(request.attempt)
-        is_aborted = attempt and attempt.refusals and attempt.phase in ("aborting", "closing")
         is_answered = attempt and self._get_link(site) not in attempt.round.unanswered
-        if attempt and is_aborted and is_answered and not attempt.in_doubt_count:
+        if attempt and self.is_aborted(request) and is_answered and not attempt.in_doubt_count:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
         is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)

@@ -1,15 +1,17 @@
 """Answers a site's questions about its own history. No answer names another site's charges."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
 
 from stickystats.coordinator.commands import RecordNetworks, RecordSiteCharges
+from stickystats.coordinator.driver import Driver
 from stickystats.coordinator.machine import CoordinatorMachine
-from stickystats.coordinator.state import Request
 from stickystats.protocol.messages import (
     ChargedStatistics,
     DatasetOffer,
     HistoryPage,
     HistoryQuery,
+    NumberRanges,
     Position,
     UsedNetwork,
 )
@@ -29,7 +31,7 @@ def read_history(
     site: str,
     position: Position | None,
     query: HistoryQuery,
-    may_be_committed: Callable[[Request, str], bool],
+    driver: Driver,
 ) -> HistoryPage:
     if query.section == "view":
         views = machine.state.sites[site].datasets
@@ -45,11 +47,12 @@ def read_history(
             views=views,
             offers=offers,
             unknown_network_count=unknown_count,
+            closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
         )
     entries = (
         _iterate_catalogue(machine, site, query.cursor)
         if query.section == "catalogue"
-        else _iterate_open_attempts(machine, site, query.cursor, may_be_committed)
+        else _iterate_open_attempts(machine, site, query.cursor, driver)
     )
     charges, size_bytes, cursor = [], 0, query.cursor
     for entry_count, (next_cursor, entry) in enumerate(entries, 1):
@@ -111,6 +114,17 @@ def _create_offer(
     return DatasetOffer(dataset.unit, tuple(dataset.schemas), tuple(rosters))
 
 
+def _list_closed_ranges(machine: CoordinatorMachine, dataset: str, driver: Driver) -> NumberRanges:
+    """Return the attempt numbers, up to the latest, under which nothing more can be published."""
+    open_numbers = sorted(
+        request.attempt
+        for request in machine.state.requests.values()
+        if request.dataset == dataset and request.attempt and not driver.is_aborted(request)
+    )
+    bounds = pairwise([0, *open_numbers, machine.state.last_attempt + 1])
+    return tuple((low + 1, high - 1) for low, high in bounds if high - low > 1)
+
+
 def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _Entries:
     for number in range(start, machine.state.catalogue_size):
         entry = machine.archive.get_catalogue_entry(number)
@@ -122,10 +136,7 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
 
 
 def _iterate_open_attempts(
-    machine: CoordinatorMachine,
-    site: str,
-    start: int,
-    may_be_committed: Callable[[Request, str], bool],
+    machine: CoordinatorMachine, site: str, start: int, driver: Driver
 ) -> _Entries:
     requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
     unsettled = machine.state.sites[site].unsettled_attempts
@@ -135,5 +146,5 @@ def _iterate_open_attempts(
         dataset = unsettled[number] if request is None else request.dataset
         network = machine.archive.get_network(record.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
-        if snapshot is not None and (request is None or may_be_committed(request, site)):
+        if snapshot is not None and (request is None or driver.may_be_committed(request, site)):
             yield number + 1, ChargedStatistics(dataset, snapshot, record.definitions, number)

@@ -24,6 +24,7 @@ RECEIPT_DELAY_MS = 10.0
 
 Item = TypeVar("Item")
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
 Amount = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,30}(\.[0-9]{1,25})?\Z")]
@@ -277,6 +278,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
     unknown_network_count: Number = 0  # Of the query's `networks`: those that cannot be recorded.
+    closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
 
 
 CoordinatorMessage = Calls | Acknowledgement | HistoryPage

@@ -252,6 +252,7 @@ class Administration:
         self._ledger.restore_open_attempts(command.open_attempts)
         for name, view in command.datasets.items():
             self._restore_view(state.datasets[name], view)
+            state.datasets[name].closed_ranges = command.closed_ranges.get(name, ())
         # Skipping the lost sequences makes every new position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)

@@ -4,7 +4,14 @@ import msgspec
 import zstandard
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, Message, Position, Refusal, encode
+from stickystats.protocol.messages import (
+    DatasetView,
+    Message,
+    NumberRanges,
+    Position,
+    Refusal,
+    encode,
+)
 from stickystats.protocol.roster import Roster
 from stickystats.store.source_files import SourceFile
 
@@ -74,6 +81,7 @@ class Resume(Message, frozen=True, tag=9):
     open_attempts: dict[int, RestoreCharges] = msgspec.field(default_factory=dict)
     # By dataset. A second rollback, during the restore, must not resume with fewer charges.
     expected_charged: dict[str, str] = msgspec.field(default_factory=dict)
+    closed_ranges: dict[str, NumberRanges] = msgspec.field(default_factory=dict)  # By dataset.
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):

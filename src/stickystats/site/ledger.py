@@ -304,6 +304,8 @@ class Ledger:
                 self._abort(dataset_name, number, "closed by the coordinator")
             del dataset.attempts[number]
         dataset.floor = floor
+        if dataset.closed_ranges and dataset.closed_ranges[-1][1] < floor:
+            dataset.closed_ranges = ()
 
     def _reserve_draws(self, dataset: Dataset, entry: PrepareAttempt, draws: RequestedDraws) -> int:
         """Hold `draws`, save the values that are new, and return the amount that this reserves."""

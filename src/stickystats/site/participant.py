@@ -342,7 +342,6 @@ class Participant:
         """Return the answer that the applied state gives, or `None` if it takes a log entry."""
         dataset = self.machine.state.datasets.get(call.dataset)
         attempt = None if dataset is None else dataset.attempts.get(call.attempt)
-        is_open = dataset is not None and call.attempt >= dataset.floor
         if isinstance(call, messages.Commit):
             if dataset is None or attempt is None or attempt.state == "aborted":
                 return messages.NotPrepared(call.attempt)
@@ -352,7 +351,9 @@ class Participant:
             self._sealed_bytes += len(values)
             sealed = self._sealer.seal_reply(dataset, attempt, values, call.is_narrow)
             return messages.Committed(call.attempt, sealed)
-        if attempt is None and is_open:
+        if attempt is None and dataset is not None and call.attempt >= dataset.floor:
+            if isinstance(call, messages.Prepare) and dataset.is_in_closed_range(call.attempt):
+                return messages.Vote(call.attempt, CLOSED_REFUSAL)
             return None
         if isinstance(call, messages.Abort):
             state = "aborted" if attempt is None else attempt.state

@@ -51,9 +51,7 @@ class Reporter:
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
         )
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
-        last_attempt = max(
-            (max(item.attempts, default=item.floor) for item in state.datasets.values()), default=0
-        )
+        last_attempt = max((item.get_last_attempt() for item in state.datasets.values()), default=0)
         return Status(
             self._term,
             machine.is_serving,

@@ -96,8 +96,13 @@ class RestorePlan:
         for command in (*self._approvals, *charge_commands):
             event_number = client.submit_command(command)
         if self._position is not None:
-            attempts = self._comparison.open_attempts
-            resume = commands.Resume(self._position, self._views, attempts, self._sum_charges())
+            resume = commands.Resume(
+                self._position,
+                self._views,
+                self._comparison.open_attempts,
+                self._sum_charges(),
+                self._comparison.remote.closed_ranges,
+            )
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
         is_store_bound = client.call_leader(GetLocalState()).is_store_bound

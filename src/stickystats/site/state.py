@@ -1,11 +1,20 @@
 """The bounded part of a site's replicated state. Draws and the audit trail are records."""
 
+from bisect import bisect_right
+from operator import itemgetter
 from typing import Literal
 
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
-from stickystats.protocol.messages import DatasetView, Policy, Position, Refusal, SnapshotView
+from stickystats.protocol.messages import (
+    DatasetView,
+    NumberRanges,
+    Policy,
+    Position,
+    Refusal,
+    SnapshotView,
+)
 from stickystats.store.source_files import SourceFile
 
 MILLISECONDS_PER_DAY = 86_400_000
@@ -57,6 +66,17 @@ class Dataset(msgspec.Struct):
     attempts: dict[int, Attempt] = {}
     # The draws of attempts whose commit a rollback may have lost, reserved until the outcome.
     in_doubt_draws: dict[int, tuple[bytes, ...]] = {}
+    # They replace the no votes and tombstones that a rollback lost, until `floor` passes them.
+    # Otherwise a deposed coordinator leader could have a refused attempt prepared and charged.
+    closed_ranges: NumberRanges = ()
+
+    def is_in_closed_range(self, number: int) -> bool:
+        index = bisect_right(self.closed_ranges, number, key=itemgetter(0))
+        return index > 0 and number <= self.closed_ranges[index - 1][1]
+
+    def get_last_attempt(self) -> int:
+        last_closed = self.closed_ranges[-1][1] if self.closed_ranges else 0
+        return max(max(self.attempts, default=self.floor), last_closed)
 
     def is_attempt_charged(self, number: int) -> bool:
         """Return whether the attempt's draws stay charged even if the coordinator refuses it."""
