@@ -1,3 +1,5 @@
+import sys
+
 import numpy as np
 import pytest
 from hypothesis import example, given
@@ -68,3 +70,20 @@ def test_each_key_gets_its_share_of_every_field():
 def test_rows_that_do_not_divide_among_the_keys_are_refused(keys):
     with pytest.raises(ValueError, match="expected a multiple"):
         format_objects(keys, (b"v", np.zeros(3, dtype=np.int64), b"%", b"\0"))
+
+
+@pytest.mark.parametrize("dtype", ["int16", "uint32", "float64", np.dtype("int64").newbyteorder()])
+def test_table_of_another_type_is_refused(dtype):
+    table = np.zeros(4, dtype)
+    with pytest.raises(ValueError, match="expected native int32 or int64"):
+        format_rows(table, b"%", b"\0")
+    with pytest.raises(ValueError, match="expected native int32 or int64"):
+        format_objects((b"a",), (b"v", table, b"%", b"\0"))
+
+
+def test_table_is_released_when_a_later_argument_is_invalid():
+    table = np.zeros(4, np.int64)
+    reference_count = sys.getrefcount(table)
+    with pytest.raises(TypeError):
+        format_rows(table, None, b"\0")
+    assert sys.getrefcount(table) == reference_count

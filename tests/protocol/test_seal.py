@@ -136,6 +136,14 @@ def test_truncated_reply_names_only_its_site():
     assert pickle.loads(pickle.dumps(error.value)).sites == ["site-02"]
 
 
+def test_reply_of_an_unknown_format_names_only_its_site():
+    roster = create_roster(3)
+    *replies, last_reply = seal_replies(roster)
+    with pytest.raises(InvalidReply, match="not in seal format 1 or 2") as error:
+        open_replies(roster, RELEASE_ID, [*replies, b"\3" + last_reply[1:]], 2)
+    assert error.value.sites == ["site-02"]
+
+
 def test_signed_message_covers_every_field():
     fields = [RELEASE_ID, "site-00", "2027-01", "", get_values(0)]
     replacements = [bytes(32), "site-01", "2027-02", None, get_values(1)]

@@ -174,12 +174,26 @@ invalid:
     return -1;
 }
 
+/* An "O&" converter for a table of native int32 or int64. "y*" would leave `itemsize` undefined. */
+static int convert_table(PyObject *object, void *address) {
+    Py_buffer *table = address;
+    if (object != NULL) { /* NULL requests the cleanup after a later argument has failed. */
+        if (PyObject_GetBuffer(object, table, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT) < 0) return 0;
+        const char *type_code = table->format + strspn(table->format, "@=");
+        if (strlen(type_code) == 1 && strchr("ilq", *type_code)) return Py_CLEANUP_SUPPORTED;
+        PyErr_Format(PyExc_ValueError, "table has format '%s', expected native int32 or int64",
+                     table->format);
+    }
+    PyBuffer_Release(table);
+    return 0;
+}
+
 /* Parses `field->format`, divides `field->table` among the objects, and adds the field's largest
  * output to `max_size_bytes`. Returns -1 with an exception set. */
 static int prepare_field(Field *field, Literal template, Literal places, Py_ssize_t object_count,
                          Py_ssize_t *max_size_bytes) {
     if (parse_format(template, places, &field->format) < 0) return -1;
-    int value_size_bytes = field->table.itemsize == sizeof(int32_t) ? 4 : 8;
+    int value_size_bytes = field->table.itemsize;
     field->format.value_size_bytes = value_size_bytes;
     Py_ssize_t unit_bytes = object_count * field->format.column_count * value_size_bytes;
     if (unit_bytes == 0 || field->table.len % unit_bytes) {
@@ -238,8 +252,8 @@ static PyObject *render_fields(PyObject *keys, const Field *fields, int field_co
 static PyObject *format_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Field field = {0};
     Literal template, places;
-    if (!PyArg_ParseTuple(arguments, "y*y#y#", &field.table, &template.text, &template.size_bytes,
-                          &places.text, &places.size_bytes)) {
+    if (!PyArg_ParseTuple(arguments, "O&y#y#", convert_table, &field.table, &template.text,
+                          &template.size_bytes, &places.text, &places.size_bytes)) {
         return NULL;
     }
     Py_ssize_t max_size_bytes = 0;
@@ -266,8 +280,8 @@ static PyObject *format_objects(PyObject *Py_UNUSED(module), PyObject *arguments
     while (field_count < MAX_FIELDS && specifications[field_count] != NULL) {
         Field *field = &fields[field_count];
         Literal template, places;
-        if (!PyArg_ParseTuple(specifications[field_count], "y#y*y#y#", &field->name.text,
-                              &field->name.size_bytes, &field->table, &template.text,
+        if (!PyArg_ParseTuple(specifications[field_count], "y#O&y#y#", &field->name.text,
+                              &field->name.size_bytes, convert_table, &field->table, &template.text,
                               &template.size_bytes, &places.text, &places.size_bytes)) {
             goto release_tables;
         }
