@@ -43,7 +43,9 @@ def split_sites(site_count: int, value_count: int) -> list[slice]:
 def start_task(function: Callable[[], Result], *, is_background: bool) -> Callable[[], Result]:
     """Run `function` on another thread or at once. Return a function that waits for its result."""
     if is_background:
-        return _executor.submit(function).result
+        future = _executor.submit(function)
+        # The caller may be an event loop, which must not wait for another document's tasks.
+        return lambda: function() if future.cancel() else future.result()
     result = function()
     return lambda: result
 
