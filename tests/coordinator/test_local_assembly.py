@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator import local_assembly
-from stickystats.coordinator.local_assembly import MAX_PLANNED_RELEASES, LocalAssembler
+from stickystats.coordinator.local_assembly import LocalAssembler
 from stickystats.coordinator.pool import WorkerError
 from stickystats.coordinator.state import Request
 from stickystats.protocol.document import assemble_document
@@ -21,13 +21,17 @@ def create_job(epsilon=1):
     return create_assembly_job([statistic], [[3], [4]])
 
 
-def run_assemblies(prepared_jobs, assembled_jobs, is_leader=True):
+def create_request(job):
+    return Request(job.release_id, "", b"", tuple(job.definitions), {}, [], value_count=1)
+
+
+def run_assemblies(prepared_jobs, assembled_jobs, is_leader=True, open_jobs=None):
     async def assemble_all():
-        assembler = LocalAssembler(Mock(core_count=2))
-        for job in prepared_jobs:
-            request = Request(job.release_id, "", b"", tuple(job.definitions), {}, [])
-            assembler.prepare_assembly(replace(request, value_count=1), len(job.replies), is_leader)
-            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        async with asyncio.TaskGroup() as tasks:
+            assembler = LocalAssembler(Mock(core_count=2), tasks.create_task)
+            for job in prepared_jobs:
+                assembler.prepare_assembly(create_request(job), len(job.replies), is_leader)
+        assembler.remove_closed_plans({job.release_id for job in open_jobs or prepared_jobs})
         return await asyncio.gather(*map(assembler.assemble_document, assembled_jobs))
 
     return asyncio.run(assemble_all())
@@ -53,9 +57,34 @@ def test_release_past_a_limit_needs_a_worker(monkeypatch, limit_name):
     assert run_assemblies([create_job()], [create_job()]) == [None]
 
 
-def test_oldest_plan_is_evicted():
-    jobs = [create_job(index + 1) for index in range(MAX_PLANNED_RELEASES + 1)]
-    assert run_assemblies(jobs, jobs) == [None, *map(assemble_document, jobs[1:])]
+def test_plan_of_a_closed_request_is_removed():
+    jobs = [create_job(), create_job(2)]
+    assert run_assemblies(jobs, jobs, open_jobs=jobs[1:]) == [None, assemble_document(jobs[1])]
+
+
+def test_planning_stops_once_a_worker_has_the_job(monkeypatch):
+    async def assemble_before_planning(job):
+        async with asyncio.TaskGroup() as tasks:
+            assembler = LocalAssembler(Mock(core_count=2), tasks.create_task)
+            assembler.prepare_assembly(create_request(job), len(job.replies), is_leader=True)
+            return await assembler.assemble_document(job)
+
+    monkeypatch.setattr(local_assembly, "plan_definition", plan_definition := Mock())
+    assert asyncio.run(assemble_before_planning(create_job())) is None
+    plan_definition.assert_not_called()
+
+
+def test_planning_failure_is_logged_and_the_release_needs_a_worker(monkeypatch, caplog):
+    monkeypatch.setattr(local_assembly, "plan_definition", Mock(side_effect=ValueError("injected")))
+    assert run_assemblies([create_job()], [create_job()]) == [None]
+    assert "ValueError: injected" in caplog.text
+
+
+def test_concurrent_requests_prefault_the_heap_once(monkeypatch):
+    monkeypatch.setattr(local_assembly, "MAX_INLINE_VALUES", 1)
+    monkeypatch.setattr(local_assembly, "prefault_heap", prefault_heap := Mock())
+    run_assemblies([create_job(), create_job(2)], [], is_leader=False)
+    prefault_heap.assert_called_once_with(2 * local_assembly.FOLLOWER_BYTES_PER_VALUE)
 
 
 @pytest.mark.parametrize(

@@ -98,10 +98,10 @@ class ReplyCollector:
 
 
 class Assembler:
-    def __init__(self, pool: WorkerPool, transport: Transport) -> None:
+    def __init__(self, local: LocalAssembler, pool: WorkerPool, transport: Transport) -> None:
         self.collector = ReplyCollector()
-        self.local = LocalAssembler(pool)
         self.document_count = 0  # Assembled by this replica.
+        self._local = local
         self._batcher = AssemblyBatcher(pool)
         self._transport = transport
         self._is_needed = asyncio.Event()
@@ -154,7 +154,7 @@ class Assembler:
             await asyncio.sleep(EXCLUSION_S)
 
     async def _run_assembly(self, job: AssemblyJob) -> bytes:
-        document = await self.local.assemble_document(job) or await self._batcher.run_job(job)
+        document = await self._local.assemble_document(job) or await self._batcher.run_job(job)
         self.document_count += 1
         return document
 

@@ -22,7 +22,7 @@ from stickystats.coordinator.assembly import Assembler
 from stickystats.coordinator.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.coordinator.coordinator import Coordinator
 from stickystats.coordinator.health import CoordinatorHealth
-from stickystats.coordinator.local_assembly import MAX_OPEN_REQUESTS
+from stickystats.coordinator.local_assembly import MAX_OPEN_REQUESTS, LocalAssembler
 from stickystats.coordinator.membership import MembershipServer
 from stickystats.coordinator.pool import WorkerError
 from stickystats.coordinator.state import Request
@@ -51,7 +51,8 @@ class CoordinatorService:
         self._tasks: set[asyncio.Task[None]] = set()
         self._pool = create_pool()
         self._transport = Transport(config)
-        self._assembler = Assembler(self._pool, self._transport)
+        self._local_assembler = LocalAssembler(self._pool, self._start_task)
+        self._assembler = Assembler(self._local_assembler, self._pool, self._transport)
         self._host = Host(
             config,
             self._transport,
@@ -115,7 +116,7 @@ class CoordinatorService:
         machine = coordinator.machine
         if len(machine.state.requests) <= MAX_OPEN_REQUESTS:
             site_count = len(machine.archive.get_network(request.network_snapshot_id).record.sites)
-            self._assembler.local.prepare_assembly(request, site_count, bool(coordinator.driver))
+            self._local_assembler.prepare_assembly(request, site_count, bool(coordinator.driver))
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
         command = _decode_command(payload)
@@ -157,6 +158,7 @@ class CoordinatorService:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             await self._backend.check_long_polls()
             self._assembler.collector.remove_expired(time.monotonic())
+            self._local_assembler.remove_closed_plans(self._backend.machine.state.requests)
 
 
 async def run_coordinator(
