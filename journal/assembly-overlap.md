@@ -88,6 +88,33 @@ keys, so it still went through the library. The result was one ordinary frame, w
 Only one fragment of a frame could come from the library, since a second would assume a fresh history of
 offsets. So a large document of several statistics kept the library's threads.
 
+## The remaining changes, measured again
+
+With the libraries restored, at 40 sites, alternating in one process on a machine that was 40 to 85% busy.
+
+**Batches no longer save worker time**, since libsodium has no tables to keep warm. The limit of 384 KiB
+had become 55 ms of work, so it is now 96 KiB. Bursts of 8 counts on 4 single-threaded workers, in ms per
+document:
+
+| Batch limit | Mean latency | Worker CPU | Event loop CPU |
+|---|---|---|---|
+| No batches | 10.7 | 4.6 | 0.22 |
+| **96 KiB** | 14.7 | 4.4 | 0.16 |
+| 384 KiB | 38.2 | 4.4 | 0.11 |
+
+**Prefaulting still gains.** After a trim, 20,000 cells took 41 ms in a worker, 37 in the replica's
+process, and 24 there after prefaulting. It populates the whole heap, though: with a fragmented one of
+400 MB, a call for 6 MB raised resident memory from 118 to 508 MB, so it is now bounded at 128 MiB.
+Filling 1 MiB buffers on a thread instead works in a fresh heap (67 page faults instead of 1,430), but
+not in a fragmented one (3,500 either way, against 6).
+
+**The threads' affinity is a trade-off.** A count takes 3.9 ms instead of 5.2, but 20,000 cells took 31 ms
+instead of 25. In another run they took 3.8 instead of 4.3, and 23 instead of 21. Counts are far more frequent.
+
+**The bytes are unchanged.** 700 random releases of 1 to 200 sites and 1 to 50 statistics, with extreme
+values and both reply widths, gave the documents of 0.2.0 on 1 and 8 threads, in a worker, in a batch and
+through a follower. So did the 508 that were within the limits of the replica's own process.
+
 ## What failed
 
 | Tried | Result |

@@ -36,8 +36,9 @@ single check rejects, so a site could have a document published that analysts ca
 ## Decision
 
 `VerifyKey` on at most 3 threads, for coordinators and analysts alike. Against 0.2.0, a count's assembly
-at 40 sites takes 0.9 ms longer, and 1.5 ms on a busier machine. At 200 sites it takes 5 ms longer, with
-about the same CPU time. In return there is no native code and no private import.
+at 40 sites takes 0.9 ms longer, and 0.6, 1.5 and 1.8 ms in three runs on a busier machine. At 200 sites
+it takes 5 to 8 ms longer, with about the same CPU time. In return there is no native code and no
+private import.
 
 ## Why the tables were removed
 

@@ -1,7 +1,7 @@
 """Sends the small assemblies that start in one iteration of the event loop to one worker.
 
-Under load, sites answer in batches. One worker with warm caches then needs about half the CPU time
-of one worker per document. See journal/assembly-overlap.md.
+Under load, sites answer in batches. Sharing a job then saves the event loop a write and a wake-up
+per document, but a batch returns together. See journal/assembly-overlap.md.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from stickystats.coordinator.worker import run_assemblies
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.seal import get_reply_size
 
-MAX_BATCH_BYTES = 384 << 10  # Of replies and definitions: about 10 ms of work.
+MAX_BATCH_BYTES = 96 << 10  # Of replies and definitions: 3 counts at 40 sites, or about 13 ms.
 HEAVY_ASSEMBLY_BYTES = 1 << 20
 # A byte of a definition is decoded and validated, which costs far more than a byte of a reply.
 DEFINITION_BYTE_WEIGHT = 16
