@@ -57,7 +57,9 @@ def test_repeated_status_keeps_its_site_up_until_the_connection_closes_or_is_sil
     coordinator.receive("site-a", status)
     link, payload = application.get_link("site-a"), messages.encode(status)
     for _ in range(10):
-        assert application.receive_repeated_status(peer, payload, now_ms := link.heard_ms + 1000)
+        assert application.receive_repeated_status(
+            peer, payload, now_ms := link.last_status_ms + 1000
+        )
         assert link.is_up(now_ms)
     assert not application.receive_repeated_status(peer, payload, now_ms + 2000)
     application.set_connected(peer, False)

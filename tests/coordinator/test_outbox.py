@@ -121,8 +121,10 @@ def test_statuses_of_idle_sites_arrive_together():
     network.counts.clear()
     while network.coordinator.now_ms < 3500:
         network.step()
-    heard_ms = [network.coordinator.application.get_link(name).heard_ms for name in network.sites]
-    assert max(heard_ms) - min(heard_ms) <= 1
+    last_status_ms = [
+        network.coordinator.application.get_link(name).last_status_ms for name in network.sites
+    ]
+    assert max(last_status_ms) - min(last_status_ms) <= 1
     assert network.counts[messages.Status] == 3
 
 

@@ -130,9 +130,11 @@ class Admission:
         release_id = request.release_id
         if not isinstance(self._archive.get_release(release_id), Saved):
             if release_id in self._state.requests:
-                request = self._join(self._state.requests[release_id], request.requesters[0])
+                request = self._join_request(
+                    self._state.requests[release_id], request.requesters[0]
+                )
             else:
-                self._open(request)
+                self._open_request(request)
             if new_key is not None:
                 request.idempotency_keys.append(new_key[0])
         if new_key is not None:
@@ -153,15 +155,15 @@ class Admission:
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
-            self._remove(request)
+            self._remove_request(request)
         elif isinstance(entry, Refuse):
             if entry.charged_sites:
                 self._charge_sites(request, entry.charged_sites)
             self.ledger.refund(request)
             if isinstance(entry, Readmit):
-                self._readmit(request)
+                self._readmit_request(request)
             else:
-                self._refuse(request, entry.refusal)
+                self._refuse_request(request, entry.refusal)
         self.retry_waiting()
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:
@@ -285,7 +287,7 @@ class Admission:
             )
         return None
 
-    def _join(self, request: Request, requester: Requester) -> Request:
+    def _join_request(self, request: Request, requester: Requester) -> Request:
         """Let an equal request share an open one."""
         if len(request.idempotency_keys) >= 16 * MAX_REQUESTERS:
             raise Refused("rate_limited", "too many equal requests are pending; poll its id")
@@ -299,14 +301,14 @@ class Admission:
         self._unindex_request(request)
         refusal = None
         try:
-            self._try_reserve(request)
+            self._try_reserve_request(request)
         except Refused as error:
             refusal = error.refusal
         self._index_request(request)
         if refusal is not None:
-            self._refuse(request, refusal)
+            self._refuse_request(request, refusal)
 
-    def _open(self, request: Request) -> None:
+    def _open_request(self, request: Request) -> None:
         analyst = request.requesters[0].analyst
         self._registry.check_roster_is_active(request.network_snapshot_id)
         if (
@@ -317,12 +319,12 @@ class Admission:
             raise Refused("rate_limited", detail)
         if len(self._state.requests) >= MAX_OPEN_REQUESTS or self._open_bytes >= MAX_OPEN_BYTES:
             raise Refused("unavailable", "the queue of pending releases is full")
-        if not self._try_reserve(request) and self._waiting_count >= MAX_WAITING_REQUESTS:
+        if not self._try_reserve_request(request) and self._waiting_count >= MAX_WAITING_REQUESTS:
             raise Refused("unavailable", "too many releases wait for reserved budget")
         self._state.requests[request.release_id] = request
         self._index_request(request)
 
-    def _try_reserve(self, request: Request) -> bool:
+    def _try_reserve_request(self, request: Request) -> bool:
         """Start an attempt if the request fits; raise `Refused` if it never can.
 
         A request that only reservations block waits. If it were refused, and those reservations
@@ -335,13 +337,13 @@ class Admission:
         if not fits or payer is None:
             return self._on_blocked(request)
         request.requesters = [payer]
-        self._reserve(request, demand)
+        self._reserve_request(request, demand)
         return True
 
     def _on_blocked(self, request: Request) -> bool:
         return False
 
-    def _reserve(self, request: Request, demand: Demand) -> None:
+    def _reserve_request(self, request: Request, demand: Demand) -> None:
         # Numbers follow the clock, so that they still ascend after a quorum override that lost
         # entries. Sites treat every number below their floor as closed.
         state = self._state
@@ -351,9 +353,9 @@ class Admission:
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
 
-    def _readmit(self, old: Request) -> None:
+    def _readmit_request(self, old: Request) -> None:
         """Make a refunded request wait for a new attempt, as if its analyst had sent it again."""
-        self._remove(old)
+        self._remove_request(old)
         request = self._state.requests[old.release_id] = replace(
             old, attempt=0, reserved_quota=0, supersedes=[], document_part_keys=[]
         )
@@ -367,27 +369,27 @@ class Admission:
         if old.attempt:
             self.ledger.refund(old)
         self._archive.put_release(old.release_id, Redirect(release_id))
-        self._remove(old)
+        self._remove_request(old)
         request = Request(
             release_id, old.dataset, network_snapshot_id, old.definitions, old.costs, old.requesters
         )
         request.value_count = old.value_count
         predecessors = [old]
         # Two requests that differed only in the dropped site's snapshot become one.
-        if (twin := self._state.requests.get(release_id)) is not None:
-            if twin.attempt:
-                self.ledger.refund(twin)
-                request.requesters = twin.requesters
-            self._remove(twin)
-            predecessors.append(twin)
+        if (existing_request := self._state.requests.get(release_id)) is not None:
+            if existing_request.attempt:
+                self.ledger.refund(existing_request)
+                request.requesters = existing_request.requesters
+            self._remove_request(existing_request)
+            predecessors.append(existing_request)
         for predecessor in predecessors:
             request.idempotency_keys += predecessor.idempotency_keys
-            if predecessor.attempt and (keeps_votes or predecessor is twin):
+            if predecessor.attempt and (keeps_votes or predecessor is existing_request):
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
         if request.supersedes:
             # Unchecked, because sites may already have charged for it. Its sites are a subset of
             # each predecessor's, so it reserves no more budget or quota than was just refunded.
-            self._reserve(request, self.ledger.get_demand(request))
+            self._reserve_request(request, self.ledger.get_demand(request))
         self._state.requests[release_id] = request
         self._index_request(request)
 
@@ -413,13 +415,13 @@ class Admission:
         self._archive.put_catalogue_entry(number, entry)
         return number
 
-    def _refuse(self, request: Request, refusal: Refusal) -> None:
+    def _refuse_request(self, request: Request, refusal: Refusal) -> None:
         self._archive.put_release(request.release_id, RefusedRelease(refusal))
         for idempotency_id in request.idempotency_keys:
             self._archive.put_idempotency(idempotency_id, None)
-        self._remove(request)
+        self._remove_request(request)
 
-    def _remove(self, request: Request) -> None:
+    def _remove_request(self, request: Request) -> None:
         del self._state.requests[request.release_id]
         for key in request.document_part_keys:
             self._archive.put_document_part(key, b"")  # Left by a leader that did not publish.

@@ -121,7 +121,7 @@ class Archive:
             *(_DOCUMENT_PART + key for key in saved.part_keys),
             _DOCUMENT + saved.number.to_bytes(8),
         ]
-        return b"".join(map(self._read, keys))
+        return b"".join(map(self._read_record, keys))
 
     def put_document_part(self, key: bytes, content: bytes) -> None:
         self._records.put(_DOCUMENT_PART + key, content)
@@ -131,7 +131,7 @@ class Archive:
 
     def get_catalogue_entry(self, number: int) -> CatalogueEntry:
         """Entries are numbered from 0 to `CoordinatorState.catalogue_size` - 1."""
-        return _decode_catalogue_entry(self._read(_CATALOGUE + number.to_bytes(8)))
+        return _decode_catalogue_entry(self._read_record(_CATALOGUE + number.to_bytes(8)))
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))
@@ -157,7 +157,7 @@ class Archive:
         self._records.put(_IDEMPOTENCY + idempotency_id, b"" if record is None else encode(record))
 
     def get_unsettled_attempt(self, number: int) -> UnsettledAttempt:
-        record = self._read(_UNSETTLED + number.to_bytes(8))
+        record = self._read_record(_UNSETTLED + number.to_bytes(8))
         return msgspec.msgpack.decode(record, type=UnsettledAttempt)
 
     def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
@@ -165,17 +165,17 @@ class Archive:
         if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
             self._records.put(key, encode(attempt))
 
-    def _read(self, key: bytes) -> bytes:
+    def _read_record(self, key: bytes) -> bytes:
         record = self._records.get(key)
         if record is None:
             raise KeyError(key)
         return record
 
     def _read_roster(self, roster_id: bytes) -> Roster:
-        return decode_roster(self._read(_ROSTER + roster_id))
+        return decode_roster(self._read_record(_ROSTER + roster_id))
 
     def _read_network(self, network_snapshot_id: bytes) -> Network:
-        record: NetworkRecord = _decode_network(self._read(_NETWORK + network_snapshot_id))
+        record: NetworkRecord = _decode_network(self._read_record(_NETWORK + network_snapshot_id))
         return Network(
             record,
             dict(zip(record.sites, record.snapshots, strict=True)),

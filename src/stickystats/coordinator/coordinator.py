@@ -158,7 +158,7 @@ class Coordinator:
         self.machine = CoordinatorMachine(self._group.records, state, self)
         self._closed_ids = list(self._watchers)
         self.on_registry_change()
-        self._notify(list(self._submissions))
+        self._run_callbacks(list(self._submissions))
 
     def serialize(self) -> bytes:
         return encode_state(self.machine.state)
@@ -177,7 +177,9 @@ class Coordinator:
         elif isinstance(entry, commands.Submission) and isinstance(entry.command, commands.Admit):
             self.on_admission(entry.command)
         is_own = isinstance(entry, commands.Submission) and entry.origin == self._origin
-        self._notify([entry.sequence] if isinstance(entry, commands.Submission) and is_own else [])
+        self._run_callbacks(
+            [entry.sequence] if isinstance(entry, commands.Submission) and is_own else []
+        )
 
     def set_leadership(self, is_leader: bool) -> None:
         self.driver = None
@@ -229,11 +231,11 @@ class Coordinator:
             link is None
             or payload != link.routine_payload
             or peer != link.peer
-            or now_ms - link.heard_ms > MAX_STATUS_GAP_MS
+            or now_ms - link.last_status_ms > MAX_STATUS_GAP_MS
             or link.last_attempt > self.machine.state.last_attempt
         ):
             return False
-        link.heard_ms = now_ms
+        link.last_status_ms = now_ms
         if self.driver is not None:
             self._unacknowledged[link] = self._site_offer_versions[link.name]
         return True
@@ -374,7 +376,7 @@ class Coordinator:
             self._now_ms + SUBMISSION_CHECK_INTERVAL_MS if self._submissions else math.inf
         )
 
-    def _notify(self, sequences: list[int]) -> None:
+    def _run_callbacks(self, sequences: list[int]) -> None:
         session = self.machine.state.sessions.get(self._origin)
         for sequence in sequences:
             if session and sequence in session.outcomes and sequence in self._submissions:

@@ -54,7 +54,7 @@ class Link:
     index: int  # In order of creation.
     peer: Peer | None = None
     term: int = 0
-    heard_ms: float = 0.0
+    last_status_ms: float = 0.0
     is_serving: bool = False
     accepts_compression: bool = False  # As `peer` last reported.
     last_attempt: int = 0  # The highest attempt number that the site reports.
@@ -73,18 +73,22 @@ class Link:
         return (
             self.peer is not None
             and self.is_serving
-            and now_ms - self.heard_ms < SILENCE_TIMEOUT_MS
+            and now_ms - self.last_status_ms < SILENCE_TIMEOUT_MS
         )
 
     def accept_status(self, peer: Peer, status: Status, now_ms: float) -> bool:
         """Route calls to `peer`, unless a leader of a later term is still heard."""
         is_contested = self.peer not in (None, peer) and status.term < self.term
-        if is_contested and now_ms - self.heard_ms < LOWER_TERM_TIMEOUT_MS:
+        if is_contested and now_ms - self.last_status_ms < LOWER_TERM_TIMEOUT_MS:
             return False
-        if not status.is_routine or peer != self.peer or now_ms - self.heard_ms > MAX_STATUS_GAP_MS:
+        if (
+            not status.is_routine
+            or peer != self.peer
+            or now_ms - self.last_status_ms > MAX_STATUS_GAP_MS
+        ):
             self.last_acknowledgement = None
         self.peer, self.term, self.charged = peer, status.term, status.charged
-        self.heard_ms, self.is_serving = now_ms, status.is_serving
+        self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt = status.last_attempt
         self.accepts_compression = status.accepts_compression
         return True
@@ -100,7 +104,7 @@ class Link:
             self.last_acknowledgement,
             (replace(acknowledgement, status_delay_ms=0), now_ms // ACKNOWLEDGEMENT_INTERVAL_MS),
         )
-        is_aligned = self.get_status_delay_ms(self.heard_ms) in ALIGNED_STATUS_DELAYS_MS
+        is_aligned = self.get_status_delay_ms(self.last_status_ms) in ALIGNED_STATUS_DELAYS_MS
         is_new = previous != self.last_acknowledgement or acknowledgement.offers is not None
         return is_new or not is_aligned
 

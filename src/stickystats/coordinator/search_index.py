@@ -1,4 +1,4 @@
-"""The descriptions of the catalogue's entries, in compressed segments that a search can skim.
+"""The descriptions of the catalogue's entries, in compressed segments that a search scans.
 
 The file is derived from the records and local to one replica, so any damage only deletes it. A
 segment holds the consecutive entries from `first` to `stop` - 1, and segments have no gaps.

@@ -14,8 +14,8 @@ from aiohttp import web
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.application import create_application
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.cache import clear_idle_caches
 from stickystats.coordinator.api.indexing import CatalogueIndex
-from stickystats.coordinator.api.limits import clear_idle_caches
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.server import serve_application
 from stickystats.coordinator.assembly import Assembler

@@ -1,6 +1,6 @@
 import pytest
 
-from stickystats.coordinator.api.limits import RateLimiter, SizedCache
+from stickystats.coordinator.api.limits import RateLimiter
 
 
 def test_rate_limiter_allows_a_burst_then_the_rate():
@@ -10,24 +10,3 @@ def test_rate_limiter_allows_a_burst_then_the_rate():
     assert limiter.acquire_tokens("bob", 1, 100.0) == 0
     assert limiter.acquire_tokens("ada", 1, 100.1) == 0
     assert limiter.acquire_tokens("ada", 6, 999.0) > 0
-
-
-def test_cache_evicts_the_least_recently_used_entry():
-    cache = SizedCache(capacity_bytes=25_000)
-    cache.put("a", 1, 10_000)
-    cache.put("b", 2, 10_000)
-    assert cache.get("a") == 1
-    cache.put("c", 3, 10_000)
-    cache.put("oversized", 4, 20_000)
-    assert [cache.get(key) for key in ("a", "b", "c", "oversized")] == [1, None, 3, None]
-
-
-def test_cache_is_cleared_only_after_an_interval_without_a_lookup():
-    cache = SizedCache(10_000)
-    cache.put("first", 1, 4000)
-    assert cache.get("absent") is None
-    assert [cache.clear_if_unused() for _ in range(3)] == [False, True, False]
-    assert cache.get("first") is None
-    for key in ("second", "third"):
-        cache.put(key, key, 4000)
-    assert cache.get("second") == "second"

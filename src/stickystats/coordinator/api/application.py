@@ -9,13 +9,13 @@ from aiohttp.typedefs import Handler
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.api.analysts import AnalystHandlers
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.datasets import DatasetHandlers
 from stickystats.coordinator.api.documents import DocumentSender
 from stickystats.coordinator.api.estimates import EstimateHandlers
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.indexing import CatalogueIndex
-from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.openapi import get_description
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.releases import ReleaseHandlers

@@ -8,7 +8,7 @@ import zstandard
 from aiohttp import web
 
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.limits import SizedCache
+from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.requests import Caller
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.archive import Saved

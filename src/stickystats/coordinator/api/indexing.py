@@ -1,4 +1,4 @@
-"""Keeps this replica's search index level with the catalogue, in the background."""
+"""Keeps this replica's search index synchronized with the catalogue, in the background."""
 
 import asyncio
 import logging

@@ -9,18 +9,15 @@ import msgspec
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.body_tags import get_body_tag
+from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.fairness import AnalystQueues
-from stickystats.coordinator.api.limits import SizedCache
 from stickystats.coordinator.api.requests import Caller, parse_id
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.canonicalization import CanonicalRequest, canonicalize_inline
 from stickystats.coordinator.commands import Admit
 from stickystats.coordinator.pool import WorkerPool
 from stickystats.coordinator.state import Refused
-from stickystats.coordinator.worker import (
-    CanonicalRequest,
-    canonicalize_inline,
-    run_canonicalization,
-)
+from stickystats.coordinator.worker import run_canonicalization
 from stickystats.query.errors import quote_input
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling, decode_request
