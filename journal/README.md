@@ -33,9 +33,9 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
 | [scan-layouts.md](scan-layouts.md) | The sort index, and the layouts that did not halve the scan |
-| [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning and longer batches |
+| [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning, longer batches, and pausing heavy scans |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
-| [signatures.md](signatures.md) | Verifying a release's signatures with a table per key |
+| [signatures.md](signatures.md) | Verifying a release's signatures |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [record-storage.md](record-storage.md) | Blocks of records, a filter of absent keys, and the scrub |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
@@ -43,4 +43,4 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
 | [transport.md](transport.md) | Certificate authorities, TLS, framing, reconnection and partial partitions |
-| [upgrades.md](upgrades.md) | Rolling upgrades from 0.1.0, and what differs while a group has two versions |
+| [upgrades.md](upgrades.md) | Rolling upgrades, and what differs while a group has two versions |

@@ -47,3 +47,34 @@ The third drain of most variants was faster, so differences under 5% are noise.
 - **Longer intervals** cost latency, so they follow the rounds' own duration, which grows only when
   calls queue at the sites. The count of active attempts was rejected as the signal: it is the rate
   times the latency, so on a small, fast network it would hold the interval at its limit.
+
+## Pausing heavy scans
+
+A count's p99 beside a flood of heavy releases was 2.5 times its usual one, against a target of 2. In a
+prototype, a light job stopped the site's heavy scans at their next stripe, for 20 ms, and for at most
+60 ms per scan. The variants were switched as above, on a busy machine. Each row has 120 counts at 10 a
+second, so its p99 is the second slowest. Values were not checked.
+
+| Flood | Sites' policy | Pause | Counts: p50, p90, p99, ms | Heavy releases: p50, ms |
+|---|---|---|---|---|
+| None | `SCHED_BATCH` | | 32, 43, 56 | |
+| All four shapes, 20 a second | `SCHED_BATCH` | No | 52, 70, 97 | 342 |
+| | | Yes | 54, 79, 115 | 802 |
+| | Default, with long timeslices for heavy scans | No | 57, 72, 93 | 186 |
+| | | Yes | 51, 75, 85 | 551 |
+| Baseline tables, 10 a second | The same | No | 47, 70, 89 | 89 |
+| | | Yes | 43, 62, 75 | 89 |
+| 20,000 cells, 8 a second | The same | No | 48, 73, 99 | 107 |
+| | | Yes | 51, 102, 294 | 139 |
+
+The pause helped a little beside baseline tables, and not beyond the noise beside the mix, whose own
+wait it more than doubled. It was dropped as a prototype, and never committed.
+
+**Wrong guess:** that the scans cause the delay. A flood of either shape alone gives the same p99 as the
+mix, and a large histogram spends much of its time in sampling, log writes and the coordinator's event
+loop, which the pause does not reach. For the same reason, holding a flood's next release while a count
+is open was not built: a count that arrives just after a heavy release has started would still share
+the machine with all of it.
+
+Two earlier runs were discarded. The first measured a network that lacked the prototype, and the second
+reused a traffic seed, so most of its requests were repeats.

@@ -67,7 +67,7 @@ class Scheduler:
         """Forget a queued or an active attempt."""
         size_bytes = self._active_bytes.pop(request.attempt, None)
         if size_bytes is None:
-            self._dequeue(request)
+            self._dequeue_request(request)
         else:
             self._update_usage(request, -1, -size_bytes)
 
@@ -93,7 +93,7 @@ class Scheduler:
     def start(self, request: Request, site_count: int) -> None:
         self._start_count += 1
         self._queues.move_to_end(request.analyst)
-        self._dequeue(request)
+        self._dequeue_request(request)
         reply_bytes = get_reply_size(site_count, request.value_count)
         size_bytes = site_count * (request.size_bytes + reply_bytes)
         self._active_bytes[request.attempt] = size_bytes
@@ -105,7 +105,7 @@ class Scheduler:
         queued_ms, analyst = next(iter(self._queued.values()))
         return [analyst] if now_ms - queued_ms >= AGING_THRESHOLD_MS else []
 
-    def _dequeue(self, request: Request) -> None:
+    def _dequeue_request(self, request: Request) -> None:
         del self._queued[request.attempt]
         queue = self._queues[request.analyst]
         del queue[request.attempt]
