@@ -50,6 +50,7 @@ def test_hosts_spread_each_group_and_enable_api_tls(tmp_path):
     client_config = tomllib.loads((tmp_path / "client.toml").read_text())
     expected_urls = ["https://127.0.0.1:7000", "https://127.0.0.2:7001", "https://[::1]:7002"]
     assert client_config["urls"] == expected_urls
+    assert client_config["ca_file"] == "coordinator/authority.pem"
     assert (tmp_path / client_config["ca_file"]).is_file()
 
 

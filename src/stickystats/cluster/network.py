@@ -81,9 +81,9 @@ def create_coordinator(
         "token": token,
     }
     if placement.has_hosts:
-        # Relative inside the coordinator's directory, which is copied to other machines.
-        is_inside = client_config_path.parent == directory
-        client_config["ca_file"] = AUTHORITY_NAME if is_inside else str(directory / AUTHORITY_NAME)
+        # Relative, because the directory is copied to other machines.
+        authority_path = (directory / AUTHORITY_NAME).relative_to(client_config_path.parent)
+        client_config["ca_file"] = str(authority_path)
     write_private_file(client_config_path, tomli_w.dumps(client_config).encode())
     site_addresses = {name: addresses.site for name, addresses in replicas.items()}
     return NewCoordinator(authority, site_addresses, [administrator])
