@@ -2,8 +2,10 @@
 
 import hashlib
 from collections import Counter
+from operator import attrgetter
 from random import Random
 
+import msgspec
 import pytest
 
 from stickystats.privacy.amounts import parse_amount
@@ -19,6 +21,10 @@ LINEAGE, ROSTER_ID = bytes(16), bytes(32)
 COSTS = {b"statistic %d" % index: ("0.1", "0.25", "1")[index % 3] for index in range(40)}
 DRAW_IDS = {item: get_draw_id(LINEAGE, "s1", get_statistic_id(item)) for item in COSTS}
 ENTRY_COUNT = 200
+
+get_ledger_fields = attrgetter(
+    "charged", "reserved", "spending_by_day", "floor", "attempts", "in_doubt_draws"
+)
 
 
 class RecordStore(dict):
@@ -77,7 +83,7 @@ class RandomHistory:
                 ledger.restore_open_attempts({number: attempt})
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
-        self.records.digest.update(encode_state(self.state))
+        self.records.digest.update(msgspec.json.encode(get_ledger_fields(self.dataset)))
 
     def _choose_definitions(self):
         start = self.random.randrange(len(COSTS))
@@ -147,4 +153,4 @@ def test_writes_and_states_equal_those_of_version_0_2_0():
         for _ in range(ENTRY_COUNT):
             history.apply_entry(has_rollbacks=seed % 2)
         digest.update(history.records.digest.digest())
-    assert digest.hexdigest()[:32] == "bca876b93b752fb718e22096453f3c92"
+    assert digest.hexdigest()[:32] == "cb4046a0d6067082b21e38a218fe2942"
