@@ -70,6 +70,16 @@ of their definitions and of two mutations of each request. 2,726 documents had t
 are now lower for shared work, and a request of over 64 KiB may be refused for
 [another of its errors](overload.md#refusing-a-costly-body).
 
+A model that wrote none of the code repeated the comparison with its own generator: 123,210 requests
+(88,441 valid) and 639,724 definitions at a site, with no difference. Requests that it aimed at the step
+limit found two defects, both fixed in `3f482a6`:
+
+- Only conjunctions shared their terms. So 50 filters of the form `wide BETWEEN 'a' AND 'b' OR age = N`,
+  on 20,000 category values, were refused, although 0.2.0 accepts them. The whole parse has 0.2.0's cache
+  by token index again, which costs about 5% on 1 MiB of distinct terms.
+- A repeated conjunct was parsed and counted once, but simplified each time. 1 MiB of them took 4.9 s,
+  and now takes 0.12.
+
 ## What failed
 
 | Option | Result |

@@ -196,3 +196,6 @@ Later (`9e2ecc0`), with both versions side by side on a busy machine, two runs e
 - A repeated comparison is built once, which took about 20% off the third row.
 - **The last two rows are still not quick.** One last `OR TRUE` collapses an expression, so no bound on the
   canonical size holds before simplification. The step limit measures work that has been done.
+- The third row's profile is flat: simplifying 42%, parsing 30% and encoding 16%. At best of nine runs it
+  took 0.91 s. Sharing comparisons among expressions gave 0.86 s, and omitting the syntax pass 0.83 s, so
+  neither was kept. A valid body of that size takes as long.

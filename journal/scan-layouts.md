@@ -80,6 +80,30 @@ That would have delayed the first scan after a publication, and a scan of an old
 **Page walks.** On this virtual machine a lone prefetch of a random address adds 150 ns to a loop,
 and adjacent ones take 27 ns each. The page walk is the likely cause; there are no counters to show it.
 
+## Older snapshots
+
+`a0b0386` gave a store that is not loaded a sort index of one bin, which needs no planes, and narrowed
+each bound by a binary search of the zone map. It gained nothing, and building it slowed every first
+scan, so the next commit removes it. Median CPU ms, cold, in three runs of about 110 different releases
+that use the sort column:
+
+| Store | 0.2.0 | Now | `a0b0386` |
+|---|---|---|---|
+| Loaded | 0.99, 0.85, 1.13 | 0.92, 0.72, 1.02 | 0.89, 0.74, 0.99 |
+| Mapped by an earlier scan | 1.08, 0.83, 1.17 | 1.25, 1.11, 1.33 | 1.34, 1.11, 1.38 |
+| Mapped by this scan | 3.21, 2.91, 3.35 | 3.97, 3.58, 4.18 | 5.23, 4.60, 5.58 |
+
+## A wrong variance
+
+A model that wrote none of the code compared all three kernels, and 0.2.0, with NumPy on random stores.
+That found one defect, which 0.2.0 has too (`e6638af`). Bit counting skipped a plane's cross terms if
+`count << plane` was 0. A chunk has 2¹² rows, so from plane 52 up that product can wrap to 0. A test of
+planes 50 to 59 failed at 52 to 54 with AVX-512, and nowhere with the other kernels. Comparing two
+versions with each other could not have found it.
+
+After the fix, 31,333 statistics on 713 stores matched. The stores had up to 5.6 million rows, and were
+written by 0.1.0, 0.2.0 or this version; 116 were scanned under the sanitizers.
+
 ## Layouts that were built
 
 | Layout | Effect | Time |
