@@ -23,7 +23,7 @@ from stickystats.coordinator.pool import WorkerPool
 from stickystats.protocol.document import AssemblyJob
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from stickystats.query.value_width import fits_int32
 from tests.support.documents import create_assembly_job
 

@@ -27,9 +27,9 @@ from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Entry
 from stickystats.consensus.overlay import Overlay
 from stickystats.consensus.settings import Settings
+from stickystats.coordinator.canonicalization import canonicalize_body
 from stickystats.coordinator.commands import Admit, Publish, Submission
 from stickystats.coordinator.machine import CoordinatorMachine
-from stickystats.coordinator.worker import canonicalize_body
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol.document import AssemblyJob, assemble_document, expand_document
 from stickystats.protocol.keys import decode_site_keys

@@ -22,7 +22,7 @@ from benchmarks.traffic import Traffic
 from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import decode_statistic, encode_statistic
+from stickystats.query.statistic_codec import decode_statistic, encode_statistic
 from stickystats.site.methods import CHUNK_SIZE_BYTES
 from stickystats.store import snapshot, splitting
 from stickystats.store.ingest import load_snapshot

@@ -36,7 +36,7 @@ from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query import identity
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import encode_schema, load_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from stickystats.runtime.records import RecordDatabase
 from stickystats.site import commands
 from stickystats.site.drift import DriftMonitor

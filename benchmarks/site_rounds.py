@@ -34,7 +34,7 @@ from stickystats.protocol.seal import get_reply_size
 from stickystats.query import identity
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import load_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.transport import Transport
 from stickystats.site.commands import decode_genesis

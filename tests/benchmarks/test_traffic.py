@@ -15,7 +15,7 @@ from benchmarks.sources import Source
 from benchmarks.traffic import SHAPE_PERCENTAGES, Traffic
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 
 SCHEMA = parse_schema(SCHEMA_TEXT)
 

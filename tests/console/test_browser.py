@@ -8,7 +8,7 @@ from decimal import Decimal
 import pytest
 from playwright.sync_api import expect
 
-from stickystats.protocol.document import verify_document
+from stickystats.protocol.document_verification import verify_document
 from tests.support.api import build_count, check_problem, create_analyst, fetch_roster
 from tests.support.browser import BROWSER_PATH, sign_in, start_browser
 from tests.support.network import run_command, start_network

@@ -3,7 +3,8 @@ from unittest.mock import patch
 import pytest
 
 from stickystats.coordinator import driver
-from stickystats.protocol.document import assemble_document, expand_document, verify_document
+from stickystats.protocol.document import assemble_document, expand_document
+from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.seal import NARROW_SEAL_FORMAT, SEAL_FORMAT
 from tests.simulation import direct, fixtures
 from tests.simulation.direct import ROSTER, HonestCoordinator

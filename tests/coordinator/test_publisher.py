@@ -1,6 +1,7 @@
 from stickystats.coordinator import commands, publisher
 from stickystats.coordinator.archive import Saved
-from stickystats.protocol.document import expand_document, verify_document
+from stickystats.protocol.document import expand_document
+from stickystats.protocol.document_verification import verify_document
 from tests.simulation import fixtures
 from tests.simulation.direct import ROSTER, HonestCoordinator
 

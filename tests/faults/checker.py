@@ -17,7 +17,8 @@ from benchmarks.native_site import COLUMNS, SCHEMA_TEXT, NativeSite, ensure_data
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
-from stickystats.protocol.document import InvalidDocument, verify_document
+from stickystats.protocol.document import InvalidDocument
+from stickystats.protocol.document_verification import verify_document
 from tests.faults import disks, ledger_checks
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.history import History, Release, is_forbidden, is_rejected

@@ -15,7 +15,7 @@ from benchmarks.traffic import DATASET
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from tests.faults.record import (
     Action,
     Call,

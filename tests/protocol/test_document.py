@@ -11,12 +11,8 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import parse_cost
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol import parallel
-from stickystats.protocol.document import (
-    InvalidDocument,
-    assemble_document,
-    expand_document,
-    verify_document,
-)
+from stickystats.protocol.document import InvalidDocument, assemble_document, expand_document
+from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.seal import InvalidReply
 from stickystats.query.predicate import CategorySet
 from stickystats.query.statistic import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis

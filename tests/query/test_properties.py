@@ -11,13 +11,8 @@ from stickystats.query.predicate import FALSE, TRUE, And, CategorySet, Constant,
 from stickystats.query.request import ReleaseRequest, define_statistics
 from stickystats.query.schema import normalize_code, parse_schema
 from stickystats.query.screening import is_likely_invalid
-from stickystats.query.statistic import (
-    CasesAxis,
-    ValuesAxis,
-    check_statistic,
-    decode_statistic,
-    encode_statistic,
-)
+from stickystats.query.statistic import CasesAxis, ValuesAxis, check_statistic
+from stickystats.query.statistic_codec import decode_statistic, encode_statistic
 from tests.support import strategies
 from tests.support.oracle import Oracle, convert_to_units, get_sensitivity
 from tests.support.query import build_statistic

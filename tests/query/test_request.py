@@ -8,7 +8,7 @@ from stickystats.query.description import get_axis_labels
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.request import canonicalize_request, decode_request
 from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 COUNT = {"kind": "count", "epsilon": "0.1"}

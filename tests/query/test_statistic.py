@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from stickystats.query import limits
 from stickystats.query.description import describe_statistic
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.statistic import check_statistic, decode_statistic, get_columns
+from stickystats.query.statistic import check_statistic, get_columns
+from stickystats.query.statistic_codec import decode_statistic
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 AGE = {"column": "age", "type": "integer"}

@@ -11,7 +11,8 @@ from stickystats.query import limits, validation
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import decode_request, define_statistics
 from stickystats.query.schema import load_schema
-from stickystats.query.statistic import check_statistic, decode_statistic, get_columns
+from stickystats.query.statistic import check_statistic, get_columns
+from stickystats.query.statistic_codec import decode_statistic
 from stickystats.query.validation import DefinitionValidator, ValidStatistic
 from tests.query.test_fuzz import DEFINITIONS, mutated_documents
 from tests.query.test_statistic import ADULT, CODES, SEX_AXIS, encode_definition

@@ -14,7 +14,8 @@ from stickystats.protocol.keys import get_member
 from stickystats.protocol.roster import Roster
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.schema import encode_schema, parse_schema
-from stickystats.query.statistic import Statistic, encode_statistic
+from stickystats.query.statistic import Statistic
+from stickystats.query.statistic_codec import encode_statistic
 from stickystats.site import commands as site_commands
 from stickystats.store.source_files import SourceFile
 from tests.support.documents import create_site_keys

@@ -10,7 +10,7 @@ from stickystats.protocol.keys import SiteKeys, get_member
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import Sealer
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 
 
 def create_site_keys(name):

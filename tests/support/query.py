@@ -2,7 +2,7 @@
 
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.query.schema import load_schema
-from stickystats.query.statistic import encode_statistic
+from stickystats.query.statistic_codec import encode_statistic
 from tests.support.strategies import canonicalize_statistic
 
 PATIENTS = load_schema(SCHEMA_PATH)

@@ -18,7 +18,8 @@ from stickystats.privacy import derived
 from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol.results import decode_integers
-from stickystats.query.statistic import CasesAxis, EdgesAxis, decode_statistic
+from stickystats.query.statistic import CasesAxis, EdgesAxis
+from stickystats.query.statistic_codec import decode_statistic
 from stickystats.query.units import EPOCH
 
 ALL_ROWS_LABEL = "all rows"

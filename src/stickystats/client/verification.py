@@ -4,7 +4,8 @@ import msgspec
 
 from stickystats.client.errors import UnsupportedFormat, VerificationFailed
 from stickystats.client.resources import Verification
-from stickystats.protocol.document import InvalidDocument, verify_document
+from stickystats.protocol.document import InvalidDocument
+from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.roster import Member, Roster, check_roster, get_roster_id
 
 ROSTER_FORMAT = 1

@@ -8,7 +8,8 @@ import msgspec
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
 from stickystats.query.margins import get_margin
-from stickystats.query.statistic import decode_statistic, get_columns
+from stickystats.query.statistic import get_columns
+from stickystats.query.statistic_codec import decode_statistic
 
 MAX_DESCRIPTION_LENGTH = 1000
 _KEPT_LENGTH = 250

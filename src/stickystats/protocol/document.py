@@ -1,8 +1,6 @@
-"""The release document: assembly from sealed replies, the stored form, and offline verification.
+"""The release document: assembly from sealed replies, and the stored form.
 
 A document is a pure function of the roster, the definitions and the sites' signed values.
-Verification checks the signatures, renders the document again and compares the bytes, so no field
-escapes it.
 """
 
 from collections.abc import Iterator, Sequence
@@ -24,9 +22,7 @@ from stickystats.protocol.parallel import (
 )
 from stickystats.protocol.results import (
     AnyIntArray,
-    IntArray,
     ResultPlan,
-    decode_integers,
     get_value_limit,
     plan_result,
     render_result,
@@ -35,9 +31,9 @@ from stickystats.protocol.results import (
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, get_signed_message, open_replies
 from stickystats.protocol.signatures import verify_signatures
-from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
-from stickystats.query.statistic import Statistic, decode_statistic, decode_without_filter
+from stickystats.query.statistic import Statistic
+from stickystats.query.statistic_codec import decode_without_filter
 
 DOCUMENT_FORMAT = 1
 _MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
@@ -70,7 +66,7 @@ class _Site(msgspec.Struct, gc=False):
     signature: str
 
 
-class _Header(msgspec.Struct):
+class Header(msgspec.Struct):
     format: int
     id: str
     dataset: str
@@ -79,25 +75,7 @@ class _Header(msgspec.Struct):
     sites: list[_Site]
 
 
-class _SiteValues(msgspec.Struct):
-    values: msgspec.Raw
-    sums: msgspec.Raw = msgspec.Raw(b"[]")
-
-
-class _Result(msgspec.Struct):
-    definition: msgspec.Raw
-    sites: dict[str, _SiteValues]
-
-
-class _Document(_Header):
-    statistics: list[_Result]
-
-
-class _FormatField(msgspec.Struct):
-    format: int
-
-
-class _Release(NamedTuple):
+class Release(NamedTuple):
     """All of a document but the sites' signatures and values."""
 
     roster: Roster
@@ -122,7 +100,7 @@ def assemble_document(
     `plans`, if given, are those of `job.definitions`. Raises InvalidReply, which names the sites to
     ask again.
     """
-    release = _identify_release(job.roster, job.snapshots, job.as_of, job.definitions)
+    release = identify_release(job.roster, job.snapshots, job.as_of, job.definitions)
     if (release.network_snapshot_id, release.release_id) != (
         job.network_snapshot_id,
         job.release_id,
@@ -135,7 +113,7 @@ def assemble_document(
     value_count = sum(plan.statistic.value_count for plan in plans)
     site_thread_count = _get_site_thread_count(value_count, thread_count)
     opened = open_replies(job.roster, job.release_id, job.replies, value_count, site_thread_count)
-    with _render_signed_document(release, plans, *opened, thread_count) as fragments:
+    with render_signed_document(release, plans, *opened, thread_count) as fragments:
         is_large = value_count * len(job.replies) >= _MIN_STREAMED_VALUES
         stored = compress_fragments(fragments, thread_count if is_large else 1)
     return stored
@@ -149,43 +127,21 @@ def expand_document(stored: bytes) -> bytes:
         raise InvalidDocument(f"the stored document is damaged: {error}") from None
 
 
-def verify_document(document: bytes, roster: Roster) -> None:
-    """Raise InvalidDocument unless `document` is, byte for byte, a release by `roster`'s sites."""
-    try:
-        fields = _decode_document(document)
-        release = _check_header(fields, roster)
-        statistics = list(map(decode_statistic, release.definitions))
-        signatures = [bytes.fromhex(site.signature) for site in fields.sites]
-        rows = [_extract_values(name, fields.statistics, statistics) for name in roster.site_names]
-        plan_all = partial(plan_result, site_count=len(rows))
-        plans = list(map(plan_all, release.definitions, statistics))
-        with _render_signed_document(release, plans, signatures, np.stack(rows)) as fragments:
-            expected = b"".join(fragments)
-    except InvalidDocument:
-        raise
-    except (InvalidReply, InvalidRequest) as error:
-        raise InvalidDocument(str(error)) from None
-    except (ValueError, OverflowError, RecursionError, msgspec.MsgspecError) as error:
-        raise InvalidDocument(f"not a release document: {error}") from None
-    if document != expected:
-        raise InvalidDocument(_describe_difference(document, expected))
-
-
 @lru_cache(maxsize=8)
 def _identify_network(roster: Roster, snapshots: tuple[str, ...]) -> tuple[bytes, bytes]:
     roster_id = get_roster_id(roster)
     return roster_id, get_network_snapshot_id(roster_id, roster.lineage, snapshots)
 
 
-def _identify_release(
+def identify_release(
     roster: Roster,
     snapshots: Sequence[str],
     as_of: Sequence[str | None],
     definitions: Sequence[bytes],
-) -> _Release:
+) -> Release:
     roster_id, network_id = _identify_network(roster, tuple(snapshots))
     release_id = get_release_id(network_id, list(map(get_statistic_id, definitions)))
-    return _Release(roster, snapshots, as_of, definitions, roster_id, network_id, release_id)
+    return Release(roster, snapshots, as_of, definitions, roster_id, network_id, release_id)
 
 
 def _get_site_thread_count(value_count: int, thread_count: int) -> int:
@@ -193,8 +149,8 @@ def _get_site_thread_count(value_count: int, thread_count: int) -> int:
 
 
 @contextmanager
-def _render_signed_document(
-    release: _Release,
+def render_signed_document(
+    release: Release,
     plans: Sequence[ResultPlan],
     signatures: Sequence[bytes],
     matrix: AnyIntArray,
@@ -223,7 +179,7 @@ def _render_signed_document(
     )
 
 
-def _get_signed_messages(release: _Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
+def _get_signed_messages(release: Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
     names, snapshots, as_of = release.roster.site_names, release.snapshots, release.as_of
     get_message, rows = partial(get_signed_message, release.release_id), _widen_rows(matrix[sites])
     return list(map(get_message, names[sites], snapshots[sites], as_of[sites], rows))
@@ -256,14 +212,14 @@ def _split_values(
 
 
 def _render_document(
-    release: _Release,
+    release: Release,
     signatures: Sequence[bytes],
     plans: Sequence[ResultPlan],
     tables: Sequence[AnyIntArray],
     thread_count: int,
 ) -> Iterator[bytes]:
     site_names = release.roster.site_names
-    header = _Header(
+    header = Header(
         DOCUMENT_FORMAT,
         release.release_id.hex(),
         release.roster.dataset,
@@ -287,68 +243,3 @@ def _reject_sites(roster: Roster, is_invalid: Sequence[bool], reason: str) -> No
     if any(is_invalid):
         names = [name for name, flag in zip(roster.site_names, is_invalid, strict=True) if flag]
         raise InvalidReply(f"{', '.join(names)}: {reason}", names)
-
-
-def _decode_document(document: bytes) -> _Document:
-    document_format = msgspec.json.decode(document, type=_FormatField).format
-    if document_format != DOCUMENT_FORMAT:
-        raise InvalidDocument(
-            f"the document has format {document_format}; this version of stickystats reads "
-            f"format {DOCUMENT_FORMAT}"
-        )
-    return msgspec.json.decode(document, type=_Document)
-
-
-def _check_header(header: _Document, roster: Roster) -> _Release:
-    if not header.statistics:
-        raise InvalidDocument("the document has no statistics")
-    release = _identify_release(
-        roster,
-        [site.snapshot for site in header.sites],
-        [site.as_of for site in header.sites],
-        [bytes(result.definition) for result in header.statistics],
-    )
-    for field, actual, expected, source in (
-        ("roster", header.roster, release.roster_id.hex(), "the given roster"),
-        ("dataset", header.dataset, roster.dataset, "the given roster"),
-        ("sites", [site.name for site in header.sites], roster.site_names, "the given roster"),
-        ("snapshot", header.snapshot, release.network_snapshot_id.hex(), "its sites"),
-        ("id", header.id, release.release_id.hex(), "its snapshot and definitions"),
-    ):
-        if actual != expected:
-            raise InvalidDocument(
-                f"the document has {field}={actual!r}; expected {expected!r} from {source}"
-            )
-    return release
-
-
-def _extract_values(
-    site_name: str, results: Sequence[_Result], statistics: Sequence[Statistic]
-) -> IntArray:
-    """Return the values that the site signed: its counts, or its sums, of every statistic."""
-    parts = []
-    for index, (result, statistic) in enumerate(zip(results, statistics, strict=True)):
-        entry = result.sites.get(site_name)
-        if entry is None:
-            raise InvalidDocument(f"statistics[{index}] has no values of {site_name}")
-        values = decode_integers(entry.sums if statistic.measure else entry.values)
-        if len(values) != statistic.value_count:
-            raise ValueError(
-                f"statistics[{index}] has {len(values)} values of {site_name}; "
-                f"expected {statistic.value_count}"
-            )
-        parts.append(values)
-    return np.concatenate(parts)
-
-
-def _describe_difference(document: bytes, expected: bytes) -> str:
-    size_bytes = min(len(document), len(expected))
-    is_different = np.frombuffer(document, np.uint8, size_bytes) != np.frombuffer(
-        expected, np.uint8, size_bytes
-    )
-    offset = int(is_different.argmax()) if is_different.any() else size_bytes
-    context = slice(max(offset - 30, 0), offset + 20)
-    return (
-        f"the document differs at byte {offset} from the one that its signed values give: "
-        f"found {document[context]!r}, expected {expected[context]!r}"
-    )

@@ -2,7 +2,7 @@
 
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.statistic import decode_statistic
+from stickystats.query.statistic_codec import decode_statistic
 
 
 def get_definition_cost(definition: bytes, unit: Unit) -> str:

@@ -49,9 +49,8 @@ from stickystats.query.statistic import (
     Statistic,
     ValuesAxis,
     check_invariants,
-    decode_statistic,
-    encode_with_filter,
 )
+from stickystats.query.statistic_codec import decode_statistic, encode_with_filter
 from stickystats.query.tokens import check_where_size, check_where_tokens
 from stickystats.query.units import BOOLEAN_VALUES, convert_to_units, format_units
 

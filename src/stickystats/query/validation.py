@@ -17,14 +17,8 @@ from stickystats.query import limits
 from stickystats.query.predicate import FALSE, TRUE, And, Predicate, iterate_leaves
 from stickystats.query.predicate_codec import PredicateDecoder, encode_conjunction
 from stickystats.query.schema import Schema
-from stickystats.query.statistic import (
-    DEFINITION_VERSION,
-    Statistic,
-    check_references,
-    check_statistic,
-    decode_statistic,
-    get_columns,
-)
+from stickystats.query.statistic import Statistic, check_references, check_statistic, get_columns
+from stickystats.query.statistic_codec import DEFINITION_VERSION, decode_statistic
 
 # Two limits apply to sums over the parts. A definition has fewer patterns, and fewer nodes, than
 # commas. With more commas than this, it is validated whole.

@@ -10,7 +10,7 @@ import numpy as np
 from stickystats.protocol.times import format_time
 from stickystats.query.description import describe_statistic
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.statistic import decode_statistic
+from stickystats.query.statistic_codec import decode_statistic
 from stickystats.site.audit import AuditEvent, decode_audit_event
 from stickystats.site.audit_server import GetAuditHead, ReadAudit, ReadReleasedValues, StoredEvent
 from stickystats.site.steward_client import StewardClient
