@@ -30,7 +30,25 @@ histograms of 20,000 cells. None of the 1,374 requests failed, the slowest took 
 and the ledgers agreed. Both versions also gave the same canonical form or the same error for 56,598 random and
 mutated requests, and the same document or the same error for 5,391 releases with random values.
 
-## The fault that these runs missed
+## Upgrades to 0.3.0
+
+| | From | Commit | Order | Calls | Documents | Result |
+|---|---|---|---|---|---|---|
+| G | 0.2.0 | 3a5073c | Sites first | 1,602 | 701 | Held; replicas equal |
+| H | 0.2.0 | 3a5073c | Coordinator first | 1,536 | 670 | **Failed** on two logged tracebacks. Replicas were equal, and the saved record kept every promise. |
+| I | 0.1.0 | 3a5073c | Sites first | 1,571 | 687 | Held; replicas equal |
+| J | 0.2.0 | 71cdcc5 | Coordinator first | 1,713 | 762 | Held; replicas equal |
+| K | 0.2.0 | e22573e | Sites first | 1,671 | 749 | Held; replicas equal |
+| L | 0.2.0 | e22573e | Coordinator first | 1,479 | 649 | Held; replicas equal |
+
+Run H failed as run A did: two workers were importing when the link was replaced, and got modules of both
+versions. Workers start on demand, so waiting before the installation cannot prevent that. The check was
+wrong, since the pool replaces such a worker. It now accepts one import error per process that existed at
+the installation and then exited (`de3fce0`). Runs J to L logged no traceback; a trial that forced the race
+logged three, and counted three. Resolving the link once per process was rejected, because it would hide a
+running replica's late imports of new modules. These runs did not force the paths of a large network.
+
+## The fault that runs A and B missed
 
 Found by reading. Between `pip install` and its restart, a replica starts its worker processes from the new
 code. The workers' frame header had shrunk from 8 to 4 bytes, and the assembly job had a new required field. A
@@ -45,4 +63,6 @@ did not show it. Workers accept 0.1.0's encoding again; `tests/compatibility/tes
 | A 0.1.0 follower assembles 32-bit replies (64 sites or more) | It fails, the leader assembles the document, and the follower is excluded for 5 s. Seen in run C. | It costs one more commit round, and only if a new replica leads. |
 | A 0.1.0 site replica applies a prepare with a network snapshot | It omits that record, which is the one difference that the comparison ignores. As leader, it records the snapshot at its next use. | Only `reconcile --repair` reads it. A state transfer restarts with each term, so it never mixes two replicas' revisions. |
 | A 0.1.0 coordinator replica applies `Readmit` or `RecordNetworks` | It exits. In a trial with `RecordNetworks`, the group kept serving, and the replica had equal records after its upgrade. | Both follow only a restore or a cheating site, and need a new replica to lead. |
+| A site is restored while the coordinator's leader, the command or one of its replicas is older than 0.3.0 | The older code drops the closed attempt numbers, so a deposed coordinator leader can still have a refused attempt charged. | Applying a prepare does not read them, so the records stay equal. |
+| A new leader loses its path to another group, and both peers run 0.1.0 | It does not hand over, since they lack the ping method. By reading; not run. | It ends with the group's next upgraded replica. |
 | The coordinator lacks the schema version of a site's snapshot | The versions admit different requests, so their replicas diverge. By reading; not run. | It follows only a restore to before a schema extension, when 0.1.0 already returns wrong counts. The changelog says to repeat the extension first. |
