@@ -7,9 +7,7 @@ from itertools import pairwise, product
 
 from stickystats.query.identity import get_draw_id
 from tests.faults.history import History, is_forbidden, is_rejected
-from tests.faults.record import NETWORK, Action, Call, Json
-
-Ledger = dict[str, tuple[str, str, str]]  # (snapshot, cost, state) by draw id.
+from tests.faults.record import NETWORK, Action, Call, Json, Ledger
 
 
 def iterate_ledgers(history: History, site: str) -> Iterator[Ledger]:

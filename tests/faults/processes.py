@@ -7,6 +7,6 @@ from concurrent.futures import ProcessPoolExecutor
 MAX_PROCESS_COUNT = 8
 
 
-def create_process_pool() -> ProcessPoolExecutor:
-    process_count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
+def create_process_pool(max_process_count: int = MAX_PROCESS_COUNT) -> ProcessPoolExecutor:
+    process_count = min(len(os.sched_getaffinity(0)), max_process_count)
     return ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))

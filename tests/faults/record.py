@@ -21,6 +21,7 @@ DOCUMENTS_NAME = "documents"
 NETWORK = "network"  # The `Action.site` of an operator's change.
 
 Json = dict[str, Any]
+Ledger = dict[str, tuple[str, str, str]]  # (snapshot, cost, state) by draw id.
 
 
 class Header(msgspec.Struct, tag=True):
@@ -91,7 +92,7 @@ class SiteSample(msgspec.Struct, tag=True):
     start_s: float
     end_s: float
     budget: dict[str, str]
-    changes: dict[str, tuple[str, str, str]]
+    changes: Ledger
     is_final: bool = False
 
 

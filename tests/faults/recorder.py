@@ -7,7 +7,7 @@ replicas over the network alone.
 import asyncio
 import random
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +24,7 @@ from tests.faults.rosters import Operator
 SETTLE_TIMEOUT_S = 180.0
 SAMPLE_INTERVAL_S = 0.5
 MAX_LEDGER_SAMPLES_PER_S = 8  # Each reads a whole ledger.
+SITES_PER_SAMPLE_PROCESS = 12  # On the recorder's threads, samples would delay the load.
 FINAL_READ_CONCURRENCY = 16
 SOURCES_NAME = "sources"
 ACTION_NAMES = (*stewards.ACTIONS, "roster")
@@ -47,6 +48,7 @@ class Recorder:
         self.writer = RecordWriter(directory, options.seed)
         self._operator = Operator(cluster_directory, self.writer, options.seed)
         self.stewards = self._operator.stewards
+        self._sample_executors: list[Executor] = []
 
     def record_run(self, inject_faults: Callable[[], None] | None = None) -> None:
         """Apply load for the duration, and until `inject_faults` returns; then read everything."""
@@ -55,6 +57,8 @@ class Recorder:
             self._audit_sites()
         finally:
             self.writer.close()
+            for executor in self._sample_executors:
+                executor.shutdown()
 
     async def _record_run(self, inject_faults: Callable[[], None] | None) -> None:
         options = self._options
@@ -87,12 +91,15 @@ class Recorder:
         if dataset["snapshot"] is not None:
             raise ValueError("the network already has a snapshot; the recorder needs a new one")
         for site in (await asyncio.to_thread(self._operator.client.get_overview)).sites:
+            if len(self.stewards) % SITES_PER_SAMPLE_PROCESS == 0:
+                self._sample_executors.append(create_process_pool(1))
             self.stewards[site.name] = stewards.Steward(
                 self._cluster_directory / site.name,
                 self._source_directory,
                 self.writer,
                 options.seed,
                 options.extra_row_count,
+                self._sample_executors[-1],
             )
         await self._run_on_every_site(
             lambda x: self._operator.is_member(x.site) and stewards.prepare_site(x)

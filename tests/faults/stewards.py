@@ -9,6 +9,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Executor
 from decimal import Decimal
 from pathlib import Path
 
@@ -21,7 +22,7 @@ from stickystats.site import steward as site_commands
 from stickystats.site.audit_check import verify_site
 from stickystats.site.reconciliation import compare_ledgers
 from stickystats.site.steward_client import StewardClient
-from tests.faults.record import Action, RecordWriter, SiteSample
+from tests.faults.record import Action, Ledger, RecordWriter, SiteSample
 
 COMMAND_TIMEOUT_S = 180.0
 SAMPLE_TIMEOUT_S = 5.0
@@ -39,6 +40,7 @@ POLICY_CHANGES = {
     "none": commands.UpdatePolicy(DATASET, False, "", allowed_columns=("sex",)),
 }
 _SOURCE_LOCK = threading.Lock()
+_sampled_ledgers: dict[Path, Ledger] = {}  # By site directory, in the process that samples it.
 
 
 class Steward:
@@ -49,8 +51,12 @@ class Steward:
         writer: RecordWriter,
         seed: int,
         extra_row_count: int,
+        sample_executor: Executor,
     ):
-        """`extra_row_count` applies only to one site in LARGE_SITE_PERIOD, from the first."""
+        """`extra_row_count` applies only to one site in LARGE_SITE_PERIOD, from the first.
+
+        `sample_executor` has one process, which keeps the previous sample.
+        """
         self.site_directory = site_directory
         self.site = site_directory.name
         self.site_number = int(self.site.rpartition("-")[2])
@@ -64,7 +70,7 @@ class Steward:
         self.can_read_sources = False  # Whether the replicas see this machine's files.
         self.publication_count = 0
         self.budget_change_count = 0
-        self._ledger: dict[str, tuple[str, str, str]] = {}
+        self._sample_executor = sample_executor
 
     def get_published_path(self, source: Source) -> Path:
         """Return the copy that the site watches, which `drift_source` changes."""
@@ -122,18 +128,21 @@ class Steward:
 
     def sample_ledger(self, is_final: bool = False) -> None:
         with self.sample_lock:
-            self._sample_ledger(is_final)
+            start_s = self.writer.get_time_s()
+            fields = self._sample_executor.submit(_read_changes, self.site_directory).result()
+            end_s = self.writer.get_time_s()
+            self.writer.write_event(SiteSample(self.site, start_s, end_s, *fields, is_final))
 
-    def _sample_ledger(self, is_final: bool) -> None:
-        start_s = self.writer.get_time_s()
-        budget = site_commands.get_budget(self.site_directory, DATASET, SAMPLE_TIMEOUT_S)
-        entries = list(site_commands.read_ledger(self.site_directory, SAMPLE_TIMEOUT_S))
-        ledger = {entry.draw: (entry.snapshot, entry.cost, entry.state) for entry in entries}
-        assert len(ledger) == len(entries), f"the ledger of {self.site} lists a draw twice"
-        changes = {draw: ("", "0", "absent") for draw in self._ledger.keys() - ledger.keys()}
-        changes |= {draw: row for draw, row in ledger.items() if self._ledger.get(draw) != row}
-        self._ledger, end_s = ledger, self.writer.get_time_s()
-        self.writer.write_event(SiteSample(self.site, start_s, end_s, budget, changes, is_final))
+
+def _read_changes(directory: Path) -> tuple[dict[str, str], Ledger]:
+    """Return the site's budget, and the rows of its ledger that changed since the last call."""
+    budget = site_commands.get_budget(directory, DATASET, SAMPLE_TIMEOUT_S)
+    entries = list(site_commands.read_ledger(directory, SAMPLE_TIMEOUT_S))
+    ledger = {entry.draw: (entry.snapshot, entry.cost, entry.state) for entry in entries}
+    assert len(ledger) == len(entries), f"the ledger of {directory.name} lists a draw twice"
+    previous, _sampled_ledgers[directory] = _sampled_ledgers.get(directory, {}), ledger
+    changes = {draw: ("", "0", "absent") for draw in previous.keys() - ledger.keys()}
+    return budget, changes | {x: row for x, row in ledger.items() if previous.get(x) != row}
 
 
 def retry_command(command: Callable[[], object]) -> object:
