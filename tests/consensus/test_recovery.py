@@ -1,13 +1,17 @@
 """Booting from torn, corrupt and overridden disks."""
 
+from random import Random
+
 import pytest
 
 from stickystats.consensus import segments
 from stickystats.consensus.errors import UnrecoverableState, UnsupportedFormat
 from stickystats.consensus.messages import ReadReply
 from stickystats.consensus.reads import Reads
+from stickystats.consensus.recovery import Recovery
+from stickystats.consensus.settings import Settings
 from stickystats.consensus.witness import WITNESS_VERSION
-from tests.support.memory_disk import Files
+from tests.support.memory_disk import Files, MemoryDisk
 from tests.support.raft_cluster import start_group
 
 
@@ -143,9 +147,8 @@ def test_read_waits_while_the_applied_entries_are_of_a_term_before_an_override()
     assert calls
 
 
-@pytest.mark.parametrize("lost_count", [1, 60])
-@pytest.mark.parametrize("new_count", [1, 30, 200])
-def test_replica_with_entries_that_an_override_lost_starts_over(lost_count, new_count):
+def rejoin_after_override(lost_count, new_count):
+    """Return a group whose replica "a" had entries that an override discarded."""
     cluster = start_loaded_group()
     kept_count = len(cluster.history)
     cluster.partition("ab", "c")
@@ -164,7 +167,38 @@ def test_replica_with_entries_that_an_override_lost_starts_over(lost_count, new_
     cluster.start("a")
     cluster.run_for(2000)
     cluster.settle()
+    return cluster
+
+
+@pytest.mark.parametrize("lost_count", [1, 60])
+@pytest.mark.parametrize("new_count", [1, 30, 200])
+def test_replica_with_entries_that_an_override_lost_starts_over(lost_count, new_count):
+    cluster = rejoin_after_override(lost_count, new_count)
     assert cluster.nodes["a"].disk.set_aside_count > 0
     assert cluster.nodes["a"].replica.application.get_commands() == [
         command for command, _ in cluster.history
     ]
+
+
+def test_second_damage_does_not_require_an_index_that_an_override_discarded():
+    cluster = rejoin_after_override(lost_count=60, new_count=1)
+    for name in "abc":
+        cluster.crash(name)
+        cluster.nodes[name].disk.lose_power()
+    cluster.nodes["a"].disk.open().database.mark_damaged()
+    for name in "abc":
+        cluster.start(name)
+    raft, peer = cluster.nodes["a"].raft, cluster.nodes["b"].raft
+    assert 0 < raft.required_index <= peer.log.last_index
+    assert raft.required_term == peer.term
+    cluster.commit(b"x")
+    cluster.settle()
+
+
+def test_required_index_keeps_its_term_if_damage_interrupts_the_catch_up():
+    disk = MemoryDisk(Random(0))
+    batch = segments.Batch(9, None, 1, 16, 0, 0, [], 2)
+    Recovery(disk.open(), Settings(), True, False).writer.write_batch(batch)
+    disk.open().database.mark_damaged()
+    recovery = Recovery(disk.open(), Settings(), True, False)
+    assert (recovery.required_term, recovery.required_index) == (2, 16)

@@ -260,6 +260,8 @@ class Raft:
         after_index = max(self._written_index, log.base_index)
         self._written_index = log.last_index
         self._is_writing = True
+        if self.required_index and log.get_term(self.commit_index) > self.required_term:
+            self.required_index = 0  # After further damage, this batch's commit index is required.
         return Batch(
             self.term,
             self.vote,

@@ -113,9 +113,11 @@ class Recovery:
 
     def _align_with_checkpoint(self) -> None:
         if self.damage:
+            # An earlier required index keeps its term, since an override may have discarded it.
+            if self.commit_index >= self.required_index:
+                self.required_index = self.commit_index
+                self.required_term = max(self.required_term, self._commit_term)
             # The surviving entries may be ones that a lost batch replaced.
-            self.required_index = max(self.required_index, self.commit_index)
-            self.required_term = max(self.required_term, self._commit_term)
             self.commit_index = 0
         if self._is_database_damaged:
             # A database that diverged after a quorum override has a log that diverged too.
