@@ -180,3 +180,15 @@ def test_restored_site_votes_on_the_attempts_that_are_open():
         assert site.send_calls(create_prepare(number, [query])) == [messages.Vote(number, None)]
     (vote,) = site.send_calls(create_prepare(numbers[0] - 1, [FIRST]))
     assert vote.refusal == CLOSED_REFUSAL
+
+
+def test_restore_closes_an_attempt_that_was_prepared_before_it():
+    site = HonestSite("site-a")
+    prepare = create_prepare(5, [FIRST])
+    site.send_calls(prepare)
+    position = site.application.machine.audit.get_position()
+    site.submit(Resume(position, {DATASET: site.dataset.get_view()}, {}, {}, {DATASET: ((5, 5),)}))
+    assert site.send_calls(messages.Commit(DATASET, 5)) == [messages.NotPrepared(5)]
+    assert site.send_calls(prepare) == [messages.Vote(5, CLOSED_REFUSAL)]
+    site.send_calls(messages.Abort(DATASET, 5))
+    assert site.get_account() == ("0", "0")

@@ -148,3 +148,7 @@ def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(m
     run_passing_seeds(range(6), "rollback")
     _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
     assert any("requests fit, but these failed" in failure.message for failure in failures)
+
+
+def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback():
+    assert run_passing_seeds(range(11098299, 11098300))["charge repaired"] == 1

@@ -342,6 +342,11 @@ class Participant:
         """Return the answer that the applied state gives, or `None` if it takes a log entry."""
         dataset = self.machine.state.datasets.get(call.dataset)
         attempt = None if dataset is None else dataset.attempts.get(call.attempt)
+        if dataset is not None and dataset.is_closed_by_restore(call.attempt):
+            if isinstance(call, messages.Prepare):
+                return messages.Vote(call.attempt, CLOSED_REFUSAL)
+            if isinstance(call, messages.Commit):
+                return messages.NotPrepared(call.attempt)
         if isinstance(call, messages.Commit):
             if dataset is None or attempt is None or attempt.state == "aborted":
                 return messages.NotPrepared(call.attempt)
@@ -352,8 +357,6 @@ class Participant:
             sealed = self._sealer.seal_reply(dataset, attempt, values, call.is_narrow)
             return messages.Committed(call.attempt, sealed)
         if attempt is None and dataset is not None and call.attempt >= dataset.floor:
-            if isinstance(call, messages.Prepare) and dataset.is_in_closed_range(call.attempt):
-                return messages.Vote(call.attempt, CLOSED_REFUSAL)
             return None
         if isinstance(call, messages.Abort):
             state = "aborted" if attempt is None else attempt.state

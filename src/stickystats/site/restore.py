@@ -46,11 +46,11 @@ def _iterate_site_only_charges(
     last_sequence = client.call_leader(GetAuditHead()).sequence
     for _, _, encoded in iterate_events(client.call_leader, last_sequence):
         event = decode_audit_event(encoded)
-        if event.kind not in ("prepare", "restore_charges"):
+        view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
+        if view is None or event.kind not in ("prepare", "restore_charges"):
             continue
-        lineage = comparison.local.views[event.dataset].lineage
         for definition in event.definitions:
-            draw_id = get_draw_id(lineage, event.snapshot, get_statistic_id(definition))
+            draw_id = get_draw_id(view.lineage, event.snapshot, get_statistic_id(definition))
             if draw := comparison.find_site_only_draw(draw_id):
                 yield draw._replace(definition=definition)
 
@@ -86,11 +86,12 @@ class RestorePlan:
         self._describe_draws("coordinator", "charge", "finished")
         if self._position is not None:
             self.changes.append(f"serve again, after ledger sequence {self._position.sequence}")
+            self._describe_draws("site", "report to the coordinator", "unrecorded")
 
     def apply(self, client: StewardClient) -> list[str]:
         """Return the datasets whose current snapshot must be published again.
 
-        The site resumes last, so an interrupted restore leaves it stopped and can be repeated.
+        Resuming is the site's last change, so an interrupted restore can be repeated.
         """
         charge_commands = _create_batches(self._comparison.iterate_differences("coordinator"))
         for command in (*self._approvals, *charge_commands):
@@ -105,6 +106,9 @@ class RestorePlan:
             )
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
+        # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
+        if self._position is not None and self._comparison.sum_differences("site"):
+            repair_coordinator(client, self._comparison)
         is_store_bound = client.call_leader(GetLocalState()).is_store_bound
         return [name for name, is_bound in is_store_bound.items() if not is_bound]
 

@@ -1,7 +1,6 @@
 """The bounded part of a site's replicated state. Draws and the audit trail are records."""
 
-from bisect import bisect_right
-from operator import itemgetter
+from bisect import bisect_left
 from typing import Literal
 
 import msgspec
@@ -70,9 +69,12 @@ class Dataset(msgspec.Struct):
     # Otherwise a deposed coordinator leader could have a refused attempt prepared and charged.
     closed_ranges: NumberRanges = ()
 
-    def is_in_closed_range(self, number: int) -> bool:
-        index = bisect_right(self.closed_ranges, number, key=itemgetter(0))
-        return index > 0 and number <= self.closed_ranges[index - 1][1]
+    def is_closed_by_restore(self, number: int) -> bool:
+        """Return whether `number` is in a closed range, and has no outcome at this site."""
+        index = bisect_left(self.closed_ranges, (number + 1,))
+        if index == 0 or number > self.closed_ranges[index - 1][1]:
+            return False
+        return number not in self.attempts or self.attempts[number].state == "prepared"
 
     def get_last_attempt(self) -> int:
         last_closed = self.closed_ranges[-1][1] if self.closed_ranges else 0
