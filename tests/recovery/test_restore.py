@@ -164,6 +164,31 @@ def test_restored_charges_can_repair_the_coordinator(network):
     assert ages.get_settled_budgets(network) == budgets
 
 
+def test_restore_reports_a_charge_that_the_coordinator_lacks(network):
+    site_directory = network.directory / "site-01"
+    coordinator_disks = save_group(network, "coordinator")
+    statistic = ages.create_new_count()
+    document = network.request_release([statistic]).body
+    site_disks = save_group(network, "site-01")
+    roll_back_group(network, coordinator_disks)
+    run_command("cluster", "reconcile", network.directory / "site-02", "--repair")
+    ages.request_new_counts(network)
+    expected_budget = network.get_budget("site-01")
+    roll_back_group(network, site_disks)
+    wait_until_stopped(network, "site-01")
+
+    unconfirmed = run_command("site", "restore", site_directory, check=False).stdout
+    assert f"report to the coordinator epsilon {statistic['epsilon']} for 1 draws" in unconfirmed
+    differences = run_command("cluster", "reconcile", site_directory, check=False).stdout
+    assert "charged only at the site" in differences
+    assert "charged only at the coordinator" in differences
+
+    run_command("site", "restore", site_directory, "--yes")
+    assert run_command("cluster", "reconcile", network.directory).stdout.count("2 draws agree") == 2
+    assert network.request_release([statistic]).body == document
+    assert ages.get_settled_budgets(network)["site-01"] == expected_budget
+
+
 def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
     disks = save_group(network, "coordinator")
     statistic = ages.create_new_count()

@@ -182,13 +182,45 @@ def test_restored_site_votes_on_the_attempts_that_are_open():
     assert vote.refusal == CLOSED_REFUSAL
 
 
+def resume_with_closed_attempt(site, number, open_attempts):
+    position = site.application.machine.audit.get_position()
+    views, closed_ranges = {DATASET: site.dataset.get_view()}, {DATASET: ((number, number),)}
+    site.submit(Resume(position, views, open_attempts, {}, closed_ranges))
+
+
 def test_restore_closes_an_attempt_that_was_prepared_before_it():
     site = HonestSite("site-a")
     prepare = create_prepare(5, [FIRST])
     site.send_calls(prepare)
-    position = site.application.machine.audit.get_position()
-    site.submit(Resume(position, {DATASET: site.dataset.get_view()}, {}, {}, {DATASET: ((5, 5),)}))
+    resume_with_closed_attempt(site, 5, {})
     assert site.send_calls(messages.Commit(DATASET, 5)) == [messages.NotPrepared(5)]
     assert site.send_calls(prepare) == [messages.Vote(5, CLOSED_REFUSAL)]
     site.send_calls(messages.Abort(DATASET, 5))
     assert site.get_account() == ("0", "0")
+
+
+@pytest.mark.parametrize("is_in_doubt", [False, True])
+def test_closed_attempt_stays_charged_if_the_rollback_lost_its_commit(is_in_doubt):
+    site = HonestSite("site-a")
+    site.send_calls(create_prepare(5, [FIRST]))
+    _, cost = site.get_account()
+    charges = RestoreCharges(DATASET, "s0", (RestoredCharge(FIRST.definition, cost),))
+    if not is_in_doubt:
+        site.submit(charges)
+    resume_with_closed_attempt(site, 5, {5: charges} if is_in_doubt else {})
+    assert site.send_calls(messages.Commit(DATASET, 5)) == [messages.NotPrepared(5)]
+    (reply,) = site.send_calls(messages.Abort(DATASET, 5))
+    assert reply.is_in_doubt == is_in_doubt
+    site.send_calls(messages.Abort(DATASET, 5, keeps_charge=True))
+    assert site.get_account() == (cost, "0")
+
+
+def test_successor_inherits_the_yes_vote_of_an_attempt_that_a_restore_closed():
+    site = HonestSite("site-a")
+    site.send_calls(create_prepare(5, [FIRST]))
+    resume_with_closed_attempt(site, 5, {})
+    site.submit(UpdatePolicy(DATASET, is_paused=True))
+    (vote,) = site.send_calls(create_prepare(6, [FIRST], supersedes=[5]))
+    assert vote.refusal is None
+    (reply,) = site.send_calls(messages.Commit(DATASET, 6))
+    assert isinstance(reply, messages.Committed)
