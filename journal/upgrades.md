@@ -40,11 +40,13 @@ mutated requests, and the same document or the same error for 5,391 releases wit
 | J | 0.2.0 | 71cdcc5 | Coordinator first | 1,713 | 762 | Held; replicas equal |
 | K | 0.2.0 | e22573e | Sites first | 1,671 | 749 | Held; replicas equal |
 | L | 0.2.0 | e22573e | Coordinator first | 1,479 | 649 | Held; replicas equal |
+| M | 0.2.0 | f5dbd0c | Sites first | 1,694 | 740 | Held; replicas equal |
+| N | 0.2.0 | f5dbd0c | Coordinator first | 1,631 | 664 | Held; replicas equal |
 
 Run H failed as run A did: two workers were importing when the link was replaced, and got modules of both
 versions. Workers start on demand, so waiting before the installation cannot prevent that. The check was
 wrong, since the pool replaces such a worker. It now accepts one import error per process that existed at
-the installation and then exited (`de3fce0`). Runs J to L logged no traceback; a trial that forced the race
+the installation and then exited (`de3fce0`). Runs J to N logged no traceback; a trial that forced the race
 logged three, and counted three. Resolving the link once per process was rejected, because it would hide a
 running replica's late imports of new modules. These runs did not force the paths of a large network.
 
