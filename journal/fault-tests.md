@@ -286,5 +286,98 @@ By the model that made the third check.
 | Change | As strict? |
 |---|---|
 | The budget probe counts competing charges (903c337) | **No**, and fixed: see [simulator.md](simulator.md). |
-| `test_mutated_bodies_get_no_server_error` creates its own analyst | The same mutations. It no longer depends on the order of its cases. Not yet reviewed. |
-| The branch `charge repaired` has its own test | One swarm seed in 110 reaches it, before and after the change of election timing that removed it from the first 150. Those seeds still run, with every other branch required. Not yet reviewed. |
+| `test_mutated_bodies_get_no_server_error` creates its own analyst | The same mutations. It no longer depends on the order of its cases. See [the sixth review](#sixth-review-of-changed-checks). |
+| The branch `charge repaired` has its own test | One swarm seed in 110 reaches it, before and after the change of election timing that removed it from the first 150. Those seeds still run, with every other branch required. See [the sixth review](#sixth-review-of-changed-checks). |
+
+## The fourth check
+
+Since 0.2.0, the records database, the site ledger, elections, hand-over, assembly, batching, the parser,
+the scan kernel and the site restore changed. A model that wrote none of that listed the promises again
+from the design, the README, the changelog and `docs/`, except the tutorial and the performance figures.
+The recorder lacked these:
+
+| Promise or path | Now | Shown to fail by |
+|---|---|---|
+| A scan is exact. Noise hid errors of up to 57 rows, and each store was one block of one segment. | 5% of sessions spend rho = 100 per statistic, so that a count's noise bound is 0.5, and filter on the sort column. Sites 1, 21 and 41 have 140,000 more rows. | A sort index with counts off by 2 in one span: 71 violations. A doctored count. |
+| Variances, which no session requested | In those sessions; the pooled estimate is recomputed. | A doctored estimate |
+| Case, spacing and quoted names change no identity. A large body with a syntax error gets 400. | Four respellings; `invalid_requests_are_rejected` | A doctored record |
+| Every replica's answer reflects what was committed, and a saved release is free. | `estimates_find_saved_releases` | A doctored record |
+| A group's replicas hold the same records, and a lookup finds each. The third check compared them with a script. | `tests.faults.disks`; `replicas_hold_equal_records` | A Bloom filter built from half of its keys: 219 failed lookups on one disk. Two doctored records. |
+| Retirement erases a store on every replica, and a lost store is copied back. | `stores_match_snapshots` | Erasure disabled: 9 violations. Two doctored records. |
+| Batched calls and assemblies give the same results. | Bursts of 120 requests | No new check |
+
+A Bloom filter that is never updated did not reach the checker: site replicas exited with an exception,
+and the run was interrupted after 4 minutes. Ledgers are now sampled in worker processes, and the longest
+pause in the load of a 40-site run on separate machines was 2 s, against 16 s in run W.
+
+Still outside the record: schema changes, a second dataset, quorum overrides, replica replacement, upgrades,
+period caps, margins, certificates, the TLS key's usage limit, catalogue searches, the rules of rate limits
+and overload, loading from CSV and SQL, the console, and every stated time or size. Only the AVX-512 kernel
+ran, on at most 605,000 rows. Relays and assembly on followers need 64 sites, and did not run.
+
+### Runs of the fourth check
+
+Three coordinator machines of 4 cores and 12 site machines of 2, with a group's replicas on three of them.
+AA to AC shared those machines and their faults for 500 s. Each had its own recorder machine, from which two
+more sites joined. In AA and AB those two got drift and all 16 kinds of `--faults`, so the site restores are
+theirs. AC had only rotations. Every machine ran one build of the commit, with equal hashes of the C modules.
+
+| Faults | Content |
+|---|---|
+| Power | 9 losses, 6 of them with the witness: one machine twice, 10 whole sites twice, all coordinators 3 times, all 15 machines twice. One was behind a partition, and one on disks of 1,000 operations a second. |
+| Processes | SIGKILL of 313 leaders, SIGSTOP of 136 and SIGTERM of 3; pauses of one machine and of 10 whole sites; empty disks on two coordinator machines and two site machines |
+| Network | 12 partitions, 5 of them one-way. For 210 s: round trips of 40, 90 and 160 ms to 30 sites, 80 ms inside the other 10 and 40 ms between coordinators, with 0.5 to 2% loss, reordering and duplicates |
+
+| | Commit | Sites, seed, sessions a second | Roster changes; publications; site restores | Calls | Documents | Result |
+|---|---|---|---|---|---|---|
+| AA | **24ebd70** | 40, 4001, 20; a checkpoint requested on every replica each 0.5 s | 29; 182; 8 | 36,494 | 5,142 | Held |
+| AB | **24ebd70** | 40, 4002, 8; large stores of 600,000 rows | 40; 190; 8 | 9,849 | 2,210 | Held |
+| AC | **24ebd70** | 40, 4003, 10; then a restore of the coordinator's backup | 1; 358; 0 | 11,582 | 4,555 | Held. All 4,424 lost releases were identical and free. The repair took 172 s and the requests 67 s. |
+| AD | **24ebd70** | 3, on one machine, 7011 to 7017, 30; 345 faults | | 38,396 | 12,529 | All 7 held |
+| AE | From 3a5073c to afb9b0f | 3, on one machine, 7001 to 7007 and 7010, 30 or 90; 342 faults | | 48,427 | 16,417 | All 8 held |
+| AF | Between those two | Rehearsals on loopback addresses of one machine: 4, 4, 4, 40 and 12 sites, 7101 to 7105 | | 12,033 | 4,238 | **The 3 with drift failed one check**: see below. The 2 with a coordinator restore held. |
+
+Three runs each of AD and AE had thresholds lowered, so that checkpoints, key indexing, compaction and
+batches ran all the time. Seed 7011 had 23 site restores. AA to AC were started once, and took 21.4 core-hours.
+
+The coordinators of AB and AC ran with wrappers that count calls of three functions; those of AA ran unmodified.
+
+| Path | Count |
+|---|---|
+| Assemblies in the leader's process: on the event loop; on threads | 2,050; 43 |
+| Worker jobs: of one document; of several | 1,838; 3,545 |
+| Batches of calls, with an interval of up to 60 ms; of more | 1,356; 465 |
+| Documents with noise below one row, in AA to AC | 593 |
+
+Afterwards the 387 disks of AA to AC, with 16,630 to 72,801 records each, agreed within every group, and so
+did the three restored coordinators. Every replica on the 15 machines had key pages, and in AA at least
+14,540 keys in the B-trees. All 390 logs were searched: their 7 tracebacks are exits on an injected full disk.
+
+The site machines were nearly saturated, and took up to 14.5 s to start their 30 replicas. So these runs give no
+failover times. The longest gaps between new releases were 33, 19 and 22 s, each after a power loss of whole
+sites or a kill of the leaders. AA also published only 35 releases during one period of 75 s, with leader
+kills, two power losses, three site restores and three drops. It then recovered.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| The `client.toml` of `cluster init --hosts` had an absolute `ca_file`, so it failed in a copy at another path. | The first start of AF, which failed before any load | Fixed (0c4c669) |
+| `data_drift` outlasts the restore of the files if several hosts read them, since each must clear its own report. `refusals_have_a_cause` allows 0.5 s, and flagged 60 calls; at 40 sites, refusals lasted up to 2.3 s. With one host down, a separate test was still refused after 8 s, until the snapshot was published again. | AF, where every loopback host sees the sources | The refusals cost nothing, and the behaviour is now a documented limit. The check is unchanged, so it still fails in that setup. In the other runs, drift is injected only at sites on one host. |
+| A coordinator logs "does not serve; after a rollback" for 1 s at a site's first start, as in run F. By the code, the site reports before its key check value is applied. | Logs of AA to AC, 8 times | Open |
+| A restarted replica warns that a store is missing, although it was retired just before the crash. Probably its state predates the retirement until the log is applied again. | Logs of AB, 10 times | Open. No retired store was copied back. |
+
+## Sixth review of changed checks
+
+Each by a model that did not write the change. The first five rows are from the review of record storage.
+
+| Change | As strict? |
+|---|---|
+| `charge repaired` is searched for in 1,500 seeds (699e979) | **No**, and reverted (aff67cc). The old check was not wrong: seed 105 repairs a charge at 3a5073c. The search accepted a tenth of the rate. |
+| The budget probe counts only the charges before its first refusal (8ef9f1d) | Stricter. The old check was wrong. It still requires the exact count, and timing, workload and seeds are unchanged. |
+| `test_mutated_bodies_get_no_server_error` creates its analyst (baf6aec); `test_audit.py` alters blocks | Yes. The seed, mutations, tampering and assertions are the same. |
+| Tests deleted from `test_host.py` and `test_overlay.py` | They covered removed features. `test_records.py` now fails if the key filter is not updated or not cleared. |
+| `test_records.py` for database version 4 | Stricter, except that one threshold counted some keys twice. That is restored (aff67cc). |
+| That revert and that threshold (aff67cc) | Stricter. The first 150 seeds must reach the branch again. |
+| The upgrade test accepts a worker's `ImportError` (de3fce0) | **Weaker by that one traceback**, and the old check was wrong: it required an atomic installation, which nothing promises. Each exemption needs an import error, and the exit of a process that existed at the installation, within 1.5 s. Timing, workload and the checks of the promises are unchanged. |
+| `test_fuzz.py` builds its own decoder; `rejoin_after_override` is extracted from a test | Yes. The types, parameters and assertions are the same. |
+| The restore and recovery fixes (57c1fce, 1114e69, f5dbd0c) | They only add tests. |
+| The fourth check's own changes to the recorder and checker | Not yet reviewed. No limit or timeout changed. A 400 is accepted only for a call with a syntax error. The added sessions change each seed's traffic, also in `test_run.py` and the upgrade test. |
