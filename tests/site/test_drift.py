@@ -7,12 +7,14 @@ import pytest
 from stickystats.runtime.rpc import RpcError
 from stickystats.site import steward
 from tests.support.ages import (
+    BUDGET,
     assert_refused,
     create_new_count,
     get_settled_budgets,
     publish_rows,
     request_new_counts,
     write_rows,
+    write_schema,
 )
 from tests.support.network import wait_until
 
@@ -86,3 +88,28 @@ def test_only_the_sources_of_the_current_snapshot_are_checked(network):
     source = write_rows(network.sources["site-01"], 11)
     network.publish("site-01", "s2", source)
     assert request_new_counts(network, snapshot=pinned_snapshot)["site-01"] == ("s1", 10)
+
+
+def test_drift_on_several_hosts_ends_with_the_restore_unless_one_is_down(create_network, tmp_path):
+    hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+    network = create_network(
+        site_count=1, schema_path=write_schema(tmp_path), budget=BUDGET, hosts=hosts
+    )
+    publish_rows(network, "site-01", "s1", 10)
+    source = network.sources["site-01"]
+
+    def change_source():
+        write_rows(source, 11)
+        wait_until(lambda: sorted(get_drifted_hosts(network)) == hosts)
+
+    for _ in range(3):
+        change_source()
+        write_rows(source, 10)
+        assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+    change_source()
+    network.kill_node(network.get_leader("site-01"))
+    write_rows(source, 10)
+    assert_drift_refusal(network)
+    publish_rows(network, "site-01", "s1", 10)
+    assert request_new_counts(network)["site-01"] == ("s1", 10)

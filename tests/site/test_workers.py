@@ -55,8 +55,13 @@ class Site:
             replica = SimpleNamespace(
                 is_job_needed=lambda job: job.entry.analyst != STALE_ANALYST,
                 finish_job=lambda job, result: futures[job].set_result(result.values),
+                machine=SimpleNamespace(
+                    state=SimpleNamespace(datasets={DATASET: SimpleNamespace(drifted_hosts=[])})
+                ),
             )
-            workers = DrawWorkers(replica, self.stores, None, DriftMonitor(None), None, bytes(32))
+            workers = DrawWorkers(
+                replica, self.stores, None, DriftMonitor(replica), None, bytes(32)
+            )
             with closing(workers):
                 for job in jobs:
                     workers.start_job(job)

@@ -3,11 +3,18 @@
 import asyncio
 import threading
 import time
+from collections.abc import Sequence
+from contextlib import suppress
 
+from stickystats.runtime.rpc import RpcError
+from stickystats.runtime.transport import Transport
+from stickystats.site.methods import Channel, ReportSources, call_method, register_method
 from stickystats.site.replica import SiteReplica
 from stickystats.store.source_files import SourceFile, SourceMonitor
 
 DRIFT_CHECK_INTERVAL_S = 1.0
+REPORT_POLL_TIMEOUT_S = 1.0
+REPORT_CALL_TIMEOUT_S = 4.0
 
 
 class SourceCheck:
@@ -31,11 +38,21 @@ class SourceCheck:
 
 
 class DriftMonitor:
-    def __init__(self, replica: SiteReplica) -> None:
+    """`remote_peers` has the host name and the channel of each replica on another machine."""
+
+    def __init__(
+        self, replica: SiteReplica, remote_peers: Sequence[tuple[str, Channel]] = ()
+    ) -> None:
         self._replica = replica
+        self._remote_peers = remote_peers
+        # By dataset. Concurrent calls share one, so that a long hash occupies one thread.
+        self._requested_checks: dict[str, asyncio.Task[None]] = {}
         self._checks: dict[str, SourceCheck] = {}
         # Per dataset, the check of the sources that are about to be bound, and its latest pass.
         self._candidates: dict[str, tuple[SourceCheck, asyncio.Future[None]]] = {}
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, ReportSources, self._report_sources)
 
     def get_check(self, dataset_name: str, sources: tuple[SourceFile, ...]) -> SourceCheck:
         check = self._checks.get(dataset_name)
@@ -63,12 +80,45 @@ class DriftMonitor:
         refresh.result()
         return check
 
+    def list_drifted_peers(self, dataset_name: str) -> list[Channel]:
+        drifted_hosts = self._replica.machine.state.datasets[dataset_name].drifted_hosts
+        return [channel for host, channel in self._remote_peers if host in drifted_hosts]
+
+    async def refresh_drifted_peers(self, dataset_name: str) -> None:
+        """Have each machine that reported drift check again. An unreachable one stays drifted."""
+
+        async def request_report(channel: Channel) -> None:
+            request = ReportSources(dataset_name)
+            with suppress(RpcError):
+                while not await call_method(channel, request, REPORT_CALL_TIMEOUT_S):
+                    pass
+
+        await asyncio.gather(*map(request_report, self.list_drifted_peers(dataset_name)))
+
     async def run(self) -> None:
         while True:
-            for name, dataset in list(self._replica.machine.state.datasets.items()):
-                if dataset.sources:
-                    version, check = dataset.source_version, self.get_check(name, dataset.sources)
-                    await asyncio.to_thread(check.refresh, time.monotonic_ns())
-                    participant = self._replica.wake_participant()
-                    participant.report_source_check(name, version, check.is_drifted)
+            for name in list(self._replica.machine.state.datasets):
+                await self._check_dataset(name)
             await asyncio.sleep(DRIFT_CHECK_INTERVAL_S)
+
+    async def _check_dataset(self, name: str) -> None:
+        dataset = self._replica.machine.state.datasets.get(name)
+        if dataset is not None and dataset.sources:
+            version, check = dataset.source_version, self.get_check(name, dataset.sources)
+            await asyncio.to_thread(check.refresh, time.monotonic_ns())
+            self._replica.wake_participant().report_source_check(name, version, check.is_drifted)
+
+    async def _report_sources(self, request: ReportSources) -> bool:
+        name = request.dataset
+        if name not in self._replica.machine.state.datasets:
+            raise ValueError(f"unknown dataset {name!r}")
+        task = self._requested_checks.get(name)
+        if task is None or task.done():
+            task = self._requested_checks[name] = asyncio.create_task(self._check_dataset(name))
+        finished, _ = await asyncio.wait([task], timeout=REPORT_POLL_TIMEOUT_S)
+        if not finished:
+            return False
+        task.result()
+        # The report travels to the leader before this read, so it precedes the leader's next vote.
+        await self._replica.wait_for_read_index()
+        return True

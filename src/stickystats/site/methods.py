@@ -98,6 +98,12 @@ class WaitForEvent(Request[bool], frozen=True):
 # Served by every replica.
 
 
+class ReportSources(Request[bool], frozen=True):
+    """Long-poll: check the current sources again; return whether the leader has the result."""
+
+    dataset: str
+
+
 class BeginUpload(Request[bool], frozen=True):
     """Return whether the replica has an intact store, and postpone its erasure if unbound."""
 

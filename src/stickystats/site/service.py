@@ -52,7 +52,8 @@ def _start_services(
 ) -> Host[Participant]:
     keys = _load_keys(config)
     genesis = decode_genesis(read_genesis(config.genesis_file))
-    host_name, _ = parse_address(config.peers[config.name])
+    host_names = {name: parse_address(address)[0] for name, address in config.peers.items()}
+    host_name = host_names[config.name]
 
     def start_job(job: DrawJob) -> None:
         workers.start_job(job)
@@ -79,10 +80,14 @@ def _start_services(
     }
     uploads = UploadReceiver(replica, stores, config.data_directory)
     reconciler = StoreReconciler(replica, stores, uploads, peers, task_group)
-    drift_monitor = DriftMonitor(replica)
+    remote_peers = [
+        (host_names[name], peers[name]) for name in peers if host_names[name] != host_name
+    ]
+    drift_monitor = DriftMonitor(replica, remote_peers)
     workers = DrawWorkers(replica, stores, reconciler, drift_monitor, task_group, keys.noise_key)
     cleanup.callback(workers.close)
     reconciler.register_methods(transport)
+    drift_monitor.register_methods(transport)
     AuditServer(replica).register_methods(transport)
     StewardServer(replica, reconciler, drift_monitor).register_methods(transport)
     HistoryServer(replica).register_methods(transport)

@@ -94,7 +94,18 @@ class DrawWorkers:
             details = {"attempt": task.job.entry.attempt}
             logger.error("a draw job failed", exc_info=result, extra=details)
             result = "retry"
-        self._replica.finish_job(task.job, DrawResult(task.check.is_drifted, result))
+        if not task.check.is_drifted and self._drift_monitor.list_drifted_peers(task.key.dataset):
+            self._task_group.create_task(self._finish_after_peer_checks(task, result))
+        else:
+            self._finish_job(task, result)
+
+    def _finish_job(self, task: _Task, values: DrawValues) -> None:
+        self._replica.finish_job(task.job, DrawResult(task.check.is_drifted, values))
+
+    async def _finish_after_peer_checks(self, task: _Task, values: DrawValues) -> None:
+        """Otherwise an outdated report would refuse a request after the files are restored."""
+        await self._drift_monitor.refresh_drifted_peers(task.key.dataset)
+        self._finish_job(task, values)
 
     async def _recover_store(self, task: _Task) -> None:
         outcome = await self._reconciler.recover_store(task.key)
@@ -102,7 +113,7 @@ class DrawWorkers:
             self.start_job(task.job, is_after_repair=True)
         else:
             values: DrawValues = "store_lost" if outcome == "lost" else "retry"
-            self._replica.finish_job(task.job, DrawResult(task.check.is_drifted, values))
+            self._finish_job(task, values)
 
     def _run_batch(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
         results: list[DrawValues | Exception] = []
