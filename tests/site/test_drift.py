@@ -1,11 +1,14 @@
 """P5 on real processes: changed sources refuse new releases, and saved ones still read back."""
 
+import asyncio
 import os
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from stickystats.runtime.rpc import RpcError
-from stickystats.site import steward
+from stickystats.site import drift, steward
 from tests.support.ages import (
     BUDGET,
     assert_refused,
@@ -113,3 +116,19 @@ def test_drift_on_several_hosts_ends_with_the_restore_unless_one_is_down(create_
     assert_drift_refusal(network)
     publish_rows(network, "site-01", "s1", 10)
     assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+
+def test_peer_whose_check_never_ends_is_polled_only_until_the_timeout(monkeypatch):
+    monkeypatch.setattr(drift, "REPORT_TOTAL_TIMEOUT_S", 0.01)
+    method_names = []
+
+    async def answer_pending(method, payload, timeout_s):
+        method_names.append(method)
+        await asyncio.sleep(0)
+        return msgspec.msgpack.encode(False)
+
+    state = SimpleNamespace(datasets={"people": SimpleNamespace(drifted_hosts=["other"])})
+    replica = SimpleNamespace(machine=SimpleNamespace(state=state))
+    monitor = drift.DriftMonitor(replica, [("other", answer_pending)])
+    asyncio.run(asyncio.wait_for(monitor.refresh_drifted_peers("people"), 60))
+    assert set(method_names) == {"ReportSources"}

@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-from stickystats.runtime.rpc import RpcError
+from stickystats.runtime.rpc import NotLeader, RpcError
 from stickystats.runtime.transport import Transport
 from stickystats.site.methods import Channel, ReportSources, call_method, register_method
 from stickystats.site.replica import SiteReplica
@@ -15,6 +15,7 @@ from stickystats.store.source_files import SourceFile, SourceMonitor
 DRIFT_CHECK_INTERVAL_S = 1.0
 REPORT_POLL_TIMEOUT_S = 1.0
 REPORT_CALL_TIMEOUT_S = 4.0
+REPORT_TOTAL_TIMEOUT_S = 10.0  # A peer on a hung file system would be polled for ever.
 
 
 class SourceCheck:
@@ -85,13 +86,14 @@ class DriftMonitor:
         return [channel for host, channel in self._remote_peers if host in drifted_hosts]
 
     async def refresh_drifted_peers(self, dataset_name: str) -> None:
-        """Have each machine that reported drift check again. An unreachable one stays drifted."""
+        """Have each drifted machine check again. Without a result, it stays drifted."""
 
         async def request_report(channel: Channel) -> None:
             request = ReportSources(dataset_name)
-            with suppress(RpcError):
-                while not await call_method(channel, request, REPORT_CALL_TIMEOUT_S):
-                    pass
+            with suppress(RpcError, TimeoutError):
+                async with asyncio.timeout(REPORT_TOTAL_TIMEOUT_S):
+                    while not await call_method(channel, request, REPORT_CALL_TIMEOUT_S):
+                        pass
 
         await asyncio.gather(*map(request_report, self.list_drifted_peers(dataset_name)))
 
@@ -114,11 +116,17 @@ class DriftMonitor:
             raise ValueError(f"unknown dataset {name!r}")
         task = self._requested_checks.get(name)
         if task is None or task.done():
-            task = self._requested_checks[name] = asyncio.create_task(self._check_dataset(name))
+            task = self._requested_checks[name] = asyncio.create_task(self._deliver_report(name))
         finished, _ = await asyncio.wait([task], timeout=REPORT_POLL_TIMEOUT_S)
         if not finished:
             return False
         task.result()
-        # The report travels to the leader before this read, so it precedes the leader's next vote.
-        await self._replica.wait_for_read_index()
         return True
+
+    async def _deliver_report(self, name: str) -> None:
+        # A result is reported only if the applied state differs, so earlier reports apply first.
+        with suppress(NotLeader):  # Without a leader, this machine stays drifted.
+            await self._replica.wait_for_read_index()
+            await self._check_dataset(name)
+            # The report reaches the leader before this read, and so before the leader's next vote.
+            await self._replica.wait_for_read_index()

@@ -99,7 +99,7 @@ class WaitForEvent(Request[bool], frozen=True):
 
 
 class ReportSources(Request[bool], frozen=True):
-    """Long-poll: check the current sources again; return whether the leader has the result."""
+    """Long-poll: check the sources and report to the leader; return whether that ended."""
 
     dataset: str
 
