@@ -361,9 +361,41 @@ kills, two power losses, three site restores and three drops. It then recovered.
 | Finding | Found by | Outcome |
 |---|---|---|
 | The `client.toml` of `cluster init --hosts` had an absolute `ca_file`, so it failed in a copy at another path. | The first start of AF, which failed before any load | Fixed (0c4c669) |
-| `data_drift` outlasts the restore of the files if several hosts read them, since each must clear its own report. `refusals_have_a_cause` allows 0.5 s, and flagged 60 calls; at 40 sites, refusals lasted up to 2.3 s. With one host down, a separate test was still refused after 8 s, until the snapshot was published again. | AF, where every loopback host sees the sources | The refusals cost nothing, and the behaviour is now a documented limit. The check is unchanged, so it still fails in that setup. In the other runs, drift is injected only at sites on one host. |
+| `data_drift` outlasts the restore of the files if several hosts read them, since each must clear its own report. `refusals_have_a_cause` allows 0.5 s, and flagged 60 calls; at 40 sites, refusals lasted up to 2.3 s. With one host down, a separate test was still refused after 8 s, until the snapshot was published again. | AF, where every loopback host sees the sources | Fixed (17ab14f): before it votes, the leader has each such host check again. Those seeds then passed the unchanged check (run AG). A host that is down stays drifted, which is a documented limit. |
 | A coordinator logs "does not serve; after a rollback" for 1 s at a site's first start, as in run F. By the code, the site reports before its key check value is applied. | Logs of AA to AC, 8 times | Open |
 | A restarted replica warns that a store is missing, although it was retired just before the crash. Probably its state predates the retirement until the log is applied again. | Logs of AB, 10 times | Open. No retired store was copied back. |
+
+### Repeat after the drift fix
+
+A model that wrote neither the fix nor the checks repeated the runs on **17ab14f**, each once. `tests/faults`
+is the same as at 24ebd70. On all 18 machines, the Python files and C modules had the hash of one build.
+
+| | Repeats | Sites, seeds | Roster changes; publications; site restores | Calls | Documents | Result |
+|---|---|---|---|---|---|---|
+| AG | AF, without its 12 sites | 4, 4, 4 and 40; 7101 to 7104 | | 8,589 | 3,766 | All 4 held, with 36 drifts and 503 `data_drift` refusals. |
+| AH | AA | 40, 4011 | 33; 175; 7 | 26,776 | 4,561 | Held |
+| AI | AB | 40, 4012 | 33; 181; 8 | 9,102 | 2,007 | Held |
+| AJ | AC | 40, 4013 | 1; 333; 0 | 11,237 | 4,271 | Held. All 4,006 lost releases were identical and free. The repair took 170 s and the requests 71 s. |
+
+The schedule of AA to AC had not been saved, so it was rebuilt from their logs and the table of faults above.
+The kinds and counts of faults are the same, and so are the targets and, within seconds, the times of power
+losses, signals and empty disks. The sides of partitions, the pauses and each link's loss are approximations.
+SIGKILL hit 314 leaders, SIGSTOP 136 and SIGTERM 4. AH to AJ took 22.1 core-hours.
+
+The 387 disks, with 14,748 to 63,279 records each, agreed within every group, and so did the three restored
+coordinators. The 7 tracebacks in the 390 logs are exits on an injected full disk. The longest gaps between
+new releases were 29, 20 and 24 s; the site machines were again nearly saturated.
+
+AH and AI inject drift only at sites on one host, which do not run the fix. So one more site ran without load
+on three machines, each with its own copy of the source. In 20 of 20 rounds, all three reported a change, a
+request was refused, and a request 0.1 s after the restore succeeded. No run had drift on several hosts
+together with partitions or delay. `refusals_have_a_cause` makes no exception for a drifted host that is
+down, so the setup of AG can still fail on that documented limit.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A coordinator logs that its ledger "lacks charges", and advises a repair, without any rollback. Each time it was a partitioned leader whose successor had just been elected: `coordinator/health.py` compares its outdated ledger with the sites' reports. | Logs of AH to AJ, once each, for 1, 38 and 24 sites | Open. It ended within 1.1 s, and the ledgers agreed. |
+| The two open log messages above recurred: "does not serve" 4 times at a first start, and a missing store 23 times on site machines whose disks were never emptied. | Logs of AH to AJ | Open. The 23 were not traced to retirements; every replica ended with exactly the expected stores. |
 
 ## Sixth review of changed checks
 
@@ -380,4 +412,5 @@ Each by a model that did not write the change. The first five rows are from the 
 | The upgrade test accepts a worker's `ImportError` (de3fce0) | **Weaker by that one traceback**, and the old check was wrong: it required an atomic installation, which nothing promises. Each exemption needs an import error, and the exit of a process that existed at the installation, within 1.5 s. Timing, workload and the checks of the promises are unchanged. |
 | `test_fuzz.py` builds its own decoder; `rejoin_after_override` is extracted from a test | Yes. The types, parameters and assertions are the same. |
 | The restore and recovery fixes (57c1fce, 1114e69, f5dbd0c) | They only add tests. |
-| The fourth check's own changes to the recorder and checker | Not yet reviewed. No limit or timeout changed. A 400 is accepted only for a call with a syntax error. The added sessions change each seed's traffic, also in `test_run.py` and the upgrade test. |
+| The fourth check's added load and checks (520c11c) | Stricter. Every earlier check, limit, fault, action and doctored record remains. A 400 is accepted only for a call with a syntax error. The 14 earlier kinds of session keep their weights, and are now 90% of sessions; a fifth of rewordings keep the old spelling. Each seed's traffic changes, also in `test_run.py` and the upgrade test. Gaps in the additions: a variance's axes and interval are not checked, and the checks of estimates and syntax errors pass on a record that has none. |
+| Ledgers are sampled in worker processes (afb9b0f) | The assertions and the load are the same, but **sampling is slightly weaker**. Twelve sites share one process, so a site without a leader delays the others' samples by up to 5 s, and a brief wrong state can pass unseen. Final ledgers are unaffected. Six runs with 3 sites had 346 to 468 samples before, and six had 423 to 522 after. Not changed. |
