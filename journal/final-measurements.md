@@ -1,7 +1,7 @@
 # Final measurements
 
-The full-size runs behind [docs/performance.md](../docs/performance.md): two comparisons of versions,
-then the faults, overload and footprint of `cab5219`.
+The full-size runs behind [docs/performance.md](../docs/performance.md), oldest first.
+Those of [0.3.0](#version-030) are last.
 
 ## Method of the comparisons
 
@@ -356,3 +356,128 @@ read every document.
 | `make demo ARGS=--exit`, then `make test`, without the reference data, at `9628704` | 2 | The demo passed; 1,976 passed and 7 skipped, in 17 minutes, on a busy machine |
 | `bash .ci/run`, with the reference data, at `e83d8e6` | 18 | 1,984 passed, in 4 minutes 47 s with the installation |
 | The wheel, in a virtual environment outside the checkout: `stickystats demo --exit` | 2 | Passed |
+
+## Version 0.3.0
+
+Two comparisons with `first-version`, each on a new AVX2 machine, by the method above with `--steps 6`. The
+finer search can raise the highest passing rate by a few percent. Only the first drift fix separates
+`24ebd70` from `17ab14f`, so their differences are those of the machines. 0.3.0 was not alternated with 0.2.0
+at this size, so no gain over it is claimed. `a5bb56e` came later, and changes only what happens during drift.
+
+| | `24ebd70` | `17ab14f` |
+|---|---|---|
+| p50, ms | 31.6, 34.1, 35.4 | 30.5, 32.1, 33.2 |
+| p99, ms | 100.4, 79.5, 103.4 | 91.8, 88.7, 87.2 |
+| Maximum, ms | 121.3, 84.8, 132.3 | 114.8, 111.0, 126.0 |
+| Highest passing rate | 149.9, 160.9, 168.1 | 181.4, 172.6, 177.7 |
+| Lowest failing rate | 152.5, 166.5, 174.4 | 184.7, 175.3, 180.3 |
+| Drain, releases a second | 177.4, 143.9, 161.6 | 218.5, 176.2, 175.9 |
+| Drain: site CPU, ms | 117.6, 129.0, 135.9 | 102.5, 115.4, 122.8 |
+| Drain: coordinator CPU, ms | 15.2, 15.2, 15.9 | 12.1, 14.0, 14.5 |
+| Baseline: p50, ms | 232.8, 266.2, 338.9 | 256.5, 308.7, 260.4 |
+| Baseline: p99, ms | 2,027, 1,418, 2,388 | 3,185, 1,955, 1,743 |
+| Baseline: releases a second | 2.59, 2.48, 1.90 | 2.29, 2.07, 2.49 |
+| `first-version`: p50, ms | 2,669, 9,415, 1,198 | 3,015, 1,831, 1,186 |
+| `first-version`: p99, ms | 17,270, 38,306, 7,827 | 13,472, 26,658, 6,329 |
+| `first-version`: drain | 1.30, 1.18, 1.61 | 1.27, 1.31, 1.59 |
+| Releases checked, with no failure | 8,348, 8,406, 9,449 | 10,192, 9,131, 9,163 |
+| Host wait, s | 116, 103, 275 | 68, 421, 127 |
+
+At 200 single-replica sites of up to 2,000 rows, on one busy machine at 70 a second, one run of each version
+showed no regression: p99 was 880 ms for 0.2.0, and 512 ms shortly before `24ebd70`.
+
+The remaining runs are on the AVX-512 machine. Faults and overload at `24ebd70`, two runs. `flood` came first,
+while the replicas were still starting up, so its ratios are too favourable and were not used.
+
+```text
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=1
+flood.alone requests=100 p50_ms=50.6 p99_ms=86.5 max_ms=88.1
+flood requests=100 p50_ms=61.6 p99_ms=106.2 max_ms=147.7 p99_ratio=1.23 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=31.2 p99_ms=74.8 max_ms=74.8
+failover.kill_coordinator requests=80 p50_ms=30.4 p99_ms=82.9 max_ms=82.9 url0_max_ms=82.5 url1_max_ms=75.6 url2_max_ms=82.9
+failover.kill_coordinator.client requests=80 p50_ms=32.8 p99_ms=124.6 max_ms=124.6
+failover.pause_site requests=80 p50_ms=29.6 p99_ms=957.0 max_ms=957.0
+failover.pause_coordinator requests=80 p50_ms=31.8 p99_ms=6108.1 max_ms=6108.1 url0_max_ms=827.1 url1_max_ms=632.1 url2_max_ms=6108.1
+failover.pause_coordinator.client requests=80 p50_ms=36.5 p99_ms=929.2 max_ms=929.2
+repeats rate_per_s=5000.0 goodput_per_s=4995.2 requests=20000 p50_ms=3.38 p99_ms=11.2 max_ms=25.6 coordinator_cpu_ms=0.41 leader_loop_cpu_ms=0.15 site_cpu_ms=0.13 site_log_entries=0
+repeats.first_time_alone requests=40 p50_ms=29.5 p99_ms=48.7 max_ms=48.7
+repeats.first_time_mixed requests=40 p50_ms=38.1 p99_ms=129.2 max_ms=129.2
+repeats.mixed requests=20000 p50_ms=3.66 p99_ms=21.3 max_ms=39.5
+rotation rows=20000000 publish_s=31.5 requests=83 p50_ms=31.3 p99_ms=64.1 max_ms=64.1
+drain rate_per_s=272.2 requests=1000 coordinator_cpu_ms=10.2 leader_loop_cpu_ms=2.12 site_cpu_ms=79.8
+overload.sustained rate_per_s=259.3 coordinator_cpu_ms=10.6 leader_loop_cpu_ms=2.12 site_cpu_ms=90.4
+overload.admitted requests=10532 p50_ms=2154.2 p99_ms=4933.3 max_ms=6281.9
+overload.rejected requests=22133 p50_ms=29.7 p99_ms=235.9 max_ms=480.4
+overload.repeats requests=2000 p50_ms=137.9 p99_ms=556.6 max_ms=999.3
+overload.fairness busiest_analysts_rejected_percent=93.4 other_analysts_rejected_percent=45.7
+overload.memory coordinator_mb=134,176,177,183,186,186,186,182,184,176,185 site_mb=75,86,89,83,89,79,91,82,92,92,92
+overload rate_per_s=816.6 goodput_ratio=0.92 steady_ratio=0.98 published=10532 rate_limited=22133 coordinator_cpu_ms=12.1 leader_loop_cpu_ms=2.31 site_cpu_ms=89.6
+elections flood=0 failover=6 repeats=0 rotation=0 overload=0
+summary drain_per_s=272.2 check_failures=0
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=2
+flood.alone requests=100 p50_ms=38.1 p99_ms=85.2 max_ms=86.7
+flood requests=100 p50_ms=58.3 p99_ms=118.0 max_ms=131.3 p99_ratio=1.39 heavy_sent=200 heavy_published=200
+failover.kill_site requests=80 p50_ms=43.1 p99_ms=102.7 max_ms=102.7
+failover.kill_coordinator requests=80 p50_ms=37.1 p99_ms=128.3 max_ms=128.3 url0_max_ms=64.5 url1_max_ms=128.3 url2_max_ms=124.3
+failover.kill_coordinator.client requests=80 p50_ms=41.4 p99_ms=141.7 max_ms=141.7
+failover.pause_site requests=80 p50_ms=43.5 p99_ms=1026.2 max_ms=1026.2
+failover.pause_coordinator requests=80 p50_ms=42.1 p99_ms=6149.6 max_ms=6149.6 url0_max_ms=787.1 url1_max_ms=797.8 url2_max_ms=6149.6
+failover.pause_coordinator.client requests=80 p50_ms=60.7 p99_ms=950.3 max_ms=950.3
+repeats rate_per_s=5000.0 goodput_per_s=4988.0 requests=20000 p50_ms=5.16 p99_ms=61.7 max_ms=140.0 coordinator_cpu_ms=0.49 leader_loop_cpu_ms=0.16 site_cpu_ms=0.17 site_log_entries=0
+repeats.first_time_alone requests=40 p50_ms=40.2 p99_ms=101.9 max_ms=101.9
+repeats.first_time_mixed requests=40 p50_ms=61.1 p99_ms=144.7 max_ms=144.7
+repeats.mixed requests=20000 p50_ms=5.85 p99_ms=70.0 max_ms=108.5
+rotation rows=20000000 publish_s=36.4 requests=83 p50_ms=35.6 p99_ms=72.3 max_ms=72.3
+drain rate_per_s=230.4 requests=900 coordinator_cpu_ms=12.7 leader_loop_cpu_ms=2.47 site_cpu_ms=90.2
+overload.sustained rate_per_s=267.7 coordinator_cpu_ms=10.6 leader_loop_cpu_ms=2.10 site_cpu_ms=88.9
+overload.admitted requests=10457 p50_ms=2151.5 p99_ms=5051.6 max_ms=5883.7
+overload.rejected requests=17194 p50_ms=27.1 p99_ms=201.0 max_ms=306.4
+overload.repeats requests=2000 p50_ms=130.4 p99_ms=464.1 max_ms=809.4
+overload.fairness busiest_analysts_rejected_percent=91.3 other_analysts_rejected_percent=36.8
+overload.memory coordinator_mb=161,181,179,168,173,187,187,185,164,186,183 site_mb=88,94,84,90,88,96,96,96,90,96,91
+overload rate_per_s=691.3 goodput_ratio=1.07 steady_ratio=0.93 published=10457 rate_limited=17194 coordinator_cpu_ms=12.2 leader_loop_cpu_ms=2.34 site_cpu_ms=94.3
+elections flood=0 failover=6 repeats=0 rotation=0 overload=0
+summary drain_per_s=230.4 check_failures=0
+```
+
+`--phases peak flood drain capacity baseline --peak-seconds 72 --step-seconds 8 --steps 6 --check-sites 1` at
+`17ab14f`, three runs, and then the 10-minute run. The baseline has only 100 requests here, and its rate varies
+by a factor of 1.7.
+
+```text
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=1
+peak rate_per_s=1.39 requests=100 p50_ms=33.4 p99_ms=59.2 max_ms=82.4
+flood.alone requests=100 p50_ms=33.7 p99_ms=50.4 max_ms=50.6
+flood requests=100 p50_ms=63.5 p99_ms=108.6 max_ms=109.0 p99_ratio=2.15 heavy_sent=200 heavy_published=200
+drain rate_per_s=237.9 requests=900 coordinator_cpu_ms=11.2 leader_loop_cpu_ms=2.38 site_cpu_ms=93.8
+capacity max_rate_per_s=247.4
+baseline requests=100 p50_ms=340.4 p99_ms=2810.4 max_ms=2871.6 rate_per_s=1.58 site_rows=11230769 cores=32
+elections peak=0 flood=0 drain=0 capacity=0 baseline=0
+summary p50_ms=33.4 p50_speedup=10.2 p99_ms=59.2 p99_speedup=47.5 drain_per_s=237.9 drain_speedup=150.5 max_rate_per_s=247.4 rate_speedup=156.5 check_failures=0
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=2
+peak rate_per_s=1.39 requests=100 p50_ms=30.8 p99_ms=63.4 max_ms=85.0
+flood.alone requests=100 p50_ms=33.7 p99_ms=49.5 max_ms=50.0
+flood requests=100 p50_ms=62.3 p99_ms=105.9 max_ms=128.8 p99_ratio=2.14 heavy_sent=200 heavy_published=200
+drain rate_per_s=196.7 requests=700 coordinator_cpu_ms=11.9 leader_loop_cpu_ms=2.59 site_cpu_ms=98.5
+capacity max_rate_per_s=189.8
+baseline requests=100 p50_ms=250.7 p99_ms=2529.3 max_ms=2985.1 rate_per_s=2.27 site_rows=11230769 cores=32
+elections peak=0 flood=0 drain=0 capacity=0 baseline=0
+summary p50_ms=30.8 p50_speedup=8.14 p99_ms=63.4 p99_speedup=39.9 drain_per_s=196.7 drain_speedup=86.8 max_rate_per_s=189.8 rate_speedup=83.8 check_failures=0
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=3
+peak rate_per_s=1.39 requests=100 p50_ms=29.4 p99_ms=75.7 max_ms=89.2
+flood.alone requests=100 p50_ms=28.2 p99_ms=47.4 max_ms=50.9
+flood requests=100 p50_ms=47.8 p99_ms=83.6 max_ms=104.7 p99_ratio=1.76 heavy_sent=200 heavy_published=200
+drain rate_per_s=221.5 requests=700 coordinator_cpu_ms=11.5 leader_loop_cpu_ms=2.46 site_cpu_ms=89.5
+capacity max_rate_per_s=230.4
+baseline requests=100 p50_ms=485.6 p99_ms=2737.5 max_ms=3152.2 rate_per_s=1.37 site_rows=11230769 cores=32
+elections peak=0 flood=0 drain=0 capacity=0 baseline=0
+summary p50_ms=29.4 p50_speedup=16.5 p99_ms=75.7 p99_speedup=36.1 drain_per_s=221.5 drain_speedup=162.2 max_rate_per_s=230.4 rate_speedup=168.7 check_failures=0
+network sites=40 rows=440000000 replicas=3 fault_rate=0.005 cores=32 seed=4
+steady.220 requests=132000 p50_ms=822.4 p99_ms=2644.2 max_ms=inf errors=6 unfinished=0 rate_limited=6 coordinator_cpu_ms=13.0 leader_loop_cpu_ms=2.45 site_cpu_ms=109.4
+steady.220.calls rounds_per_release=2.00 resend_percent=4.38 max_commit_round_trip_ms=81.5
+elections steady=0
+summary check_failures=0
+```
+
+At `17ab14f`, from a fresh clone without the reference data and on 2 CPUs, the demo passed, and `make test` had
+2,185 passed and 7 skipped in 16 minutes. The wheel's demo passed outside the checkout.
