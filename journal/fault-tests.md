@@ -369,6 +369,7 @@ kills, two power losses, three site restores and three drops. It then recovered.
 
 A model that wrote neither the fix nor the checks repeated the runs on **17ab14f**, each once. `tests/faults`
 is the same as at 24ebd70. On all 18 machines, the Python files and C modules had the hash of one build.
+**These runs do not cover a5bb56e**, which changed the fix afterwards.
 
 | | Repeats | Sites, seeds | Roster changes; publications; site restores | Calls | Documents | Result |
 |---|---|---|---|---|---|---|
