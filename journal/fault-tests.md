@@ -369,7 +369,10 @@ kills, two power losses, three site restores and three drops. It then recovered.
 
 A model that wrote neither the fix nor the checks repeated the runs on **17ab14f**, each once. `tests/faults`
 is the same as at 24ebd70. On all 18 machines, the Python files and C modules had the hash of one build.
-**These runs do not cover a5bb56e**, which changed the fix afterwards.
+**These runs do not cover a5bb56e**, which changed the fix afterwards. A review had found that a peer on a hung
+file system was polled for ever, and that a report could be compared with an outdated state. The author ran
+a5bb56e in the setup of AF, at 4 and 40 sites (seeds 7121 and 7124, 23 drifts), and both runs held. One finding
+remains: a request can share a check that began just before it.
 
 | | Repeats | Sites, seeds | Roster changes; publications; site restores | Calls | Documents | Result |
 |---|---|---|---|---|---|---|

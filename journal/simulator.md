@@ -148,3 +148,4 @@ commit-and-abort rule is barely reachable with an honest coordinator, so one fau
 | 3a5073c, 10,000,000 | 1 (10026781) | A site voted no, was rolled back and was restored. A coordinator leader that had been paused and deposed then prepared the refused attempts again, got a yes, and committed them there. No value opened, but the site kept two charges that the coordinator lacked. | The restore also brings the ranges of closed attempt numbers, which the site refuses. Rejected: restoring only the floor, which misses attempts that closed above an open one; and refusing older coordinator terms, which a rollback of the coordinator repeats. |
 | 8fe0c3b, 11,000,000 | 1 (11001395) | After a quorum override, a replica with discarded entries started over and caught up. A second damage combined the discarded commit index, which was still on its disk, with the new term. No log met that requirement, and with every replica recovering, the group halted. | A committed entry of a later term clears the required index, and an index that remains keeps its own term. |
 | | 1 (11098299) | As in 10026781, but the commit reached the site before its rollback was noticed. The site cannot prevent that charge, and the restore left the ledgers different. | The restore reports such charges to the coordinator. It also closes attempts that are already prepared, a gap that a review of the first fix found. |
+| f5dbd0c, 12,000,000; 17ab14f, 13,000,000 | 0; 0 | | |
