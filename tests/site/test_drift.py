@@ -132,3 +132,8 @@ def test_peer_whose_check_never_ends_is_polled_only_until_the_timeout(monkeypatc
     monitor = drift.DriftMonitor(replica, [("other", answer_pending)])
     asyncio.run(asyncio.wait_for(monitor.refresh_drifted_peers("people"), 60))
     assert set(method_names) == {"ReportSources"}
+
+
+def test_replica_that_lost_its_state_has_no_drifted_peers():
+    replica = SimpleNamespace(machine=SimpleNamespace(state=SimpleNamespace(datasets={})))
+    assert drift.DriftMonitor(replica, [("other", None)]).list_drifted_peers("people") == []

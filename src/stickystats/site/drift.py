@@ -82,7 +82,9 @@ class DriftMonitor:
         return check
 
     def list_drifted_peers(self, dataset_name: str) -> list[Channel]:
-        drifted_hosts = self._replica.machine.state.datasets[dataset_name].drifted_hosts
+        # A scan can outlast its dataset, if damage makes the replica start from an empty state.
+        dataset = self._replica.machine.state.datasets.get(dataset_name)
+        drifted_hosts = [] if dataset is None else dataset.drifted_hosts
         return [channel for host, channel in self._remote_peers if host in drifted_hosts]
 
     async def refresh_drifted_peers(self, dataset_name: str) -> None:
