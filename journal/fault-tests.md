@@ -413,7 +413,7 @@ Each by a model that did not write the change. The first five rows are from the 
 | Tests deleted from `test_host.py` and `test_overlay.py` | They covered removed features. `test_records.py` now fails if the key filter is not updated or not cleared. |
 | `test_records.py` for database version 4 | Stricter, except that one threshold counted some keys twice. That is restored (aff67cc). |
 | That revert and that threshold (aff67cc) | Stricter. The first 150 seeds must reach the branch again. |
-| The upgrade test accepts a worker's `ImportError` (de3fce0) | **Weaker by that one traceback**, and the old check was wrong: it required an atomic installation, which nothing promises. Each exemption needs an import error, and the exit of a process that existed at the installation, within 1.5 s. Timing, workload and the checks of the promises are unchanged. |
+| The upgrade test accepts a worker's `ImportError` (de3fce0) | **Weaker by that one traceback**, and the old check was wrong: it required an atomic installation, which nothing promises. Each exemption needs an import error, and the exit of a process that existed at the installation, within 1.5 s. Timing, workload and the checks of the promises are unchanged. **Reverted**, since it was not as strict; the failure is [open](upgrades.md#open-a-worker-that-starts-during-an-installation). |
 | `test_fuzz.py` builds its own decoder; `rejoin_after_override` is extracted from a test | Yes. The types, parameters and assertions are the same. |
 | The restore and recovery fixes (57c1fce, 1114e69, f5dbd0c) | They only add tests. |
 | The fourth check's added load and checks (520c11c) | Stricter. Every earlier check, limit, fault, action and doctored record remains. A 400 is accepted only for a call with a syntax error. The 14 earlier kinds of session keep their weights, and are now 90% of sessions; a fifth of rewordings keep the old spelling. Each seed's traffic changes, also in `test_run.py` and the upgrade test. Gaps in the additions: a variance's axes and interval are not checked, and the checks of estimates and syntax errors pass on a record that has none. |

@@ -45,7 +45,7 @@ mutated requests, and the same document or the same error for 5,391 releases wit
 
 Run H failed as run A did: two workers were importing when the link was replaced, and got modules of both
 versions. Workers start on demand, so waiting before the installation cannot prevent that. The check was
-wrong, since the pool replaces such a worker. It now accepts one import error per process that existed at
+wrong, since the pool replaces such a worker. It then accepted one import error per process that existed at
 the installation and then exited (`de3fce0`). Runs J to N logged no traceback; a trial that forced the race
 logged three, and counted three. Resolving the link once per process was rejected, because it would hide a
 running replica's late imports of new modules. These runs did not force the paths of a large network.
@@ -68,3 +68,10 @@ did not show it. Workers accept 0.1.0's encoding again; `tests/compatibility/tes
 | A site is restored while the coordinator's leader, the command or one of its replicas is older than 0.3.0 | The older code drops the closed attempt numbers, so a deposed coordinator leader can still have a refused attempt charged. | Applying a prepare does not read them, so the records stay equal. |
 | A new leader loses its path to another group, and both peers run 0.1.0 | It does not hand over, since they lack the ping method. By reading; not run. | It ends with the group's next upgraded replica. |
 | The coordinator lacks the schema version of a site's snapshot | The versions admit different requests, so their replicas diverge. By reading; not run. | It follows only a restore to before a schema extension, when 0.1.0 already returns wrong counts. The changelog says to repeat the extension first. |
+
+## Open: a worker that starts during an installation
+
+The exemption of `de3fce0` is reverted, because it loosened a test that had failed. Any traceback fails the
+test again, so the failure of run H can recur. The system is not fixed: a worker imports from a directory
+that the installation replaces. One remedy, not built, is to install into a new environment and have
+`cluster restart` switch to its interpreter.

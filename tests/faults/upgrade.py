@@ -6,8 +6,7 @@
 Each replica imports the package through a symbolic link of its own, as if it had its own machine.
 Replacing the link installs this version there while the old process runs, as `pip` does. While
 a group has both versions, its leaders are killed, and lose their disks. The exit status is 1 if a
-promise is violated, if replicas end with different records, or if one logs a traceback other than
-the import error of a worker that was starting during the installation.
+promise is violated, or if replicas end with different records.
 """
 
 import argparse
@@ -20,7 +19,6 @@ from pathlib import Path
 from unittest.mock import patch
 
 import stickystats
-from benchmarks.usage import list_process_tree
 from stickystats.cluster import processes
 from stickystats.cluster.node import get_node_command
 from stickystats.cluster.restart import restart_replicas
@@ -44,7 +42,6 @@ class Installations:
 
     def __init__(self, directory: Path, old_directory: Path) -> None:
         self._directory, self._old_directory = directory, old_directory.resolve()
-        self.mixed_import_count = 0
 
     def get_node_command(self, config_path: Path, overrides_quorum: bool = False) -> list[str]:
         link = self._directory / f"packages-{config_path.parent.name}"
@@ -57,24 +54,13 @@ class Installations:
         link.replace(self._directory / f"packages-{node}")
 
 
-def install_while_running(network: Network, installations: Installations, node: str) -> None:
-    """Count the workers that were starting, imported parts of both versions, and exited."""
-    line_count, pid = len(network.read_log(node)), network.get_pid(node)
-    installations.install_new_version(node)
-    earlier_pids = set(list_process_tree(pid))
-    time.sleep(STEP_DELAY_S)
-    exit_count = len(earlier_pids.difference(list_process_tree(pid)))
-    lines = network.read_log(node)[line_count:]
-    error_count = sum(line.startswith(("ImportError", "ModuleNotFoundError")) for line in lines)
-    installations.mixed_import_count += min(exit_count, error_count)
-
-
 def upgrade_group(injector: Injector, installations: Installations, group: str) -> None:
     network = injector.network
     nodes = [*network.get_followers(group), network.get_leader(group)]
     for node in nodes:
         time.sleep(STEP_DELAY_S)  # A process that starts during an installation imports both.
-        install_while_running(network, installations, node)
+        installations.install_new_version(node)
+        time.sleep(STEP_DELAY_S)
         restart_replicas(network.directory, node)
         print(f"{injector.writer.get_time_s():.1f} s: upgraded {node}", flush=True)
         for inject_fault in () if node == nodes[-1] else (network.kill_node, network.wipe_node):
@@ -130,7 +116,6 @@ def main() -> bool:
             patch.dict(analysts.BEHAVIOUR_WEIGHTS, request_heavy=HEAVY_REQUEST_WEIGHT),
             start_network(directory, 2, fault_rate=CALL_FAULT_RATE) as network,
         ):
-            network.check_exceptions = False  # They are counted below.
             join_sites(network, 1)
             groups = [*network.sites, COORDINATOR_GROUP]
             groups = groups if arguments.order == "sites-first" else groups[::-1]
@@ -147,9 +132,6 @@ def main() -> bool:
 
             recorder.record_run(upgrade_network)
             results = [compare_replicas(network, group) for group in groups]
-        traceback_count = len(network.get_logged_exceptions())
-        print(f"tracebacks: {traceback_count}, mixed imports: {installations.mixed_import_count}")
-        results.append(traceback_count == installations.mixed_import_count)
         return report_record(directory / RECORD_NAME) and all(results)
 
 
