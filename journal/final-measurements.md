@@ -481,3 +481,6 @@ summary check_failures=0
 
 At `17ab14f`, from a fresh clone without the reference data and on 2 CPUs, the demo passed, and `make test` had
 2,185 passed and 7 skipped in 16 minutes. The wheel's demo passed outside the checkout.
+
+The `rotation` phase does not limit cores, so the runs above had all 32. One run of a single site of 20 million
+rows under `taskset`, on 4 CPUs of a busy machine, published in 44.2 s, with a slowest request of 54 ms.
