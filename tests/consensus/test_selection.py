@@ -6,11 +6,13 @@ from random import Random
 
 import pytest
 
+from stickystats.consensus.interface import Peer
+from stickystats.consensus.predecessor import HOLD_DOWN_MS
 from stickystats.consensus.replica import Replica
-from stickystats.consensus.selection import FAILBACK_DELAY_MS, HOLD_DOWN_MS
+from stickystats.consensus.selection import FAILBACK_DELAY_MS
 from stickystats.consensus.settings import Settings
 from tests.support.memory_disk import MemoryDisk
-from tests.support.raft_cluster import HashChain, RaftCluster
+from tests.support.raft_cluster import HashChain, Node, RaftCluster
 
 # By name: an attribute of the simulated machine, its value, and the time allowed to move away.
 SLOW_RESOURCES = {
@@ -150,6 +152,57 @@ def test_large_entries_on_links_of_100_mbit_s_move_nothing():
     for node in cluster.nodes.values():
         node.link_bytes_per_ms = 12_500
     assert_not_replaced(cluster, 10_000)
+
+
+@pytest.mark.parametrize("interval_ms", [200, 1000])
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_calls_to_1000_sites_that_fill_the_leaders_link_move_nothing(replica_count, interval_ms):
+    cluster, leader = start_loaded_group(replica_count)
+    node = cluster.nodes[leader]
+    node.link_bytes_per_ms = 16_000
+    cluster.send_to_peer = lambda sender, peer, payload: node.queue_bytes(payload, cluster.now_ms)
+    calls = [(Peer(f"site-{index}", name), bytes(1500)) for index in range(1000) for name in "ab"]
+    for _ in range(30):
+        cluster.call(leader, lambda replica: replica.application.outbox.extend(calls))
+        node.segment_loss_rate = 0.1
+        cluster.run_for(200)
+        node.segment_loss_rate = 0
+        assert_not_replaced(cluster, interval_ms - 200)
+
+
+def run_with_slow_role(cluster, resource, duration_ms):
+    """Make whichever replica leads slow, for 1.5 s of every 2 s."""
+    attribute, value, _ = SLOW_RESOURCES[resource]
+    healthy_value = getattr(Node("healthy", Random(0)), attribute)
+    for time_ms in range(0, duration_ms, 10):
+        for node in cluster.nodes.values():
+            is_slow = node.raft.leader and time_ms % 2000 < 1500
+            setattr(node, attribute, value if is_slow else healthy_value)
+        cluster.run_for(10)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("resource", ["200 ms delay", "100 ms delay", "cpu", "loss", "disk"])
+def test_slowness_that_follows_the_leadership_moves_it_only_once(resource, replica_count, seed):
+    cluster, _ = start_loaded_group(replica_count, seed)
+    run_with_slow_role(cluster, resource, 30_000)
+    assert len(cluster.election_reasons) == 2
+
+
+def test_tolerance_ends_after_the_load_that_caused_it():
+    cluster, _ = start_loaded_group()
+    run_with_slow_role(cluster, "100 ms delay", 10_000)
+    cluster.run_for(HOLD_DOWN_MS)
+    cluster.nodes[leader := cluster.get_leader()].send_delay_ms = 100
+    assert cluster.run_until(lambda: cluster.get_leader(get_followers(cluster, leader)), 550)
+
+
+def test_successor_that_is_clearly_worse_than_its_predecessor_is_replaced():
+    cluster, _ = start_loaded_group()
+    run_with_slow_role(cluster, "cpu", 10_000)
+    cluster.nodes[leader := cluster.get_leader()].cpu_load = 40
+    assert cluster.run_until(lambda: cluster.get_leader(get_followers(cluster, leader)), 550)
 
 
 def test_occasional_stalls_and_slow_syncs_move_nothing():

@@ -103,6 +103,9 @@ class Node:
         self.send_delay_ms = self.cpu_load = self.cpu_share = self.segment_loss_rate = 0
         self.link_bytes_per_ms = inf
 
+    def queue_bytes(self, payload, now_ms):
+        self.drained_ms = max(self.drained_ms, now_ms) + len(payload) / self.link_bytes_per_ms
+
     @property
     def raft(self):
         return self.replica.raft
@@ -285,7 +288,7 @@ class RaftCluster:
         ):
             return
         node = self.nodes[sender]
-        node.drained_ms = max(node.drained_ms, self.now_ms) + len(payload) / node.link_bytes_per_ms
+        node.queue_bytes(payload, self.now_ms)
         queue_ms = node.drained_ms - self.now_ms + node.send_delay_ms
         delays_ms = [queue_ms + self.random.uniform(*self.delay_ms)]
         if self.random.random() < self.duplication_rate:

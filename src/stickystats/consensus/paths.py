@@ -98,6 +98,7 @@ class Paths:
 
     def record_input(self, peer: Peer, size_bytes: int, now_ms: float) -> None:
         """Count an application's message, or part of one."""
+        self._probes.record_remote_bytes(size_bytes)
         self._send_times_ms.pop(peer, None)
         if group := self._groups.get(peer.group):
             group.check_ms = now_ms + WATCH_DURATION_MS

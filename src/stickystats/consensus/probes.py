@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 
 # 20 Mbit/s. A connection that is at least this fast is not blamed for the time that its bytes take.
 MIN_LINK_BYTES_PER_MS = 2500
+# 100 Mbit/s. The same for the sum of a replica's connections to other groups.
+MIN_MACHINE_BYTES_PER_MS = 12_500
 SATURATED_SHARE = 0.9  # of one core, which is all that Python code can use
 
 
@@ -59,7 +61,7 @@ class Probes:
         self.deadline_ms = inf
         self._own_end_ms = self._end_ms = -inf  # of probing; the second includes peers' requests
         self._report_ms = raft.now_ms
-        self._busy_time_ms = self._previous_busy_ms = self._backlog_ms = 0.0
+        self._busy_time_ms = self._previous_busy_ms = self._backlog_ms = self._traffic_ms = 0.0
 
     def keep_active(self, duration_ms: float) -> None:
         """Make the whole group probe for at least `duration_ms`."""
@@ -86,6 +88,14 @@ class Probes:
         # The bound keeps a fast link that has carried much from being excused for long.
         max_drained_ms = self._raft.now_ms + self._raft.settings.election_timeout_ms
         link.drained_ms = min(start_ms + size_bytes / MIN_LINK_BYTES_PER_MS, max_drained_ms)
+
+    def record_remote_bytes(self, size_bytes: int) -> None:
+        """Count traffic with other groups as own work: it shares the link with the probes."""
+        transfer_ms = size_bytes / MIN_MACHINE_BYTES_PER_MS
+        if self.deadline_ms < inf:
+            self._traffic_ms += transfer_ms
+            if transfer_ms > self._min_interval_ms:  # The report must precede such a burst.
+                self.deadline_ms = min(self.deadline_ms, self._raft.now_ms)
 
     def record_contact(self, name: str) -> None:
         self.links[name].contact_ms = self._raft.now_ms
@@ -172,4 +182,6 @@ class Probes:
         self._previous_busy_ms = min(share, 1) * (self._min_interval_ms + stall_ms)
         backlog_ms = self._backlog_ms + min(share - SATURATED_SHARE, 0.5) * elapsed_ms
         self._backlog_ms = min(max(backlog_ms, 0), self._raft.settings.election_timeout_ms)
-        return max(previous_ms, self._previous_busy_ms) + self._backlog_ms
+        traffic_ms = min(self._traffic_ms, self._raft.settings.election_timeout_ms)
+        self._traffic_ms = max(traffic_ms - elapsed_ms, 0)
+        return max(previous_ms, self._previous_busy_ms) + max(self._backlog_ms, traffic_ms)

@@ -217,6 +217,8 @@ class Replica(Generic[A]):
             reads.exchange_messages()
         raft.send_messages()
         paths = self.selection.paths
+        if peer_messages:
+            self.selection.probes.record_remote_bytes(sum([len(it) for _, it in peer_messages]))
         if raft.leader and raft.settings.watches_paths:
             paths.watch_late_groups(peer_messages)
         self.selection.check_leader()

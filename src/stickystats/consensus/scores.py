@@ -55,7 +55,7 @@ def compute_components(
         )
         components[name] = {
             "link": _compute_quorum_ms(name, reports),
-            "loss": MS_PER_LOSS_RATE * report.loss_rate,
+            "loss": max(MS_PER_LOSS_RATE * report.loss_rate - report.busy_ms, 0),
             "cpu": MS_PER_CPU_LOAD * max(report.cpu_load - tolerated_load, 0),
             "disk": min(report.sync_ms, MAX_SYNC_MS),
             "path": max(path_ms, 0),

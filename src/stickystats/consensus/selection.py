@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from stickystats.consensus.messages import Report
 from stickystats.consensus.paths import Paths
+from stickystats.consensus.predecessor import HOLD_DOWN_MS, Predecessor
 from stickystats.consensus.probes import Probes, Readings
 from stickystats.consensus.scores import (
     MAX_SCORE_MS,
@@ -34,8 +35,6 @@ EVIDENCE_THRESHOLD_MS = 300
 MISSED_KEEPALIVE_INTERVALS = 1.8
 MAX_TIMEOUT_FACTOR = 5
 SMOOTHING_WEIGHT = 1 / 3
-# A former leader may look healthy only because it has no load, so it is ineligible for this long.
-HOLD_DOWN_MS = 5000
 FAILBACK_DELAY_MS = 60_000
 
 
@@ -50,7 +49,8 @@ class Selection:
         self._components: dict[str, dict[str, float]] = {}
         self._last_index = raft.log.last_index
         self._term = raft.term
-        self._evidence_ms = self._stall_ms = 0.0
+        self._predecessor = Predecessor(raft.settings.probe_interval_ms)
+        self._evidence_ms = self._stall_ms = self._tolerance_ms = 0.0
         self._silence_timeout_ms = raft.settings.silence_timeout_ms
         self._is_candidate = False
         self._hold_down_end_ms = -inf
@@ -114,10 +114,21 @@ class Selection:
         )
         # With many threads per core, a leader's event loop can wait for seconds.
         load_factor = min(max(reports[raft.name].usual_cpu_load / 2, 1), MAX_TIMEOUT_FACTOR)
-        raft.election.timeout_ms = load_factor * raft.settings.election_timeout_ms
+        raft.election.timeout_ms = (
+            load_factor * raft.settings.election_timeout_ms + self._get_leader_backlog_ms()
+        )
         limit_ms = min([compute_limit_ms(self.scores_ms[name], reports[name]) for name in reports])
         raft.slow_names = {name for name in reports if self.scores_ms[name] > limit_ms}
+        self._tolerance_ms = self._predecessor.compute_tolerance_ms(
+            raft.leader_name, scores_ms, raft.slow_names, raft.now_ms
+        )
         return scores_ms
+
+    def _get_leader_backlog_ms(self) -> float:
+        """Return by how much the leader's own work can delay its next message."""
+        link = self.probes.links.get(self._raft.leader_name or "")
+        busy_ms = link.report.busy_ms if link and link.report else 0
+        return max(busy_ms - self._raft.settings.probe_interval_ms, 0)
 
     def _compare_leader(self, reports: dict[str, Report], scores_ms: dict[str, float]) -> None:
         raft, leader_name = self._raft, self._raft.leader_name
@@ -125,6 +136,7 @@ class Selection:
         limit_ms = min([compute_limit_ms(scores_ms[it], reports[it]) for it in names], default=inf)
         candidates = [name for name in names if scores_ms[name] <= limit_ms]
         self._is_candidate = raft.name in candidates
+        limit_ms += self._tolerance_ms
         excess_ms = min(scores_ms.get(leader_name or "", 0) - limit_ms, MAX_EVIDENCE_STEP_MS)
         self._evidence_ms = min(max(self._evidence_ms + excess_ms, 0), EVIDENCE_THRESHOLD_MS)
         if leader_name and not self._first_leader_term:
@@ -182,8 +194,8 @@ class Selection:
         previous, election.suspicion = election.suspicion, None
         if (link := self.probes.links.get(raft.leader_name or "")) is None:
             return
-        busy_ms = link.report.busy_ms - raft.settings.probe_interval_ms if link.report else 0
-        silence_deadline_ms = link.contact_ms + self._silence_timeout_ms + max(busy_ms, 0)
+        timeout_ms = self._silence_timeout_ms + self._tolerance_ms + self._get_leader_backlog_ms()
+        silence_deadline_ms = link.contact_ms + timeout_ms
         if raft.now_ms >= silence_deadline_ms:
             election.suspicion = "silent"
         elif self._evidence_ms == EVIDENCE_THRESHOLD_MS:
