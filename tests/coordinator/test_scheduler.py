@@ -105,3 +105,11 @@ def test_an_old_burst_gets_a_fixed_share_among_many_analysts(waited_ms, expected
         queue.add(analyst)
     queue.now_ms = waited_ms
     assert [request.analyst for request in queue.start_all()[:200]].count("burst") == expected_count
+
+
+def test_light_attempt_passes_the_blocked_heavy_ones_of_its_analyst():
+    queue = Queue()
+    queue.close(queue.add("ben"))
+    heavy = [queue.add("ana", HEAVY) for _ in range(3)]
+    light = queue.add("ana")
+    assert queue.start_all() == [heavy[0], light]

@@ -1,7 +1,7 @@
 """Which queued attempt of a dataset starts next: round-robin by analyst, within a window.
 
-Each analyst's attempts start in order. Heavy attempts have limits of their own, so that a flood of
-them leaves the sites and the coordinator free for other analysts' light ones.
+Each analyst has a queue of light attempts and one of heavy attempts. Heavy attempts have limits of
+their own, so that a flood of them leaves the sites and the coordinator free for light ones.
 """
 
 import math
@@ -30,6 +30,8 @@ MAX_OVERTAKING_ATTEMPTS = 16_384
 AGING_PERIOD = 4
 AGING_THRESHOLD_MS = 3000.0
 
+_QueueKey = tuple[str, bool]  # The analyst, and `is_heavy`.
+
 
 def is_heavy(request: Request) -> bool:
     return is_heavy_release(request.definitions, request.value_count)
@@ -43,14 +45,14 @@ class _Usage:
 
 class Scheduler:
     def __init__(self) -> None:
-        # By analyst, in round-robin order; then by attempt number.
-        self._queues: OrderedDict[str, OrderedDict[int, Request]] = OrderedDict()
+        # In round-robin order; then by attempt number.
+        self._queues: OrderedDict[_QueueKey, OrderedDict[int, Request]] = OrderedDict()
         self._active_bytes: dict[int, int] = {}  # By attempt number.
         self._light, self._heavy = _Usage(), _Usage()
         self._heavy_counts: Counter[str] = Counter()
         self._last_analyst: str | None = None
         self._shared_until_ms = -math.inf
-        self._queued: OrderedDict[int, tuple[float, str]] = OrderedDict()  # Since when, and whose.
+        self._queued: OrderedDict[int, tuple[float, _QueueKey]] = OrderedDict()  # With the time.
         self._start_count = 0
 
     def has_queued(self) -> bool:
@@ -60,8 +62,9 @@ class Scheduler:
         if self._last_analyst not in (None, request.analyst):
             self._shared_until_ms = now_ms + ANALYST_PRESENCE_MS
         self._last_analyst = request.analyst
-        self._queues.setdefault(request.analyst, OrderedDict())[request.attempt] = request
-        self._queued[request.attempt] = (now_ms, request.analyst)
+        key = (request.analyst, is_heavy(request))
+        self._queues.setdefault(key, OrderedDict())[request.attempt] = request
+        self._queued[request.attempt] = (now_ms, key)
 
     def remove(self, request: Request) -> None:
         """Forget a queued or an active attempt."""
@@ -80,11 +83,11 @@ class Scheduler:
         if heavy.count < MAX_ACTIVE_HEAVY_ATTEMPTS and heavy.size_bytes < MAX_ACTIVE_BYTES:
             heavy_limit = 1 if now_ms < self._shared_until_ms else SOLE_ANALYST_HEAVY_ATTEMPTS
             heavy_limit += light.count // LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT
-        for analyst in chain(self._find_overdue_analysts(now_ms), self._queues):
-            request = next(iter(self._queues[analyst].values()))
+        for analyst, is_heavy_queue in chain(self._find_overdue_queues(now_ms), self._queues):
+            request = next(iter(self._queues[analyst, is_heavy_queue].values()))
             if request.attempt_index - oldest.attempt_index <= MAX_OVERTAKING_ATTEMPTS and (
                 self._heavy_counts[analyst] < heavy_limit
-                if is_heavy(request)
+                if is_heavy_queue
                 else light.size_bytes < MAX_ACTIVE_BYTES
             ):
                 return request
@@ -92,25 +95,25 @@ class Scheduler:
 
     def start(self, request: Request, site_count: int) -> None:
         self._start_count += 1
-        self._queues.move_to_end(request.analyst)
+        self._queues.move_to_end(self._queued[request.attempt][1])
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
         size_bytes = site_count * (request.size_bytes + reply_bytes)
         self._active_bytes[request.attempt] = size_bytes
         self._update_usage(request, 1, size_bytes)
 
-    def _find_overdue_analysts(self, now_ms: float) -> list[str]:
+    def _find_overdue_queues(self, now_ms: float) -> list[_QueueKey]:
         if self._start_count % AGING_PERIOD or not self._queued:
             return []
-        queued_ms, analyst = next(iter(self._queued.values()))
-        return [analyst] if now_ms - queued_ms >= AGING_THRESHOLD_MS else []
+        queued_ms, key = next(iter(self._queued.values()))
+        return [key] if now_ms - queued_ms >= AGING_THRESHOLD_MS else []
 
     def _dequeue_request(self, request: Request) -> None:
-        del self._queued[request.attempt]
-        queue = self._queues[request.analyst]
+        _, key = self._queued.pop(request.attempt)
+        queue = self._queues[key]
         del queue[request.attempt]
         if not queue:
-            del self._queues[request.analyst]
+            del self._queues[key]
 
     def _update_usage(self, request: Request, count: int, size_bytes: int) -> None:
         usage = self._heavy if is_heavy(request) else self._light
