@@ -1,8 +1,9 @@
 """The one rule that groups attempts into batches.
 
 A batch costs every site a message and a sync per round, and the network a share per pair of sites,
-however many releases it has. So batches are rate-limited: one per interval, which grows with the
-roster, after a short burst. The attempts that arrive meanwhile form the next batch. At low load the
+however many releases it has. So batches are rate-limited: one per interval, after a short burst.
+The attempts that arrive meanwhile form the next batch. The interval grows with the roster, and with
+the queueing delay of recent batches, so a busy network gets fewer and larger ones. At low load the
 limit is not reached, and each attempt is a batch of one that leaves at once. Nothing waits while no
 batch is in progress.
 
@@ -10,18 +11,45 @@ Light and heavy releases have a `Batcher` each, so a light release never waits f
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator
 
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.protocol.messages import MAX_BATCH_ATTEMPTS
 from stickystats.query.limits import MAX_CELLS
 
-# 40 ms at 40 sites, and 280 ms at 1,000. See journal/batch-protocol.md.
+# 40 ms at 40 sites, and 280 ms at 1,000. See journal/batch-interval.md.
 BASE_INTERVAL_MS = 30.0
 INTERVAL_MS_PER_SITE = 0.25
+INTERVAL_PER_QUEUEING_DELAY = 0.75
+MAX_QUEUEING_DELAY_MS = 1000.0
+RECENT_BATCH_COUNT = 3
 BURST_MS = 150.0
 MAX_BATCH_DEFINITION_BYTES = 2**20
 MAX_BATCH_VALUES = MAX_CELLS // 2  # Per site.
+
+
+class BatchInterval:
+    """Derives the interval from the time that the two rounds of light batches take.
+
+    It sees no scan's own duration: a site holds its vote until a deadline that follows from public
+    sizes. The analysts of a batch observe the same times, so the interval reveals nothing more.
+    """
+
+    def __init__(self) -> None:
+        self._unloaded_ms = math.inf
+        self._delays_ms = deque([0.0], RECENT_BATCH_COUNT)
+
+    def record_duration(self, duration_ms: float, is_only_attempt: bool) -> None:
+        if is_only_attempt or duration_ms < self._unloaded_ms:
+            self._unloaded_ms = duration_ms
+        self._delays_ms.append(duration_ms - self._unloaded_ms)
+
+    def get_interval_ms(self, site_count: int) -> float:
+        # The minimum ignores a stall, after which the latest batch has hardly been delayed.
+        queueing_delay_ms = min(*self._delays_ms, MAX_QUEUEING_DELAY_MS)
+        min_interval_ms = BASE_INTERVAL_MS + INTERVAL_MS_PER_SITE * site_count
+        return max(min_interval_ms, INTERVAL_PER_QUEUEING_DELAY * queueing_delay_ms)
 
 
 class Batcher:
@@ -51,9 +79,9 @@ class Batcher:
         self._started_count += len(attempts)
         return attempts
 
-    def record_batch(self, site_count: int, now_ms: float) -> None:
+    def record_batch(self, interval_ms: float, now_ms: float) -> None:
         start_ms = min(max(self._next_batch_ms, now_ms - BURST_MS), now_ms)
-        self._next_batch_ms = start_ms + BASE_INTERVAL_MS + INTERVAL_MS_PER_SITE * site_count
+        self._next_batch_ms = start_ms + interval_ms
 
 
 def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[Attempt]]:

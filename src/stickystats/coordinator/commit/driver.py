@@ -19,7 +19,7 @@ from stickystats.coordinator.commit.attempts import (
     is_attempt_number_refused,
 )
 from stickystats.coordinator.commit.backlog import Backlog
-from stickystats.coordinator.commit.batching import Batcher, split_by_size
+from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
@@ -61,6 +61,7 @@ class Driver:
         self._backlog = Backlog()
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
+        self._interval = BatchInterval()
         self._active: dict[int, Attempt] = {}  # By number.
         self._refusing_sites: dict[tuple[str, str], frozenset[str]] = {}  # By dataset and analyst.
         self._readmission_counts: dict[bytes, int] = {}  # By release id.
@@ -217,8 +218,10 @@ class Driver:
 
     def _start_batches(self, batcher: Batcher) -> None:
         attempts = batcher.take_attempts()
-        batcher.record_batch(len(self._get_links(attempts[0].request)), self.now_ms)
+        site_count = len(self._get_links(attempts[0].request))
+        batcher.record_batch(self._interval.get_interval_ms(site_count), self.now_ms)
         for attempt in attempts:
+            attempt.started_ms = self.now_ms
             key = (attempt.request.dataset, attempt.request.analyst)
             if key in self._refusing_sites and not attempt.request.supersedes:
                 attempt.screening_sites = self._refusing_sites[key]
@@ -273,6 +276,9 @@ class Driver:
         """Every site has answered."""
         body, batch, links = call_round.body, call_round.attempts, call_round.links
         if isinstance(body, messages.Commit):
+            if not batch[0].is_heavy:
+                duration_ms = self.now_ms - batch[0].started_ms
+                self._interval.record_duration(duration_ms, len(self._active) == 1)
             self._advance_batch(batch, "committed")
             return self.assemblies.start_assembly(
                 call_round, body.collectors, _get_positions(links), self.now_ms
