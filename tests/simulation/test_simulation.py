@@ -98,6 +98,7 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, 
     monkeypatch.setattr(batching, "MAX_BATCH_ATTEMPTS", 3)
     monkeypatch.setattr(rounds, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_BYTES", 150)
+    monkeypatch.setattr(replies, "MAX_COPIED_COLLECTOR_BYTES", 150)
     monkeypatch.setattr(weight, "MAX_LIGHT_STATISTICS", 1)
     monkeypatch.setattr(scheduler, "MAX_OVERTAKING_ATTEMPTS", 4)
     monkeypatch.setattr(publisher, "PART_BYTES", 150)

@@ -16,17 +16,22 @@ from stickystats.protocol.roster import MAX_MEMBERS, Roster
 
 logger = logging.getLogger(__name__)
 
+LEADER_NONCE_BYTES = 8
 MAX_BATCH_ATTEMPTS = 256
 MAX_BODY_BYTES = 16 * 2**20  # Of a call, once it is decompressed.
 MAX_SEALED_BYTES = 1_000_000  # Fits the largest release under the largest roster.
-# A call or reply up to this size, three packets, is sent on a second connection too.
-MAX_COPIED_BYTES = 4000
+# A call or reply up to this size is sent on a second connection too.
+MAX_COPIED_BYTES = 16_000
+# The limit for a sealed reply to a collector, whose link is busy.
+MAX_COPIED_COLLECTOR_BYTES = 4000
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 AttemptNumbers = Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
 CallId = Annotated[bytes, msgspec.Meta(max_length=32)]
+# Random for each leader of a site. Unlike a term, it is not used again after a rollback.
+LeaderNonce = Annotated[bytes, msgspec.Meta(max_length=LEADER_NONCE_BYTES)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
 Amount = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,30}(\.[0-9]{1,25})?\Z")]
 Text = Annotated[str, msgspec.Meta(max_length=8192)]
@@ -212,6 +217,7 @@ class Reply(Message, frozen=True, tag=1):
     position: Position | None  # `None` only with a `Failure`.
     call_id: CallId
     answer: Answer
+    leader_nonce: LeaderNonce = b""
 
 
 class SiteEvent(Message, frozen=True):
@@ -233,6 +239,7 @@ class Status(Message, frozen=True, tag=2):
     charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
     last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
     is_routine: bool = False  # Nothing at the site waits for an acknowledgement.
+    leader_nonce: LeaderNonce = b""
 
 
 Section = Literal["view", "open", "catalogue"]

@@ -132,21 +132,26 @@ def get_reply_size(site_count: int, value_count: int, release_count: int = 1) ->
 
 
 def open_replies(
-    roster: Roster, release_ids: Sequence[bytes], replies: Sequence[Buffer]
+    roster: Roster,
+    release_ids: Sequence[bytes],
+    replies: Sequence[Buffer],
+    combined_shares: bytes = b"",
 ) -> list[bytes]:
     """Return, per release, every site's signed values, for `split_signed_values`.
 
-    `replies` are in roster order.
+    `replies` are in roster order. With `combined_shares`, they hold only their ciphertexts.
     """
     site_names, batch_id = roster.site_names, get_batch_id(release_ids)
     site_count = len(site_names)
     if len(replies) != site_count:
         raise InvalidReply(f"got {len(replies)} replies for {site_count} sites", site_names)
     _check_agreement(site_names, list(map(len, replies)))
-    if len(replies[0]) < get_reply_size(site_count, 0, len(release_ids)):
+    share_count = 0 if combined_shares else site_count
+    if len(replies[0]) < get_reply_size(share_count, 0, len(release_ids)):
         raise InvalidReply(f"the replies are too short for {len(release_ids)} releases", site_names)
-    ciphertext_offset = site_count * SHARE_SIZE_BYTES
-    shares, plaintexts = combine_shares(replies, site_count).reshape(site_count, -1), []
+    ciphertext_offset = share_count * SHARE_SIZE_BYTES
+    combined_shares = combined_shares or combine_shares(replies, site_count).tobytes()
+    shares, plaintexts = np.frombuffer(combined_shares, np.uint8).reshape(site_count, -1), []
     for name, reply, share in zip(site_names, replies, shares, strict=True):
         cipher = _create_cipher(batch_id, name, share.tobytes())
         try:

@@ -33,7 +33,8 @@ class Assembler:
         site_count, indexes = len(batch.replies), range(len(batch.releases))
         part_size = max(SIGNATURES_PER_JOB // site_count, 1)
         parts = [indexes[start : start + part_size] for start in indexes[::part_size]]
-        value_bytes = sum(map(len, batch.replies)) - site_count**2 * SHARE_SIZE_BYTES
+        share_bytes = 0 if batch.combined_shares else site_count**2 * SHARE_SIZE_BYTES
+        value_bytes = sum(map(len, batch.replies)) - share_bytes
         is_heavy = value_bytes > HEAVY_BATCH_BYTES * len(parts)
 
         async def assemble_part(part: range, get_jobs: Callable[[], list[AssemblyJob]]) -> None:

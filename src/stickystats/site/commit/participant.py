@@ -50,7 +50,8 @@ class Participant:
         self._genesis = genesis
         self._start_job = start_job
         self._get_time_ms = get_time_ms
-        self._forwarder = Forwarder(group, self._receive_call, fault_rate, random or Random())
+        self._random = random or Random()
+        self._forwarder = Forwarder(group, self._receive_call, fault_rate, self._random)
         self._sealer = ReplySealer(site_name, keys, lambda key: self.machine.get_roster(key))
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = 0.0
@@ -81,8 +82,9 @@ class Participant:
             self._steward_callbacks.pop(entry.ticket)(None if error is None else ValueError(error))
 
     def set_leadership(self, is_leader: bool) -> None:
-        self.reporter = Reporter(self._group.term) if is_leader else None
-        self._responder = self._create_responder() if is_leader else None
+        nonce = self._random.randbytes(messages.LEADER_NONCE_BYTES)
+        self.reporter = Reporter(self._group.term, nonce) if is_leader else None
+        self._responder = self._create_responder(nonce) if is_leader else None
         self._proposed_position = None
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
@@ -176,11 +178,11 @@ class Participant:
         if self._responder is not None and self._responder.is_job_needed(job):
             self._responder.finish_job(job, values)
 
-    def _create_responder(self) -> Responder:
+    def _create_responder(self, leader_nonce: bytes) -> Responder:
         return Responder(
             self.machine,
             self._sealer,
-            ReplySender(self._forwarder),
+            ReplySender(self._forwarder, leader_nonce),
             self._propose,
             self._start_job,
             self._get_time_ms,

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from stickystats.protocol.messages import (
     MAX_COPIED_BYTES,
+    MAX_COPIED_COLLECTOR_BYTES,
     Answer,
     Committed,
     Position,
@@ -32,7 +33,8 @@ class _EncodedReply:
 
 
 class ReplySender:
-    def __init__(self, forwarder: Forwarder) -> None:
+    def __init__(self, forwarder: Forwarder, leader_nonce: bytes) -> None:
+        self._leader_nonce = leader_nonce
         self._forwarder = forwarder
         self._sent: RecentCalls[_EncodedReply] = RecentCalls()
         self.remove_expired = self._sent.remove_expired
@@ -40,10 +42,10 @@ class ReplySender:
     def save_reply(
         self, call_id: bytes, position: Position, answer: Answer, collector: str, now_ms: float
     ) -> None:
-        payload = encode(Reply(position, call_id, answer))
+        payload = encode(Reply(position, call_id, answer, self._leader_nonce))
         reply = _EncodedReply(payload, {}, len(payload))
         if collector and isinstance(answer, Committed):
-            reply.to_caller = encode(Reply(position, call_id, Committed(b"")))
+            reply.to_caller = encode(Reply(position, call_id, Committed(b""), self._leader_nonce))
             reply.to_collector = {collector: payload}
         self._sent.put_item(call_id, reply, reply.size_bytes, now_ms)
 
@@ -55,7 +57,8 @@ class ReplySender:
         self._sent.put_item(call_id, reply, reply.size_bytes, now_ms)
         if route.caller:
             payloads = {}
-            if reply.size_bytes <= MAX_COPIED_BYTES or route.transmission > reply.transmission:
+            max_bytes = MAX_COPIED_COLLECTOR_BYTES if reply.to_collector else MAX_COPIED_BYTES
+            if reply.size_bytes <= max_bytes or route.transmission > reply.transmission:
                 payloads = {route.caller: reply.to_caller} | reply.to_collector
                 reply.transmission = route.transmission
             self._forwarder.send_message(route.forwarder, ForwardedReplies(call_id, payloads))

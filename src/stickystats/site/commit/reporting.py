@@ -15,8 +15,9 @@ PENDING_STATUS_INTERVAL_MS = 200.0
 class Reporter:
     """Lives for one term of leadership."""
 
-    def __init__(self, term: int) -> None:
+    def __init__(self, term: int, leader_nonce: bytes) -> None:
         self._term = term
+        self._leader_nonce = leader_nonce
         self._event_waiters: list[tuple[int, Callable[[], None]]] = []
         self._offer_version = 0
         self.offers: dict[str, DatasetOffer] | None = None
@@ -60,6 +61,7 @@ class Reporter:
             charged,
             last_attempt,
             is_routine,
+            self._leader_nonce,
         )
 
     def receive(
