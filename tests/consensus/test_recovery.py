@@ -198,7 +198,8 @@ def test_second_damage_does_not_require_an_index_that_an_override_discarded():
 def test_required_index_keeps_its_term_if_damage_interrupts_the_catch_up():
     disk = MemoryDisk(Random(0))
     batch = segments.Batch(9, None, 1, 16, 0, 0, [], 2)
-    Recovery(disk.open(), Settings(), True, False).writer.write_batch(batch)
+    writer = Recovery(disk.open(), Settings(), True, False).writer
+    disk.open().segments.write(*writer.plan_write(batch))
     disk.open().database.mark_damaged()
     recovery = Recovery(disk.open(), Settings(), True, False)
     assert (recovery.required_term, recovery.required_index) == (2, 16)

@@ -5,7 +5,6 @@ import errno
 import os
 import shutil
 import sqlite3
-import threading
 from contextlib import closing
 
 import msgspec
@@ -187,41 +186,50 @@ async def test_damaged_record_stops_the_host_and_the_next_boot_recovers(group):
     assert list((data_directory / "damaged").glob("*records.sqlite"))
 
 
-@use_group
-async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
-    def fail_sync(descriptor):
-        raise OSError(errno.ENOSPC, "No space left on device")
+async def start_new_segments(group):
+    """Return, by replica, the path of the segment that its next write creates."""
+    await group.commit([bytes(SETTINGS.segment_bytes)])
+    paths = {}
+    for name, config in group.configs.items():
+        path = max((config.data_directory / "log").iterdir())
+        paths[name] = path.with_stem(f"{int(path.stem) + 1:012}")
+    return paths
 
+
+async def check_failed_entry(group, device_path, expected_errno):
+    for path in (await start_new_segments(group)).values():
+        path.symlink_to(device_path)
     hosts = list(group.hosts.values())
     leader = group.hosts[await group.get_leader()]
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(os, "fdatasync", fail_sync)
-        leader.wake()
-        leader.group.propose(b"never synced")
-        results = await asyncio.gather(
-            *map(group.wait_for_failure, group.configs), return_exceptions=True
-        )
-    assert [error.errno for error in results] == [errno.ENOSPC] * 3
+    leader.deliver_input(leader.group.propose, b"never synced")
+    results = await asyncio.gather(
+        *map(group.wait_for_failure, group.configs), return_exceptions=True
+    )
+    assert [error.errno for error in results] == [expected_errno] * 3
     assert all(host.application.command_count == len(group.commands) for host in hosts)
 
 
-async def get_sync_threads(group, command):
-    """Commit `command`, and return the names of the threads that synced it, one per sync."""
-    thread_names, sync_file = [], os.fdatasync
-
-    def record_sync(descriptor):
-        thread_names.append(threading.current_thread().name)
-        sync_file(descriptor)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(os, "fdatasync", record_sync)
-        await group.commit([command])
-    return thread_names
+@use_group
+async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
+    await check_failed_entry(group, "/dev/null", errno.EINVAL)  # It accepts writes, but no sync.
 
 
 @use_group
-async def test_no_sync_runs_on_the_event_loop(group):
-    assert set(await get_sync_threads(group, b"x")) == {"log"}
+async def test_failed_write_stops_the_host_before_the_entry_counts(group):
+    await check_failed_entry(group, "/dev/full", errno.ENOSPC)
+
+
+@use_group
+async def test_blocked_log_write_does_not_block_the_event_loop(group):
+    paths = await start_new_segments(group)
+    name = await group.get_leader()
+    leader = group.hosts[name]
+    os.mkfifo(paths[name])  # Opening it blocks until it has a reader.
+    leader.deliver_input(leader.group.propose, b"committed by the followers")
+    await wait_until(lambda: leader.application.command_count > len(group.commands))
+    assert not is_durable(leader)
+    with paths[name].open("rb"), pytest.raises(OSError, match=os.strerror(errno.ESPIPE)):
+        await group.wait_for_failure(name)
 
 
 @use_group

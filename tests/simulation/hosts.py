@@ -15,6 +15,7 @@ from stickystats.protocol.messages import COORDINATOR_GROUP
 from tests.simulation.history import History
 from tests.simulation.scheduler import Future, require, wait_until
 from tests.support.memory_disk import MemoryDisk, SimulatedCrash
+from tests.support.raft_cluster import list_disk_jobs
 
 EPOCH_MS = 1_800_000_000_000
 NOTIFICATION_DELAY_MS = 0.05
@@ -221,7 +222,7 @@ class Node:
     def _perform_output(self, output):
         """Return whether the process survived."""
         world, network = self._world, self._world.network
-        for job in output.jobs:
+        for job in list_disk_jobs(self.replica, output):
             duration_ms = 0.1 + self.sync_ms * world.random.random()
             self._scheduler.schedule(duration_ms, self._run_job, self.replica, job)
         for name, payload in output.replica_messages:

@@ -8,6 +8,7 @@ from itertools import count
 from math import inf
 from random import Random
 
+from stickystats.consensus.disk import DiskJob
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.messages import decode_message
 from stickystats.consensus.probes import Readings
@@ -36,6 +37,15 @@ class SafetyViolation(AssertionError):
 def require(condition, message):
     if not condition:
         raise SafetyViolation(message)
+
+
+def list_disk_jobs(replica, output):
+    """Return the disk work of `output`, with its log write as one more job."""
+    log_job = DiskJob(
+        lambda: replica._disk.segments.write(*output.log_write),
+        lambda _: replica.complete_log_write(),
+    )
+    return [job for job in (output.log_write and log_job, output.job) if job]
 
 
 class HashChain:
@@ -248,7 +258,7 @@ class RaftCluster:
             self._send(name, recipient, payload)
         for peer, payload in output.peer_messages:
             self.send_to_peer(name, peer, payload)
-        for job in output.jobs:
+        for job in list_disk_jobs(replica, output):
             self.schedule(
                 self.random.uniform(*node.sync_ms),
                 lambda job=job: node.replica is replica and self._run_job(node, job),

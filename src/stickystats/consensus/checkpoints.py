@@ -112,10 +112,10 @@ class Checkpoints:
             complete(result)
 
         self._is_job_running = True
-        return DiskJob("database", run, complete_job)
+        return DiskJob(run, complete_job)
 
     def _delete_segments(self, numbers: list[int]) -> None:
-        """Runs on the database queue, because a deletion takes several times as long as a sync."""
+        """Runs apart from the log's writes, because a deletion takes as long as several syncs."""
         for number in numbers:
             self._segments.delete(number)
 

@@ -1,12 +1,13 @@
 """The storage that a replica needs, and the jobs through which it uses that storage.
 
-After boot, a replica calls whatever syncs only from `DiskJob.run`. Point reads of the database and
-writes of the witness are fast, and happen on the host's thread.
+After boot, a replica leaves whatever syncs to its host: a `SegmentWrite` for the log, and a
+`DiskJob` for the rest. Point reads of the database and writes of the witness are fast, and happen
+on the host's thread.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -15,6 +16,8 @@ from stickystats.consensus.messages import Checkpoint, Row
 ORDINAL_BITS = 24
 MAX_KEY_BYTES = 1024
 PAST_ALL_KEYS = b"\xff" * (MAX_KEY_BYTES + 1)
+
+SegmentWrite = tuple[int, int, bytes]  # The arguments of `Segments.write`.
 
 
 def get_first_revision(index: int) -> int:
@@ -25,10 +28,9 @@ def get_first_revision(index: int) -> int:
 class DiskJob(msgspec.Struct):
     """The host calls `run` on any thread, then `complete(result)` on its own thread.
 
-    A replica has at most one job in flight per queue. An exception from `run` is fatal.
+    A replica has at most one job in flight. An exception from `run` is fatal.
     """
 
-    queue: Literal["log", "database"]
     run: Callable[[], Any]
     complete: Callable[[Any], None]
 

@@ -149,7 +149,7 @@ class Recovery:
                 disk.segments.save_copy(number)
             disk.segments.truncate(number, self._end_offset)
         self.writer = SegmentWriter(
-            disk.segments, settings.segment_bytes, self._start_indexes, number, self._end_offset
+            settings.segment_bytes, self._start_indexes, number, self._end_offset
         )
         self.batch = Batch(
             self.term,
@@ -159,7 +159,7 @@ class Recovery:
             *log.get_suffix(after_index),
             self.required_term,
         )
-        self.writer.write_batch(self.batch)
+        disk.segments.write(*self.writer.plan_write(self.batch))
         for old_number in numbers if self.damage else ():
             disk.segments.set_aside(old_number)
         if self._is_database_damaged:

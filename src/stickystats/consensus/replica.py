@@ -1,21 +1,20 @@
 """One replica without I/O: Raft, the apply loop, records, checkpoints and state transfer.
 
 For each batch of inputs, a host calls `tick`, then delivers the inputs (`receive`, `set_connected`,
-`DiskJob.complete`, calls into the application), then calls `flush` and performs its output. It
-starts a batch no later than `get_deadline_ms`. After `DamagedState` from any call, it calls
-`Database.mark_damaged` and boots a new replica.
+`complete_log_write`, `DiskJob.complete`, calls into the application), then calls `flush` and
+performs its output. It starts a batch no later than `get_deadline_ms`. After `DamagedState` from
+any call, it calls `Database.mark_damaged` and boots a new replica.
 """
 
 import logging
 from collections.abc import Callable, Sequence
-from functools import partial
 from random import Random
 from typing import Generic, Literal, TypeVar
 
 import msgspec
 
 from stickystats.consensus.checkpoints import Checkpoints
-from stickystats.consensus.disk import Disk, DiskJob
+from stickystats.consensus.disk import Disk, DiskJob, SegmentWrite
 from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.consensus.interface import Application, Group, Peer, Records
 from stickystats.consensus.machine import Machine
@@ -51,7 +50,8 @@ State = Literal["leader", "follower", "recovering"]
 class Output(msgspec.Struct):
     replica_messages: list[tuple[str, bytes]]
     peer_messages: list[tuple[Peer, bytes]]
-    jobs: list[DiskJob]
+    log_write: SegmentWrite | None = None
+    job: DiskJob | None = None
 
 
 class Replica(Generic[A]):
@@ -79,6 +79,7 @@ class Replica(Generic[A]):
         self.selection = Selection(self.raft, read_sensors)
         self._disk = disk
         self._writer = recovery.writer
+        self._written_batch = recovery.batch
         self._overlay = Overlay(disk.database)
         self._reads = Reads(self.raft)
         self._leadership_term: int | None = None  # as last reported to the application
@@ -222,12 +223,11 @@ class Replica(Generic[A]):
         if raft.leader and raft.settings.watches_paths:
             paths.watch_late_groups(peer_messages)
         self.selection.check_leader()
-        output = Output([], peer_messages + paths.outbox, [])
+        output = Output([], peer_messages + paths.outbox)
         paths.outbox.clear()
         if batch := raft.take_batch():
-            output.jobs.append(self._create_log_job(batch))
-        if job := self.checkpoints.take_job():
-            output.jobs.append(job)
+            output.log_write = self._plan_log_write(batch)
+        output.job = self.checkpoints.take_job()
         for name, message in raft.outbox:
             payload = encode_message(message)
             self.selection.probes.record_sent_bytes(name, len(payload))
@@ -276,19 +276,20 @@ class Replica(Generic[A]):
             self._leadership_term = raft.term
             self.application.set_leadership(True)
 
-    def _create_log_job(self, batch: Batch) -> DiskJob:
+    def _plan_log_write(self, batch: Batch) -> SegmentWrite:
         checkpoints = self.checkpoints
         if self._compacted_index < checkpoints.index:
             # No batch is in flight, so every segment that the writer knows of is durable.
             self._compacted_index = checkpoints.index
             numbers = self._writer.take_obsolete_numbers(checkpoints.index)
             checkpoints.obsolete_segment_numbers += numbers
-        write_batch = partial(self._writer.write_batch, batch)
-        return DiskJob("log", write_batch, partial(self._complete_batch, batch))
+        self._written_batch = batch
+        return self._writer.plan_write(batch)
 
-    def _complete_batch(self, batch: Batch, _: object) -> None:
-        self.write_witness(batch, self.raft.is_trusted)
-        self.raft.complete_batch(batch)
+    def complete_log_write(self) -> None:
+        """Report that the last `Output.log_write` is durable."""
+        self.write_witness(self._written_batch, self.raft.is_trusted)
+        self.raft.complete_batch(self._written_batch)
 
     def write_witness(self, batch: Batch, is_trusted: bool) -> None:
         """† Runs after each sync, and before the vote or append in `batch` counts.

@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickystats.consensus.disk import Segments
+from stickystats.consensus.disk import SegmentWrite
 from stickystats.consensus.errors import check_format_version
 from stickystats.consensus.messages import Boot, Compact, Entry
 
-LOG_VERSION = 3  # Earlier versions lack some commands, and are read as they are.
+LOG_VERSION = 4  # Earlier versions lack some commands, and are read as they are.
 _MAGIC = b"\xffSL\xfe"
 _HEADER = struct.Struct("<4sII")  # magic, body size, checksum; the body starts with the version
 
@@ -71,31 +71,27 @@ def decode_batches(data: bytes, number: int) -> Iterator[StoredBatch]:
 
 
 class SegmentWriter:
-    """Appends batches and deletes obsolete segments. Blocking; one caller at a time."""
+    """Assigns batches to segments, and finds the obsolete segments."""
 
     def __init__(
-        self,
-        segments: Segments,
-        segment_bytes: int,
-        start_indexes: dict[int, int],
-        number: int,
-        offset: int,
+        self, segment_bytes: int, start_indexes: dict[int, int], number: int, offset: int
     ) -> None:
-        self._segments = segments
         self._segment_bytes = segment_bytes
         self._start_indexes = start_indexes  # segment number -> its first previous_index
         self._number = number
         self._offset = offset
 
-    def write_batch(self, batch: Batch) -> None:
+    def plan_write(self, batch: Batch) -> SegmentWrite:
+        """Return the write that appends `batch`. It must end before the next one starts."""
         if self._offset >= self._segment_bytes:
             self._number += 1
             self._offset = 0
-        if self._offset == 0:
-            self._start_indexes[self._number] = batch.previous_index
-        data = encode_batch(batch, self._number, self._offset)
-        self._segments.write(self._number, self._offset, data)
+        number, offset = self._number, self._offset
+        if offset == 0:
+            self._start_indexes[number] = batch.previous_index
+        data = encode_batch(batch, number, offset)
         self._offset += len(data)
+        return number, offset, data
 
     def take_obsolete_numbers(self, checkpoint_index: int) -> list[int]:
         """Forget and return the segments that hold no entry after `checkpoint_index`."""

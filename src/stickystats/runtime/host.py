@@ -23,6 +23,7 @@ from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.runtime.records.scrub import Scrubber
+from stickystats.runtime.segment_files import SegmentFiles
 from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.tasks import TaskOwner
@@ -91,12 +92,13 @@ class Host(Generic[A]):
         except BaseException:
             self._resources.close()
             raise
-        self._threads = {
-            queue: DiskThread(queue, self._report_result, self._report_error)
-            for queue in ("log", "database")
-        }
-        for thread in self._threads.values():
-            self._resources.callback(thread.close)
+        self._disk_thread = DiskThread(self._report_result, self._report_error)
+        self._resources.callback(self._disk_thread.close)
+        assert isinstance(self._disk.segments, SegmentFiles)
+        self._segments = self._disk.segments
+        descriptor = self._segments.completion_descriptor
+        self._loop.add_reader(descriptor, self.deliver_input, self._finish_log_write)
+        self._resources.callback(self._loop.remove_reader, descriptor)
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
             revision = get_first_revision(self._replica.checkpoints.index + 1)
@@ -223,6 +225,10 @@ class Host(Generic[A]):
     def _report_result(self, job: DiskJob, result: object) -> None:
         self._loop.call_soon_threadsafe(self.deliver_input, job.complete, result)
 
+    def _finish_log_write(self) -> None:
+        self._segments.finish_write()
+        self._replica.complete_log_write()
+
     def _flush(self) -> None:
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.
         self._has_unflushed_input = False
@@ -230,8 +236,10 @@ class Host(Generic[A]):
         output = replica.flush()
         if output.replica_messages or output.peer_messages:
             self._transport.send_messages(output.replica_messages, output.peer_messages)
-        for job in output.jobs:
-            self._threads[job.queue].submit_job(job)
+        if output.log_write:
+            self._segments.start_write(*output.log_write)
+        if output.job:
+            self._disk_thread.submit_job(output.job)
         self._is_flush_scheduled = False
         self._set_timer(replica.get_deadline_ms())
         keepalive_ms = replica.selection.deadline_ms if replica.raft.leader else inf

@@ -2,9 +2,11 @@
 
 import os
 import random
+import threading
 import time
 from pathlib import Path
 
+from stickystats.runtime._log_writer import LogWriter
 from stickystats.store.manifest import sync_path
 
 SEGMENT_SUFFIX = ".log"
@@ -29,6 +31,10 @@ def set_aside_file(path: Path, damaged_directory: Path) -> None:
     sync_path(path.parent)
 
 
+def _get_name(number: int) -> str:
+    return f"{number:012}{SEGMENT_SUFFIX}"
+
+
 class SegmentFiles:
     """Implements `consensus.disk.Segments`."""
 
@@ -37,11 +43,15 @@ class SegmentFiles:
         self._directory = directory
         self._damaged_directory = damaged_directory
         self._number: int | None = None
-        self._descriptor = -1
-        self._size_bytes = 0
+        self._size_bytes = 0  # Of segment `_number`, with its padding.
+        self._directory_descriptor = os.open(directory, os.O_RDONLY)
+        self.completion_descriptor = os.eventfd(0)  # Readable once `finish_write` would not block.
+        self._writer = LogWriter(self._directory_descriptor, self.completion_descriptor)
+        self._thread = threading.Thread(target=self._writer.serve_writes, name="log", daemon=True)
+        self._thread.start()
 
     def _get_path(self, number: int) -> Path:
-        return self._directory / f"{number:012}{SEGMENT_SUFFIX}"
+        return self._directory / _get_name(number)
 
     def list_numbers(self) -> list[int]:
         paths = self._directory.glob(f"*{SEGMENT_SUFFIX}")
@@ -52,30 +62,25 @@ class SegmentFiles:
             os.fsync(file.fileno())
             return file.read()
 
-    def _open_segment(self, number: int) -> None:
-        if number != self._number:
-            self.close()
-            self._descriptor = os.open(self._get_path(number), os.O_WRONLY | os.O_CREAT, 0o600)
-            self._number = number
-            self._size_bytes = os.fstat(self._descriptor).st_size
-            sync_path(self._directory)
+    def start_write(self, number: int, offset: int, data: bytes) -> None:
+        """Begin a `write` without blocking. `finish_write` must follow before the next one."""
+        if number != self._number or offset + len(data) > self._size_bytes:
+            data += bytes(random.randint(*PADDING_RANGE_BYTES))
+            self._number, self._size_bytes = number, offset + len(data)
+        self._writer.start_write(_get_name(number), offset, data)
+
+    def finish_write(self) -> None:
+        if error_number := os.eventfd_read(self.completion_descriptor) - 1:
+            raise OSError(error_number, os.strerror(error_number), str(self._directory))
 
     def write(self, number: int, offset: int, data: bytes) -> None:
-        self._open_segment(number)
-        if offset + len(data) > self._size_bytes:
-            data += bytes(random.randint(*PADDING_RANGE_BYTES))
-            self._size_bytes = offset + len(data)
-        remaining = memoryview(data)
-        while remaining:
-            written_bytes = os.pwrite(self._descriptor, remaining, offset)
-            remaining, offset = remaining[written_bytes:], offset + written_bytes
-        os.fdatasync(self._descriptor)
+        self.start_write(number, offset, data)
+        self.finish_write()
 
     def truncate(self, number: int, size_bytes: int) -> None:
-        self._open_segment(number)
-        os.ftruncate(self._descriptor, size_bytes)
-        os.fsync(self._descriptor)
-        self._size_bytes = size_bytes
+        os.truncate(self._get_path(number), size_bytes)
+        sync_path(self._get_path(number))
+        self._number = None
 
     def delete(self, number: int) -> None:
         self._get_path(number).unlink()
@@ -93,6 +98,7 @@ class SegmentFiles:
         set_aside_file(self._get_path(number), self._damaged_directory)
 
     def close(self) -> None:
-        if self._number is not None:
-            os.close(self._descriptor)
-            self._number = None
+        self._writer.stop_serving()
+        self._thread.join()
+        os.close(self._directory_descriptor)
+        os.close(self.completion_descriptor)

@@ -1,4 +1,4 @@
-"""A replica's data directory: its lock, its files and the threads that sync them."""
+"""A replica's data directory: its lock, its files and the thread that writes checkpoints."""
 
 import fcntl
 import hashlib
@@ -46,18 +46,15 @@ def open_disk(
 
 
 class DiskThread:
-    """Runs the jobs of one queue. The callbacks are called on this thread."""
+    """Runs `DiskJob`s. The callbacks are called on this thread."""
 
     def __init__(
-        self,
-        name: str,
-        on_result: Callable[[DiskJob, Any], None],
-        on_error: Callable[[Exception], None],
+        self, on_result: Callable[[DiskJob, Any], None], on_error: Callable[[Exception], None]
     ) -> None:
         self._on_result = on_result
         self._on_error = on_error
         self._jobs: SimpleQueue[DiskJob | None] = SimpleQueue()  # holds at most one job
-        self._thread = threading.Thread(target=self._run_jobs, name=name, daemon=True)
+        self._thread = threading.Thread(target=self._run_jobs, name="database", daemon=True)
         self._thread.start()
 
     def submit_job(self, job: DiskJob) -> None:
