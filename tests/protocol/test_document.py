@@ -140,18 +140,18 @@ def test_unusable_values_name_their_site(statistic, valid_values, invalid_values
     assert error.value.sites == ["site-002"]
 
 
-def test_narrow_and_wide_replies_give_the_same_document():
-    wide, narrow = (create_assembly_job(STATISTICS, SITE_VALUES, flag) for flag in (False, True))
-    assert len(wide.signed_values) - len(narrow.signed_values) == 4 * sum(map(len, SITE_VALUES))
-    for job in (narrow, wide):
+def test_packed_and_plain_replies_give_the_same_document():
+    plain, packed = (create_assembly_job(STATISTICS, SITE_VALUES, size) for size in (0, 80))
+    assert len(packed.signed_values) == 2 * (64 + 80) < len(plain.signed_values)
+    for job in (packed, plain):
         assert expand_document(assemble_document(job)) + b"\n" == GOLDEN_PATH.read_bytes()
 
 
-@pytest.mark.parametrize("value", [2**31, -(2**31) - 1, 2**32])
-def test_truncated_value_has_the_usual_reply_size_and_fails_its_signature(value):
-    job = create_assembly_job([COUNT], [[2**31 - 1], [value], [-(2**31)]], is_narrow=True)
-    assert len(job.signed_values) == 3 * (64 + 4)
-    with pytest.raises(InvalidReply, match="signature") as error:
+@pytest.mark.parametrize("value", [2**60, -(2**60)])
+def test_overflow_has_the_usual_reply_size_and_names_its_site(value):
+    job = create_assembly_job(STATISTICS, [SITE_VALUES[0], [value, *SITE_VALUES[1][1:]]], 80)
+    assert len(job.signed_values) == 2 * (64 + 80)
+    with pytest.raises(InvalidReply, match="80 bytes") as error:
         assemble_document(job)
     assert error.value.sites == ["site-002"]
 
@@ -171,13 +171,13 @@ def test_tasks_and_threads_change_no_byte_and_skip_no_signature(monkeypatch, thr
         assert error.value.sites == [name]
 
 
-@pytest.mark.parametrize("is_narrow", [False, True])
+@pytest.mark.parametrize("packed_size_bytes", [0, 40_000])
 @pytest.mark.parametrize("thread_count", [1, 8])
-def test_large_histogram_verifies_and_each_fault_names_its_sites(is_narrow, thread_count):
+def test_large_histogram_verifies_and_each_fault_names_its_sites(packed_size_bytes, thread_count):
     axis = EdgesAxis("age", "integer", 0, tuple(range(20_001)), False)
     statistic = Statistic("histogram", parse_cost("rho=0.1"), axes=(axis,))
     values = np.random.default_rng(0).integers(-300, 5000, (11, statistic.value_count))
-    job = create_assembly_job([statistic], values, is_narrow)
+    job = create_assembly_job([statistic], values, packed_size_bytes)
     document = expand_document(assemble_document(job, thread_count))
     verify_document(document, job.roster)
     sites = json.loads(document)["statistics"][0]["sites"].values()
@@ -188,7 +188,7 @@ def test_large_histogram_verifies_and_each_fault_names_its_sites(is_narrow, thre
 
 
 def test_wrong_number_of_values_at_every_site_is_refused():
-    with pytest.raises(InvalidReply, match="number of values per site is not 1"):
+    with pytest.raises(InvalidReply, match="do not hold value_count=1 values"):
         assemble_document(create_assembly_job([COUNT], [[1, 2], [3, 4]]))
 
 

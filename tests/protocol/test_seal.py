@@ -148,7 +148,9 @@ def test_batch_opens_to_the_values_of_each_release_in_its_own_width():
     replies = [
         Sealer(roster, name, create_keys(site_index)).seal_batch(
             [
-                SiteValues(release_id, "s0", None, get_values(site_index) * count, count == 2)
+                SiteValues(
+                    release_id, "s0", None, get_values(site_index) * count, 24 * (count == 2)
+                )
                 for count, release_id in enumerate(release_ids, 1)
             ]
         )
@@ -157,7 +159,7 @@ def test_batch_opens_to_the_values_of_each_release_in_its_own_width():
     for count, signed_values in enumerate(open_replies(roster, release_ids, replies), 1):
         _, matrix = split_signed_values(roster, signed_values, 2 * count)
         assert matrix.tolist() == [[1000 + index, -4] * count for index in range(3)]
-        assert matrix.itemsize == (4 if count == 2 else 8)
+        assert len(signed_values) == 3 * (64 + (24 if count == 2 else 16 * count))
     with pytest.raises(InvalidReply, match="does not decrypt"):
         open_replies(roster, release_ids[::-1], replies)
 

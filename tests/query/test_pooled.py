@@ -9,7 +9,6 @@ from stickystats.query.pooled import PooledMechanism, read_mechanism, replace_me
 from stickystats.query.request import Pooling, decode_request, define_statistics
 from stickystats.query.statistic_codec import decode_statistic
 from stickystats.query.validation import DefinitionValidator
-from stickystats.query.value_width import fits_int32
 from tests.support.query import PATIENTS
 
 MECHANISM = PooledMechanism("ab" * 32, 40, 13)
@@ -43,7 +42,6 @@ def test_site_decodes_the_same_statistic(fields):
     statistic, definition = define_statistic(rho="0.001", **fields)
     assert statistic.pooled == read_mechanism(definition) == MECHANISM
     assert DefinitionValidator(PATIENTS).validate_definition(definition).statistic == statistic
-    assert not fits_int32([definition])
     other = replace(MECHANISM, snapshot="cd" * 32, site_count=39)
     _, expected = define_statistic(mechanism=other, rho="0.001", **fields)
     assert replace_mechanism(definition, other) == expected

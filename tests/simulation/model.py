@@ -15,6 +15,7 @@ import numpy as np
 
 from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
+from stickystats.protocol.packing import encode_reply_values
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.pooled import read_mechanism
 from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_batch
@@ -144,7 +145,7 @@ class Model:
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
-        self._replies_by_types = defaultdict(dict)  # By release ids and site.
+        self._replies_by_sizes = defaultdict(dict)  # By release ids and site.
         self._sent_releases = set()  # Pairs of a site and a release id.
         self._latest_replies = {}
 
@@ -315,27 +316,23 @@ class Model:
         attempts = [self.attempts[number] for number in commit.attempts]
         release_ids = tuple(attempt.call.release_id for attempt in attempts)
         replies, site_names = self._replies[release_ids], list(attempts[0].snapshots)
-        # A cheating coordinator can ask for other widths. Each choice has one reply.
-        types = tuple(
-            "<i4" if item in commit.narrow_attempts else "<i8" for item in commit.attempts
-        )
-        replies_by_types = self._replies_by_types[release_ids, site]
-        if types in replies_by_types:
-            is_same = replies_by_types[types] == sealed
+        # A cheating coordinator can ask for other packed sizes. Each choice has one reply.
+        sizes = tuple(commit.packed_sizes.get(number, 0) for number in commit.attempts)
+        replies_by_sizes = self._replies_by_sizes[release_ids, site]
+        if sizes in replies_by_sizes:
+            is_same = replies_by_sizes[sizes] == sealed
             return require(is_same, f"P3: {site} sent two replies for one batch")
         self._counters["release regrouped"] += not replies and any(
             other != release_ids and release_ids[0] in other for other in self._replies
         )
-        replies[site] = replies_by_types[types] = sealed
+        replies[site] = replies_by_sizes[sizes] = sealed
 
-        def get_expected_parts(name, value_types):
-            return [
-                np.frombuffer(attempt.get_values(name), "<i8").astype(value_type).tobytes()
-                for attempt, value_type in zip(attempts, value_types, strict=True)
-            ]
+        def get_expected_parts(name, packed_sizes):
+            rows = [attempt.get_values(name) for attempt in attempts]
+            return list(map(encode_reply_values, rows, packed_sizes))
 
         ciphertext = get_ciphertext(sealed, len(site_names))
-        is_plaintext = any(part in ciphertext for part in get_expected_parts(site, types))
+        is_plaintext = any(part in ciphertext for part in get_expected_parts(site, sizes))
         require(not is_plaintext, f"P1: the reply of {site} holds its values in plaintext")
         if len(replies) < len(site_names):
             self._counters["partial opening tried"] += 1
@@ -343,9 +340,9 @@ class Model:
             require(not opened, f"P1: {len(replies)} of {len(site_names)} replies opened {opened}")
         else:
             for name in site_names:
-                for value_types, reply in self._replies_by_types[release_ids, name].items():
+                for packed_sizes, reply in self._replies_by_sizes[release_ids, name].items():
                     parts = decrypt_reply(site_names, release_ids, name, replies | {name: reply})
-                    expected = get_expected_parts(name, value_types)
+                    expected = get_expected_parts(name, packed_sizes)
                     require(parts == expected, f"P3: {name} sealed another draw")
         self._latest_replies[site] = sealed
 

@@ -97,7 +97,7 @@ def ignore_batch_id(batch_id, key):
 
 
 def select_width_by_values(self, release, sign_values=seal.Sealer._sign_values):
-    return sign_values(self, release._replace(is_narrow=release.values[0] % 2 == 0))
+    return sign_values(self, release) + bytes(release.values[0] % 2)
 
 
 def record_first_refusal_only(self, call_id, site, votes, record=Driver._record_votes):

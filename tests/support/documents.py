@@ -59,7 +59,7 @@ def mask_site_values(statistics, site_values):
     return np.stack(rows)
 
 
-def create_assembly_job(statistics, site_values, is_narrow=False):
+def create_assembly_job(statistics, site_values, packed_size_bytes=0):
     """`site_values` holds one row per site: the values of all statistics, concatenated."""
     roster = create_roster(len(site_values))
     snapshots = list_snapshots(len(site_values))
@@ -70,7 +70,7 @@ def create_assembly_job(statistics, site_values, is_narrow=False):
     rows = [np.array(values, dtype="<i8").tobytes() for values in site_values]
     replies = [
         create_sealer(len(site_values), name).seal_batch(
-            [SiteValues(release_id, snapshots[index], as_of[index], values, is_narrow)]
+            [SiteValues(release_id, snapshots[index], as_of[index], values, packed_size_bytes)]
         )
         for index, (name, values) in enumerate(zip(roster.site_names, rows, strict=True))
     ]

@@ -132,7 +132,8 @@ class Prepare(Message, frozen=True, tag=1):
 class Commit(Message, frozen=True, tag=2):
     dataset: Name
     attempts: AttemptNumbers  # Of one roster. The seal covers their releases in this order.
-    narrow_attempts: AttemptNumbers = ()  # Those whose values are to be sent in 32 bits.
+    # In bytes, by attempt. The values of the other attempts are sent as int64.
+    packed_sizes: dict[Number, Number] = msgspec.field(default_factory=dict)
     # The coordinator replicas that get the sealed replies instead of the caller, a slice of the
     # sites each. The first one assembles the documents.
     collectors: tuple[Name, ...] = ()

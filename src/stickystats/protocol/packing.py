@@ -14,7 +14,7 @@ from stickystats.privacy.noise import get_distribution
 from stickystats.protocol._packing import pack_values, unpack_rows
 from stickystats.query.statistic import Statistic
 
-__all__ = ["get_packed_size", "pack_values", "unpack_rows", "unpack_values"]
+__all__ = ["encode_reply_values", "get_packed_size", "pack_values", "unpack_rows", "unpack_values"]
 
 MAX_ROW_COUNT = 2**30  # Above the limit of a store.
 USUAL_MAX_ROW_COUNT = 2**25  # Saves 5 bits per value. A larger cohort may not fit.
@@ -40,6 +40,13 @@ def get_code_size(value_count: int, max_total: int) -> int:
     low_bit_count = min(max((max_total // value_count).bit_length() - 1, 0), _MAX_LOW_BITS)
     bit_count = value_count * (low_bit_count + 1) + max(max_total >> low_bit_count, value_count)
     return _WORD_BYTES * (3 + bit_count // 64)
+
+
+def encode_reply_values(values: bytes, packed_size_bytes: int) -> bytes:
+    """An overflow gives zeros, which do not unpack, so that the reply's size reveals nothing."""
+    if not 0 < packed_size_bytes < len(values):
+        return values
+    return pack_values(values, packed_size_bytes) or bytes(packed_size_bytes)
 
 
 def unpack_values(packed: bytes, value_count: int) -> bytes:

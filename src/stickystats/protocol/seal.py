@@ -11,8 +11,7 @@ and a coordinator gains nothing by grouping releases differently for different s
 
 Reply layout: one share per roster member (zero at the sender's own index), then AES-SIV (RFC 5297)
 of: a uint32 size per release, then each release's signature and values. The values are int64, or
-on request the low 32 bits of each, whether or not it fits, so the size reveals nothing. A signature
-always covers the int64 values, so a truncated one is detected.
+packed in the size that the coordinator asks for. A signature always covers the int64 values.
 """
 
 from collections import Counter
@@ -29,6 +28,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member, select_roster_keys
+from stickystats.protocol.packing import encode_reply_values, unpack_rows
 from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -58,7 +58,7 @@ class SiteValues(NamedTuple):
     snapshot: str
     as_of: str | None
     values: bytes  # Little-endian int64.
-    is_narrow: bool = False
+    packed_size_bytes: int = 0
 
 
 class Sealer:
@@ -100,11 +100,9 @@ class Sealer:
         return outgoing.tobytes() + cipher.encrypt(plaintext, None)
 
     def _sign_values(self, release: SiteValues) -> bytes:
-        release_id, snapshot, as_of, values, is_narrow = release
+        release_id, snapshot, as_of, values, packed_size_bytes = release
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
-        if is_narrow:
-            values = np.frombuffer(values, "<i8").astype("<i4").tobytes()
-        return self._signing_key.sign(message) + values
+        return self._signing_key.sign(message) + encode_reply_values(values, packed_size_bytes)
 
 
 def get_batch_id(release_ids: Sequence[bytes]) -> bytes:
@@ -185,14 +183,17 @@ def split_signed_values(
     roster: Roster, signed_values: Buffer, value_count: int
 ) -> tuple[list[bytes], NDArray[np.integer]]:
     """Return the sites' signatures, which the caller verifies, and one row of values per site."""
-    site_count = len(roster.members)
-    for value_type in (np.dtype("<i8"), np.dtype("<i4")):
-        row_size_bytes = SIGNATURE_SIZE_BYTES + value_count * value_type.itemsize
-        if len(signed_values) == site_count * row_size_bytes:
-            rows = np.frombuffer(signed_values, np.uint8).reshape(site_count, -1)
-            signatures = [row.tobytes() for row in rows[:, :SIGNATURE_SIZE_BYTES]]
-            return signatures, rows[:, SIGNATURE_SIZE_BYTES:].copy().view(value_type)
-    raise InvalidReply(f"the number of values per site is not {value_count}", roster.site_names)
+    rows = np.frombuffer(signed_values, np.uint8).reshape(len(roster.members), -1)
+    signatures = [row.tobytes() for row in rows[:, :SIGNATURE_SIZE_BYTES]]
+    encoded = rows[:, SIGNATURE_SIZE_BYTES:].copy()
+    if encoded.shape[1] == 8 * value_count:
+        return signatures, encoded.view("<i8")
+    matrix = np.empty((len(rows), value_count), np.int64)
+    if (index := unpack_rows(encoded, matrix, len(rows))) < len(rows):
+        name = roster.members[index].name
+        reason = f"{encoded.shape[1]} bytes do not hold value_count={value_count} values"
+        raise InvalidReply(f"{name}: {reason}", [name])
+    return signatures, matrix
 
 
 def _check_agreement(site_names: list[str], sizes: Sequence[int | bytes]) -> None:

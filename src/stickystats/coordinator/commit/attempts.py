@@ -79,6 +79,7 @@ class Attempt:
     refusals: dict[str, Refusal] = field(default_factory=dict)  # By site.
     screening_sites: frozenset[str] = frozenset()
     has_sent_commit: bool = False
+    had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
     # The answers to the latest round.
     is_postponed: bool = False
@@ -90,6 +91,7 @@ class Attempt:
         self.phase = TRANSITIONS[self.phase][event]
         is_aborted = self.phase in ("aborting", "resolving") or event == "aborted"
         assert is_aborted == bool(self.refusals), (self.phase, self.refusals)
+        self.had_invalid_reply |= event == "reply_invalid"
         self.has_sent_commit |= self.phase == "committing"
 
     def count_votes(self) -> Event:

@@ -22,6 +22,7 @@ from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
+from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
 from stickystats.coordinator.state.commands import Publish, Readmit, Refuse
@@ -30,7 +31,6 @@ from stickystats.coordinator.state.model import Request
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.seal import get_reply_size
-from stickystats.query.value_width import fits_int32
 
 # A site can cause these events again and again, so their attempts wait, and are then regrouped.
 RETRY_EVENTS = ("postponed", "vote_lost", "reply_invalid", "in_doubt")
@@ -59,6 +59,7 @@ class Driver:
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
+        self._reply_sizes = ReplySizes()
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
         self._interval = BatchInterval()
@@ -328,11 +329,10 @@ class Driver:
 
     def _create_commit(self, batch: list[Attempt], links: Links) -> messages.Commit:
         requests = [attempt.request for attempt in batch]
-        heavy_requests = requests if batch[0].is_heavy else []
         return messages.Commit(
             requests[0].dataset,
             tuple(request.attempt for request in requests),
-            tuple(request.attempt for request in heavy_requests if fits_int32(request.definitions)),
+            self._reply_sizes.select_packed_sizes(batch),
             self.assemblies.select_collectors(len(self._active), len(links), self.now_ms),
         )
 

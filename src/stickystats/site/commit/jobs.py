@@ -3,7 +3,10 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec.structs import replace
+
 from stickystats.protocol.masks import Masker
+from stickystats.protocol.packing import MAX_ROW_COUNT, get_packed_size, pack_values
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic
@@ -28,6 +31,18 @@ class DrawJob:
     statistics: list[Statistic]
     schema: Schema  # The one that `statistics` were validated against.
     masker: Masker | None = None  # Required if `statistics` are pooled.
+
+    def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
+        """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
+        fields = {}
+        for key, statistic, values in zip(self.draw_ids, self.statistics, draw_values, strict=True):
+            packed = pack_values(values, get_packed_size([statistic], MAX_ROW_COUNT))
+            fields[key] = (packed, statistic.value_count) if packed else (values, 0)
+        draws = []
+        for draw in self.entry.draws:
+            new_values, count = fields.get(draw.draw_id, (None, 0))
+            draws.append(replace(draw, values=new_values, packed_value_count=count))
+        return replace(self.entry, draws=tuple(draws))
 
     def mask_draw(self, draw_id: bytes, statistic: Statistic, values: bytes) -> bytes:
         """A pooled draw has too little noise to be seen alone, so it is saved with its masks."""

@@ -207,9 +207,7 @@ class Responder:
             return replace(entry, refusal=STORE_LOST_REFUSAL)
         if isinstance(values, str):
             return None
-        values_by_id = dict(zip(job.draw_ids, values, strict=True))
-        draws = [replace(draw, values=values_by_id.get(draw.draw_id)) for draw in entry.draws]
-        return replace(entry, draws=tuple(draws))
+        return job.add_values(values)
 
 
 def _is_closed(dataset: Dataset, number: int) -> bool:

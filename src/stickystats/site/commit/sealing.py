@@ -27,15 +27,16 @@ class ReplySealer:
         # Under a smaller roster's seal, a release would open without the sites that it lacks.
         if len({attempt.roster_id for attempt in attempts}) != 1:
             return None
-        releases, size_bytes, narrow_attempts = [], 0, set(call.narrow_attempts)
+        releases, size_bytes = [], 0
         for number, attempt in zip(call.attempts, attempts, strict=True):
             assert attempt.state == "committed"
             values = ledger.read_values(attempt.draw_ids)
             if (size_bytes := size_bytes + len(values)) > MAX_SEALED_BYTES:
                 return None
-            as_of, is_narrow = dataset.snapshots[attempt.snapshot].as_of, number in narrow_attempts
+            as_of = dataset.snapshots[attempt.snapshot].as_of
+            packed_size_bytes = call.packed_sizes.get(number, 0)
             releases.append(
-                SiteValues(attempt.release_id, attempt.snapshot, as_of, values, is_narrow)
+                SiteValues(attempt.release_id, attempt.snapshot, as_of, values, packed_size_bytes)
             )
         sealed = self._get_sealer(attempts[0].roster_id).seal_batch(releases)
         return sealed if len(sealed) <= MAX_SEALED_BYTES else None

@@ -145,6 +145,7 @@ class RequestedDraw(Message, frozen=True):
     cost: str  # In the unit of the budget.
     columns: tuple[str, ...]
     values: bytes | None = None  # Noisy values, unless the ledger already had them.
+    packed_value_count: int = 0  # 0 if `values` are int64.
 
 
 class AttemptEntry(Entry, frozen=True):

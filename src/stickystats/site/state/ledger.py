@@ -12,6 +12,7 @@ import msgspec
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ABORTED, Refusal, encode
+from stickystats.protocol.packing import unpack_values
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.commands import (
@@ -333,7 +334,8 @@ class Ledger:
             if not draw.values_key:
                 assert requested.values is not None
                 draw.values_key = values_prefix + index.to_bytes(2)
-                put_record(draw.values_key, requested.values)
+                values, count = requested.values, requested.packed_value_count
+                put_record(draw.values_key, unpack_values(values, count) if count else values)
             if draw.state == "refunded":
                 cost += self._advance_draw(dataset, requested.draw_id, draw, "reserve")
             put_record(DRAW_PREFIX + requested.draw_id, encode(draw))
