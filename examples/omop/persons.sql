@@ -9,6 +9,7 @@ CREATE MACRO parse_event_date(x) AS parse_date(x, '1930-01-01', '2029-12-31');
 -- The column `source_tables` tells analysts which tables this site exported.
 CREATE TABLE exported AS
 SELECT list(view_name) AS source_tables FROM duckdb_views() WHERE NOT internal;
+CREATE MACRO is_exported(name) AS (SELECT list_contains(source_tables, name) FROM exported);
 
 -- A table that the site did not export has no rows.
 CREATE VIEW IF NOT EXISTS condition_occurrence
@@ -31,6 +32,8 @@ CREATE VIEW IF NOT EXISTS measurement (person_id, measurement_concept_id, measur
     AS SELECT '', '', '' LIMIT 0;
 CREATE VIEW IF NOT EXISTS observation (person_id, observation_concept_id, observation_date)
     AS SELECT '', '', '' LIMIT 0;
+CREATE VIEW IF NOT EXISTS observation_period (person_id, observation_period_start_date)
+    AS SELECT '', '' LIMIT 0;
 
 -- An event with no end date lasts one day.
 CREATE MACRO parse_event(owner, event_concept, first_day, last_day) AS {
@@ -57,63 +60,87 @@ hierarchy AS (
     FROM concept_ancestor
 ),
 
--- 9201 is "Inpatient Visit", and 262 is "Emergency Room and Inpatient Visit".
-stays AS (
-    FROM visits
-    WHERE concept_id IN (9201, 262)
-       OR concept_id IN (SELECT concept_id FROM hierarchy WHERE code IN (9201, 262))
+-- 9201 is "Inpatient Visit", 9203 is "Emergency Room Visit", and 262 is both.
+visit_roots (domain, code) AS (
+    VALUES ('inpatient_conditions', 9201), ('inpatient_conditions', 262),
+           ('emergency_conditions', 9203), ('emergency_conditions', 262)
+),
+
+visit_concepts (domain, concept_id) AS (
+    FROM visit_roots
+    UNION
+    SELECT domain, concept_id FROM visit_roots JOIN hierarchy USING (code)
 ),
 
 events AS (
-    SELECT 'condition' AS domain, * FROM diagnoses
+    SELECT 'conditions' AS domain, * FROM diagnoses
     UNION ALL
-    SELECT 'condition', unnest(parse_event(
+    SELECT 'conditions', unnest(parse_event(
         person_id, condition_concept_id, condition_era_start_date, condition_era_end_date))
     FROM condition_era
     UNION ALL
-    SELECT 'inpatient', * FROM diagnoses SEMI JOIN stays
-        ON diagnoses.person_id = stays.person_id
-        AND diagnoses.start_date BETWEEN stays.start_date AND stays.end_date
+    SELECT domain, diagnoses.*
+    FROM visit_concepts JOIN visits USING (concept_id) JOIN diagnoses
+        ON diagnoses.person_id = visits.person_id
+        AND diagnoses.start_date BETWEEN visits.start_date AND visits.end_date
     UNION ALL
-    SELECT 'drug', unnest(parse_event(
+    -- An era has only the ingredient, so it would match a concept set that excludes the product.
+    SELECT 'drugs', unnest(parse_event(
         person_id, drug_concept_id, drug_era_start_date, drug_era_end_date))
     FROM drug_era
+    WHERE NOT is_exported('drug_exposure')
     UNION ALL
-    SELECT 'drug', unnest(parse_event(
+    SELECT 'drugs', unnest(parse_event(
         person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date))
     FROM drug_exposure
     UNION ALL
-    SELECT 'procedure', unnest(parse_event(person_id, procedure_concept_id, procedure_date, NULL))
+    SELECT 'procedures', unnest(parse_event(person_id, procedure_concept_id, procedure_date, NULL))
     FROM procedure_occurrence
     UNION ALL
-    SELECT 'visit', * FROM visits
+    SELECT 'visits', * FROM visits
     UNION ALL
-    SELECT 'measurement', unnest(parse_event(
+    SELECT 'measurements', unnest(parse_event(
         person_id, measurement_concept_id, measurement_date, NULL))
     FROM measurement
     UNION ALL
-    SELECT 'observation', unnest(parse_event(
+    SELECT 'observations', unnest(parse_event(
         person_id, observation_concept_id, observation_date, NULL))
     FROM observation
     UNION ALL
-    SELECT 'device', unnest(parse_event(
+    SELECT 'devices', unnest(parse_event(
         person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date))
     FROM device_exposure
     UNION ALL
-    SELECT 'source_condition', unnest(parse_event(
+    SELECT 'source_conditions', unnest(parse_event(
         person_id, condition_source_concept_id, condition_start_date, condition_end_date))
     FROM condition_occurrence
     UNION ALL
-    SELECT 'source_procedure', unnest(parse_event(
+    SELECT 'source_procedures', unnest(parse_event(
         person_id, procedure_source_concept_id, procedure_date, NULL))
     FROM procedure_occurrence
+),
+
+observation_starts AS (
+    SELECT parse_integer(person_id) AS person_id,
+           min(parse_event_date(observation_period_start_date)) AS first_observed_date
+    FROM observation_period
+    GROUP BY ALL
+),
+
+-- Every event of a person with no observation period is early.
+early_events AS (
+    SELECT events.* REPLACE ('early_' || domain AS domain)
+    FROM events LEFT JOIN observation_starts USING (person_id)
+    WHERE is_exported('observation_period')
+      AND domain IN ('conditions', 'drugs', 'procedures', 'observations')
+      AND (start_date >= first_observed_date + 365) IS NOT TRUE
 ),
 
 -- One row per person and concept, before the join with the ancestors multiplies them.
 -- Concept 0 means "no matching concept".
 recorded AS (
     SELECT person_id, domain, concept_id, max(end_date) > index_date() - 365 AS is_recent
-    FROM events
+    FROM (FROM events UNION ALL FROM early_events)
     WHERE concept_id <> 0 AND start_date <= index_date()
     GROUP BY ALL
 ),
@@ -143,56 +170,16 @@ domain_lists AS (
     GROUP BY ALL
 ),
 
+-- Each column is named DOMAIN_ALIAS, such as drugs_365d. The final query removes the suffix _all.
 code_lists AS (
-    SELECT person_id,
-           any_value(ids) FILTER (domain = 'condition') AS conditions,
-           any_value(ids_365d) FILTER (domain = 'condition') AS conditions_365d,
-           any_value(ids_recorded) FILTER (domain = 'condition') AS conditions_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'condition') AS conditions_365d_recorded,
-           any_value(ids) FILTER (domain = 'inpatient') AS inpatient_conditions,
-           any_value(ids_365d) FILTER (domain = 'inpatient') AS inpatient_conditions_365d,
-           any_value(ids_recorded) FILTER (domain = 'inpatient') AS inpatient_conditions_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'inpatient')
-               AS inpatient_conditions_365d_recorded,
-           any_value(ids) FILTER (domain = 'drug') AS drugs,
-           any_value(ids_365d) FILTER (domain = 'drug') AS drugs_365d,
-           any_value(ids_recorded) FILTER (domain = 'drug') AS drugs_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'drug') AS drugs_365d_recorded,
-           any_value(ids) FILTER (domain = 'procedure') AS procedures,
-           any_value(ids_365d) FILTER (domain = 'procedure') AS procedures_365d,
-           any_value(ids_recorded) FILTER (domain = 'procedure') AS procedures_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'procedure') AS procedures_365d_recorded,
-           any_value(ids) FILTER (domain = 'visit') AS visits,
-           any_value(ids_365d) FILTER (domain = 'visit') AS visits_365d,
-           any_value(ids_recorded) FILTER (domain = 'visit') AS visits_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'visit') AS visits_365d_recorded,
-           any_value(ids) FILTER (domain = 'measurement') AS measurements,
-           any_value(ids_365d) FILTER (domain = 'measurement') AS measurements_365d,
-           any_value(ids_recorded) FILTER (domain = 'measurement') AS measurements_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'measurement')
-               AS measurements_365d_recorded,
-           any_value(ids) FILTER (domain = 'observation') AS observations,
-           any_value(ids_365d) FILTER (domain = 'observation') AS observations_365d,
-           any_value(ids_recorded) FILTER (domain = 'observation') AS observations_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'observation')
-               AS observations_365d_recorded,
-           any_value(ids) FILTER (domain = 'device') AS devices,
-           any_value(ids_365d) FILTER (domain = 'device') AS devices_365d,
-           any_value(ids_recorded) FILTER (domain = 'device') AS devices_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'device') AS devices_365d_recorded,
-           any_value(ids) FILTER (domain = 'source_condition') AS source_conditions,
-           any_value(ids_365d) FILTER (domain = 'source_condition') AS source_conditions_365d,
-           any_value(ids_recorded) FILTER (domain = 'source_condition')
-               AS source_conditions_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'source_condition')
-               AS source_conditions_365d_recorded,
-           any_value(ids) FILTER (domain = 'source_procedure') AS source_procedures,
-           any_value(ids_365d) FILTER (domain = 'source_procedure') AS source_procedures_365d,
-           any_value(ids_recorded) FILTER (domain = 'source_procedure')
-               AS source_procedures_recorded,
-           any_value(ids_365d_recorded) FILTER (domain = 'source_procedure')
-               AS source_procedures_365d_recorded
-    FROM domain_lists
+    PIVOT domain_lists
+    ON domain IN (
+        'conditions', 'inpatient_conditions', 'emergency_conditions', 'drugs', 'procedures',
+        'visits', 'measurements', 'observations', 'devices', 'source_conditions',
+        'source_procedures', 'early_conditions', 'early_drugs', 'early_procedures',
+        'early_observations')
+    USING any_value(ids) AS "all", any_value(ids_365d) AS "365d",
+          any_value(ids_recorded) AS "recorded", any_value(ids_365d_recorded) AS "365d_recorded"
     GROUP BY person_id
 ),
 
@@ -218,7 +205,7 @@ SELECT person_id,
             WHEN race_id <> 0 THEN 'other' END AS race,
        CASE ethnicity_id WHEN 38003563 THEN 'hispanic'
                          WHEN 38003564 THEN 'non_hispanic' END AS ethnicity,
-       code_lists.* EXCLUDE (person_id),
+       COLUMNS('^(.+)_all$') AS '\1', COLUMNS('_(365d|recorded)$'),
        source_tables
 FROM persons LEFT JOIN code_lists USING (person_id), exported
 WHERE persons.age IS NULL OR persons.age >= 0;

@@ -1,7 +1,8 @@
 """Count the cohort definitions of OHDSI's PhenotypeLibrary that the recipe can express.
 
 A definition is expressible if it translates to a `where` that selects the persons who enter the
-cohort by the index date. Observation periods, and when a person leaves the cohort, are ignored.
+cohort, given the events that start by the index date. The translation assumes that one observation
+period covers all of a person's events, and ignores when a person leaves the cohort.
 """
 
 import argparse
@@ -11,7 +12,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from stickystats.client.concept_sets import RECORDED_SUFFIX, Vocabulary, build_concept_filter
+from stickystats.client.concept_sets import (
+    RECORDED_SUFFIX,
+    Vocabulary,
+    build_concept_filter,
+    expand_concept_set,
+)
 from stickystats.query.schema import Schema, load_schema
 
 COLUMNS = {
@@ -27,7 +33,13 @@ COLUMNS = {
 }
 SOURCE_ATTRIBUTES = {"ConditionSourceConcept", "ProcedureSourceConcept"}
 SEXES = {8507: "male", 8532: "female"}
-INPATIENT_VISIT_IDS = {262, 9201}
+# The columns of the diagnoses that start during a visit, by the visit's concepts.
+VISIT_COLUMNS = {
+    frozenset({262, 9201}): ["inpatient_conditions"],
+    frozenset({262, 9203}): ["emergency_conditions"],
+    frozenset({262, 9201, 9203}): ["inpatient_conditions", "emergency_conditions"],
+}
+EARLY_PERIOD_DAYS = 365  # Of the columns `early_*`.
 # ATLAS encodes "exactly" as 0, "at most" as 1 and "at least" as 2.
 NEVER = [(0, 0), (1, 0)]
 AT_LEAST_ONCE = (2, 1)
@@ -57,36 +69,50 @@ class Translator:
         events = [read_criterion(criterion) for criterion in self._entry["CriteriaList"]]
         groups = [rule["expression"] for rule in definition.get("InclusionRules", ())]
         rules = list(split_rules([*filter(None, [definition.get("AdditionalCriteria")]), *groups]))
-        prefix = ""
-        if len(rules) == 1 and self._is_inpatient_rule(rules[0], events):
-            prefix, rules = "inpatient_", []
-        # A person's first entry event has no earlier one, so it always passes such a rule.
-        terms = [self._translate_rule(it) for it in rules if not is_washout_rule(it, events)]
-        entry_terms = []
-        for domain, attributes in events:
-            attributes.pop("First", None)  # Whoever has an event has a first one.
-            entry_terms.append(self._translate_event(domain, attributes, prefix))
-        if any(self._entry["ObservationWindow"].values()):
-            raise Inexpressible("days of observation around the entry")
+        prior_days = self._entry["ObservationWindow"]["PriorDays"]
+        limits = {self._entry["PrimaryCriteriaLimit"]["Type"]}
+        if definition.get("AdditionalCriteria"):
+            limits.add(definition["QualifiedLimit"]["Type"])
+        # If no limit drops an entry event first, a rule on its visit is a part of the event.
+        visit_rules = list(filter(self._get_visit_columns, rules)) if limits == {"All"} else []
+        if not (prior_days or visit_rules or "Last" in limits):
+            # A person's first entry event has no earlier one, so it always passes such a rule.
+            rules = [rule for rule in rules if not is_washout_rule(rule, events)]
+        terms = [self._translate_rule(rule) for rule in rules if rule not in visit_rules]
+        entry_terms = [self._translate_entry(*event, visit_rules, prior_days) for event in events]
+        if self._entry["ObservationWindow"]["PostDays"]:
+            raise Inexpressible("days of observation after the entry")
         if any(definition.get("CensorWindow", {}).values()) or not events:
             raise Inexpressible("a calendar window, or no entry event")
+        if prior_days:
+            terms.append("has_code(source_tables, 'observation_period')")
         return join_terms("AND", [join_terms("OR", entry_terms), *terms])
 
-    def _is_inpatient_rule(self, rule: Json, events: list[tuple[str, Json]]) -> bool:
-        """Return whether `rule` keeps the diagnoses that start during an inpatient visit."""
+    def _translate_entry(
+        self, domain: str, attributes: Json, visit_rules: list[Json], prior_days: int
+    ) -> str:
+        is_first = attributes.pop("First", False)  # Whoever has an event has a first one.
+        if is_first and (visit_rules or "CorrelatedCriteria" in attributes):
+            raise Inexpressible("a window around the entry")
+        term = self._translate_event(domain, attributes, visit_rules)
+        if not prior_days:
+            return term
+        if not is_first or prior_days != EARLY_PERIOD_DAYS:
+            raise Inexpressible("days of observation before the entry")
+        return f"({term} AND NOT {self._translate_event(domain, attributes, [], 'early_')})"
+
+    def _get_visit_columns(self, rule: Json) -> list[str]:
+        """Return the columns of the diagnoses that pass `rule`, if it requires a current visit."""
         if "Criteria" not in rule or read_occurrence(rule) != AT_LEAST_ONCE:
-            return False
+            return []
         domain, attributes = read_criterion(rule["Criteria"])
         if (domain, list(attributes)) != ("VisitOccurrence", ["CodesetId"]):
-            return False
+            return []
         items = self._concept_sets[attributes["CodesetId"]]["items"]
-        return (
-            self._entry["PrimaryCriteriaLimit"]["Type"] == "All"
-            and all((it[0], list(it[1])) == ("ConditionOccurrence", ["CodesetId"]) for it in events)
-            and {item["concept"]["CONCEPT_ID"] for item in items} == INPATIENT_VISIT_IDS
-            and all(map(is_whole_subtree, items))
-            and read_windows(rule) == [("start", -INFINITY, 0), ("end", 0, INFINITY)]
-        )
+        is_current = read_windows(rule) == [("start", -INFINITY, 0), ("end", 0, INFINITY)]
+        if not is_current or not all(map(is_whole_subtree, items)):
+            return []
+        return VISIT_COLUMNS.get(frozenset(item["concept"]["CONCEPT_ID"] for item in items), [])
 
     def _translate_rule(self, rule: Json) -> str:
         if "Type" in rule:
@@ -100,28 +126,53 @@ class Translator:
             raise Inexpressible("a window around the entry")
         if read_occurrence(rule) not in (*NEVER, AT_LEAST_ONCE):
             raise Inexpressible("a count of events, or events in the same visit")
-        term = self._translate_event(*read_criterion(rule["Criteria"]))
-        return f"NOT {term}" if read_occurrence(rule) in NEVER else term
+        term = self._translate_event(*read_criterion(rule["Criteria"]), [])
+        # With NOT, a null `sex` in the term would drop a person who has no such event.
+        return f"{term} IS NOT TRUE" if read_occurrence(rule) in NEVER else term
 
-    def _translate_event(self, domain: str, attributes: Json, prefix: str = "") -> str:
-        if "CorrelatedCriteria" in attributes:
-            raise Inexpressible("a window around the entry")
+    def _translate_event(
+        self, domain: str, attributes: Json, rules: list[Json], prefix: str = ""
+    ) -> str:
+        """Return a filter for the persons who have such an event that passes `rules`."""
+        attributes = dict(attributes)
+        if group := attributes.pop("CorrelatedCriteria", None):
+            rules = [*rules, *split_rules([group])]
         if len(attributes) == 1 and attributes.keys() <= SOURCE_ATTRIBUTES:
-            prefix, attributes = "source_", {"CodesetId": attributes.popitem()[1]}
+            prefix, attributes = f"{prefix}source_", {"CodesetId": attributes.popitem()[1]}
         if domain not in COLUMNS or "CodesetId" not in attributes:
             raise Inexpressible(f"any event of {domain}")
+        columns = [prefix + COLUMNS[domain]]
+        if rules:
+            columns = self._get_visit_columns(rules[0])
+            if not columns or len(rules) > 1 or prefix or domain != "ConditionOccurrence":
+                raise Inexpressible("a window around the entry")
         concept_set = self._concept_sets[attributes.pop("CodesetId")]
-        column = prefix + COLUMNS[domain]
+        terms = [self._translate_concept_set(domain, column, concept_set) for column in columns]
+        return join_terms("AND", [join_terms("OR", terms), translate_demographics(attributes)])
+
+    def _translate_concept_set(self, domain: str, column: str, concept_set: Json) -> str:
         needed = column + RECORDED_SUFFIX * (not all(map(is_whole_subtree, concept_set["items"])))
         if not self._schema.has_column(needed):
             raise Inexpressible(f"the column {needed}")
-        term = f"has_code({needed}, ...)"
-        if self._vocabulary is not None:
-            try:
-                term = build_concept_filter(column, concept_set, self._vocabulary)
-            except ValueError as error:
-                raise Inexpressible(str(error)) from None
-        return join_terms("AND", [term, translate_demographics(attributes)])
+        if self._vocabulary is None:
+            return f"has_code({needed}, ...)"
+        try:
+            if domain == "DrugEra":
+                concept_set = build_era_concept_set(concept_set, self._vocabulary)
+            return build_concept_filter(column, concept_set, self._vocabulary)
+        except ValueError as error:
+            raise Inexpressible(str(error)) from None
+
+
+def build_era_concept_set(concept_set: Json, vocabulary: Vocabulary) -> Json:
+    """Return the drugs whose era is in `concept_set`: every product of each of its ingredients."""
+    ingredient_ids = vocabulary.find_ingredients(expand_concept_set(concept_set, vocabulary))
+    return {
+        "items": [
+            {"concept": {"CONCEPT_ID": concept_id}, "includeDescendants": True}
+            for concept_id in ingredient_ids
+        ]
+    }
 
 
 def translate_demographics(attributes: Json) -> str:
@@ -148,7 +199,9 @@ def is_whole_subtree(item: Json) -> bool:
 def split_rules(rules: list[Json]) -> Iterator[Json]:
     """Replace each group whose members must all hold with its members."""
     for rule in rules:
-        yield from split_rules(list_members(rule)) if rule.get("Type") == "ALL" else [rule]
+        members = list_members(rule)
+        is_conjunction = rule.get("Type") == "ALL" or (rule.get("Type"), len(members)) == ("ANY", 1)
+        yield from split_rules(members) if is_conjunction else [rule]
 
 
 def list_members(group: Json) -> list[Json]:

@@ -20,10 +20,11 @@ SCHEMA = load_schema(RECIPE_DIRECTORY / "schema.toml")
 # Concept 1 has the children 2 and 3, and 3 has the child 4. Person n is n years old.
 TABLES = {
     "CONCEPT": [
-        "concept_id\tconcept_name",
-        '1\t"a',
-        '2\t6"',
-        *(f"{it}\tb" for it in (3, 4, 5, 262, 9201)),
+        "concept_id\tconcept_name\tconcept_class_id",
+        '1\t"a\tATC 4th',
+        '2\t6"\tIngredient',
+        "3\tb\tIngredient",
+        *(f"{it}\tb\tOther" for it in (4, 5, 262, 9201)),
     ],
     "concept_ancestor": [
         "ancestor_concept_id,descendant_concept_id",
@@ -41,7 +42,8 @@ TABLES = {
     ],
     "person": [
         "person_id,year_of_birth,gender_concept_id,race_concept_id,ethnicity_concept_id",
-        *(f"{it},{2018 - it},{8532 if it % 2 else 8507},0,0" for it in range(6)),
+        *(f"{it},{2018 - it},{8532 if it % 2 else 8507},0,0" for it in range(5)),
+        "5,2013,0,0,0",
     ],
     "condition_era": [
         "person_id,condition_concept_id,condition_era_start_date,condition_era_end_date",
@@ -61,9 +63,20 @@ TABLES = {
         "person_id,visit_concept_id,visit_start_date,visit_end_date",
         "3,9201,01/05/17,06/05/17",
         "4,9201,01/05/17,06/05/17",
+        "4,9203,07/05/17,07/05/17",
         "5,2,01/01/18,",
     ],
-    "drug_era": ["person_id,drug_concept_id,drug_era_start_date,drug_era_end_date"],
+    # The first condition of person 3 is on day 365, and that of person 4 on day 364.
+    "observation_period": [
+        "person_id,observation_period_start_date",
+        "3,05/05/16",
+        "4,08/05/16",
+        "5,01/06/16",
+    ],
+    "drug_era": [
+        "person_id,drug_concept_id,drug_era_start_date,drug_era_end_date",
+        "0,3,01/01/18,",
+    ],
     "drug_exposure": [
         "person_id,drug_concept_id,drug_exposure_start_date,drug_exposure_end_date",
         "0,4,01/01/18,",
@@ -182,6 +195,10 @@ def create_definition(
         "ConceptSets": [
             {"id": 0, "expression": {"items": [create_item(1)]}},
             {"id": 1, "expression": {"items": [create_item(9201), create_item(262)]}},
+            {"id": 2, "expression": {"items": list(map(create_item, (9203, 262)))}},
+            {"id": 3, "expression": {"items": list(map(create_item, (9201, 9203, 262)))}},
+            {"id": 4, "expression": {"items": [create_item(3), create_item(4, isExcluded=True)]}},
+            {"id": 5, "expression": {"items": [create_item(4)]}},
         ],
         "PrimaryCriteria": {
             "CriteriaList": [
@@ -194,7 +211,15 @@ def create_definition(
     }
 
 
-INPATIENT_RULE = create_rule("VisitOccurrence", 1, days=(None, 0), EndWindow=create_window(0, None))
+def create_visit_rule(codeset_id):
+    return create_rule(
+        "VisitOccurrence", codeset_id, days=(None, 0), EndWindow=create_window(0, None)
+    )
+
+
+INPATIENT_RULE = create_visit_rule(1)
+INPATIENT_GROUP = {"Type": "ANY", "CriteriaList": [INPATIENT_RULE]}
+MALE_VISIT = {"VisitOccurrence": {"CodesetId": 0, "Gender": [{"CONCEPT_ID": 8507}]}}
 WASHOUT_RULE = create_rule("ConditionOccurrence", count=0, days=(365, -1))
 
 
@@ -218,11 +243,27 @@ WASHOUT_RULE = create_rule("ConditionOccurrence", count=0, days=(365, -1))
         ),
         (create_definition(INPATIENT_RULE), [3]),
         (create_definition(WASHOUT_RULE), [1, 2, 3, 4, 5]),
+        (create_definition(create_visit_rule(2)), [4]),
+        (create_definition(create_visit_rule(3)), [3, 4]),
+        (create_definition(limit="First", CorrelatedCriteria=INPATIENT_GROUP), [3]),
+        (create_definition(prior_days=365, First=True), [3]),
+        (create_definition(domain="DrugExposure", CodesetId=4), []),
+        (create_definition(domain="DrugEra", CodesetId=4), [0]),
+        (
+            create_definition(create_rule("VisitOccurrence", count=0, Criteria=MALE_VISIT)),
+            [1, 2, 3, 4, 5],
+        ),
     ],
 )
 def test_definition_selects_its_persons(vocabulary, select_persons, definition, expected):
     where = phenotypes.Translator(definition, SCHEMA, vocabulary).translate_definition()
     assert select_persons(f"{where} AND has_code(source_tables, 'measurement')") == expected
+
+
+def test_era_of_a_product_is_refused(vocabulary):
+    definition = create_definition(domain="DrugEra", CodesetId=5)
+    with pytest.raises(phenotypes.Inexpressible, match="matches nobody"):
+        phenotypes.Translator(definition, SCHEMA, vocabulary).translate_definition()
 
 
 def test_count_excludes_every_definition_that_the_recipe_would_get_wrong(tmp_path):
@@ -238,10 +279,16 @@ def test_count_excludes_every_definition_that_the_recipe_would_get_wrong(tmp_pat
         create_definition(create_rule("Measurement", RestrictVisit=True)),
         create_definition(INPATIENT_RULE, limit="First"),
         create_definition(INPATIENT_RULE, WASHOUT_RULE),
+        create_definition(WASHOUT_RULE, limit="Last"),
+        create_definition(INPATIENT_RULE, First=True),
+        create_definition(CorrelatedCriteria=INPATIENT_GROUP, First=True),
+        create_definition(prior_days=180, First=True),
+        create_definition(INPATIENT_RULE)
+        | {"AdditionalCriteria": {"Type": "ALL"}, "QualifiedLimit": {"Type": "First"}},
     ]
     (tmp_path / "inst/cohorts").mkdir(parents=True)
     for index, definition in enumerate(definitions):
         (tmp_path / f"inst/cohorts/{index}.json").write_text(json.dumps(definition))
     output = subprocess.check_output([sys.executable, phenotypes.__file__, tmp_path], text=True)
-    assert output.startswith("1 of 11 definitions (9.1%)")
-    assert "4  a window around the entry" in output
+    assert output.startswith("1 of 16 definitions (6.2%)")
+    assert "8  a window around the entry" in output

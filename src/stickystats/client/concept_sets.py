@@ -60,6 +60,14 @@ class Vocabulary:
         """Return the concepts that map to any of `concept_ids`."""
         return _select_ids(self._mappings, 1, 0, concept_ids) if concept_ids else set()
 
+    def find_ingredients(self, concept_ids: Collection[int]) -> set[int]:
+        """Return those of `concept_ids` that are drug ingredients."""
+        return _select_ids(self._ingredients, 0, 0, concept_ids)
+
+    @cached_property
+    def _ingredients(self) -> pa.Table:
+        return self._read_ids("concept", ["concept_id"], concept_class_id="Ingredient")
+
     @cached_property
     def _concepts(self) -> pa.Table:
         return self._read_ids("concept", ["concept_id"])
