@@ -1,6 +1,6 @@
 """Looks for waits that depend on one patient, with pairs of trials in random order.
 
-    python -m benchmarks timing [--python OTHER_VENV/bin/python] [--without-deadline]
+    python -m benchmarks timing [--python OTHER_VENV/bin/python]
 
 Per probe, it prints the median difference within a pair and its 99.99% interval: for the request,
 for a concurrent request, and for the site's vote as the coordinator sees it. The exit status is 1
@@ -79,7 +79,7 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
     probe, pair_count = task
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="timing-")))
-        cluster = Cluster(cleanup, directory, arguments.python, not arguments.without_deadline)
+        cluster = Cluster(cleanup, directory, arguments.python)
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
         write_rows(source := directory / "rows.parquet", TARGET, probe.codes_per_row)
@@ -112,9 +112,6 @@ def main() -> int:
     parser.add_argument("--heavy-pairs", type=int, default=200)
     parser.add_argument("--light-pairs", type=int, default=20_000)
     parser.add_argument("--jobs", type=int, default=1, help="networks that run at once")
-    parser.add_argument(
-        "--without-deadline", action="store_true", help="as if every scan overran its deadline"
-    )
     arguments = parser.parse_args()
     headings = [f"{name}, us".rjust(26) for name in ("request", "concurrent", "vote")]
     print(f"{'probe':12}{'vote, ms':>8}{''.join(headings)}", flush=True)

@@ -29,9 +29,7 @@ class Trial(NamedTuple):
 class Cluster:
     """One replica per group adds the least noise. `cleanup` stops the replicas."""
 
-    def __init__(
-        self, cleanup: ExitStack, directory: Path, python: str, has_deadline: bool
-    ) -> None:
+    def __init__(self, cleanup: ExitStack, directory: Path, python: str) -> None:
         self._python, self._directory = python, directory / "cluster"
         options = ["--sites=1", "--replicas=1", "--coordinators=1", "--budget=rho=100000000"]
         for dataset in DATASETS:
@@ -40,7 +38,7 @@ class Cluster:
         self._run_command("cluster", "init", self._directory, *options)
         self._events = SimpleQueue()
         for config_path in self._directory.glob("*/*/node.toml"):
-            self._start_replica(cleanup, config_path, has_deadline)
+            self._start_replica(cleanup, config_path)
         config = tomllib.loads((self._directory / "client.toml").read_text())
         self._headers = {
             "Authorization": f"Bearer {config['token']}",
@@ -71,13 +69,13 @@ class Cluster:
         if result.returncode:
             raise RuntimeError(f"{command} failed: {result.stderr}")
 
-    def _start_replica(self, cleanup: ExitStack, config_path: Path, has_deadline: bool) -> None:
+    def _start_replica(self, cleanup: ExitStack, config_path: Path) -> None:
         witness_path = Path(tomllib.loads(config_path.read_text())["witness_path"])
         cleanup.callback(witness_path.unlink, missing_ok=True)
         command = [self._python, "-P", _REPLICA_PATH, config_path]
         with config_path.with_name("stderr.log").open("wb") as log:
             process = subprocess.Popen(
-                command if has_deadline else [*command, "--without-deadline"],
+                command,
                 stdout=subprocess.PIPE,
                 stderr=log,
                 text=True,

@@ -1,11 +1,10 @@
 """Runs one replica of version 0.3.0 or later, and prints when it sends a call or receives a vote.
 
-    python replica.py CONFIG [--without-deadline]
+    python replica.py CONFIG
 
 Each line has "call" or "vote", the time in nanoseconds, and an id that a call and its vote share.
 """
 
-import importlib
 import os
 import runpy
 import sys
@@ -44,8 +43,5 @@ def observe_messages() -> None:
 
 if __name__ == "__main__":
     observe_messages()
-    if "--without-deadline" in sys.argv:
-        deadline = importlib.import_module("stickystats.store.scan.deadline")
-        deadline.Deadline.wait_until_end = lambda _: None
     sys.argv = ["stickystats", "node", "run", sys.argv[1]]
     runpy.run_module("stickystats", run_name="__main__")

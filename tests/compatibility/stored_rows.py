@@ -1,11 +1,12 @@
-"""The rows of the stores in stores-0.3.0.tar.xz, which use every encoding of store format 2.
+"""The rows of the stores in stores-*.tar.xz, which use every encoding of store formats 2 and 3.
 
-To write the archive, run this file with version 0.3.0 installed.
+To write an archive, run this file with its version installed.
 """
 
 import contextlib
 import tarfile
 import tempfile
+from importlib.metadata import version
 from pathlib import Path
 from unittest import mock
 
@@ -15,7 +16,6 @@ import pyarrow.parquet as pq
 
 from stickystats.query.schema import parse_schema
 
-ARCHIVE_PATH = Path(__file__).with_name("stores-0.3.0.tar.xz")
 SCHEMA_TEXT = f"""
 dataset = "test"
 key = "id"
@@ -27,15 +27,31 @@ wide = {{ type = "integer", min = {-(10**18)}, max = {10**18}, nullable = true }
 codes = {{ type = "codes" }}
 """
 CODES = [f"{letter}{number}" for number in range(40) for letter in "AéZ"]
+_UNSHUFFLED = {"build.partitions.shuffle_positions": mock.Mock()}  # For a small archive.
 ENCODINGS = {
-    "default": {},
-    "segments": {"clustering.MIN_ROWS_PER_SEGMENT": 1, "indexing.ROWS_PER_POSTING": 2},
-    "postings": {
-        "clustering.MAX_CLUSTER_VALUES": 0,
-        "writer.RANGE_INDEX_STORE_BYTES_PER_ROW": 0,
-        "indexing.MAX_DIRECTORY_BITS": 3,
+    "0.3.0": {
+        "default": {},
+        "segments": {"clustering.MIN_ROWS_PER_SEGMENT": 1, "indexing.ROWS_PER_POSTING": 2},
+        "postings": {
+            "clustering.MAX_CLUSTER_VALUES": 0,
+            "writer.RANGE_INDEX_STORE_BYTES_PER_ROW": 0,
+            "indexing.MAX_DIRECTORY_BITS": 3,
+        },
+    },
+    "0.4.0": {
+        "partitions": {"build.partitions.MIN_PARTITION_ROWS": 8000, **_UNSHUFFLED},
+        "bitmaps": {
+            "build.noisy_counts.MIN_CODE_COUNT_SIGMA": 1,
+            "build.noisy_counts.MAX_ROW_SIGMAS": 999,
+            "build.indexing.MAX_ROW_SIGMAS": 999,
+            **_UNSHUFFLED,
+        },
     },
 }
+
+
+def get_archive_path(version_name):
+    return Path(__file__).with_name(f"stores-{version_name}.tar.xz")
 
 
 def write_rows(path):
@@ -59,11 +75,15 @@ def write_rows(path):
 
 
 def main():
-    from stickystats.store.ingest import load_snapshot
+    if (version_name := version("stickystats")) == "0.3.0":
+        from stickystats.store.ingest import load_snapshot
+    else:
+        from stickystats.store.ingest.load import load_snapshot
 
-    with tempfile.TemporaryDirectory() as directory, tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
+    path = get_archive_path(version_name)
+    with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "w:xz") as archive:
         write_rows(source := Path(directory) / "rows.parquet")
-        for name, constants in ENCODINGS.items():
+        for name, constants in ENCODINGS[version_name].items():
             with contextlib.ExitStack() as stack:
                 for target, value in constants.items():
                     stack.enter_context(mock.patch(f"stickystats.store.{target}", value))

@@ -4,26 +4,41 @@ import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
-from stickystats.store.manifest import MANIFEST_NAME, STORE_FORMAT, DamagedStore, MigrationPending
+from stickystats.store.manifest import (
+    MANIFEST_NAME,
+    STORE_FORMAT,
+    DamagedStore,
+    MigrationPending,
+    encode_manifest,
+)
 from stickystats.store.scan.snapshot import open_store
-from tests.compatibility.stored_rows import ARCHIVE_PATH, CODES, ENCODINGS, SCHEMA_TEXT, write_rows
+from tests.compatibility.stored_rows import (
+    CODES,
+    ENCODINGS,
+    SCHEMA_TEXT,
+    get_archive_path,
+    write_rows,
+)
 from tests.store.test_scan import check_kernels, create_axis, list_requests
 from tests.support.ages import corrupt_store
+from tests.support.loading import create_statistics
 from tests.support.oracle import Oracle
 from tests.support.stores import verify_store
 
 
 @pytest.fixture
 def stores_directory(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
+    for version_name in ENCODINGS:
+        with tarfile.open(get_archive_path(version_name)) as archive:
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)
+            archive.extractall(tmp_path)
     return tmp_path
 
 
@@ -31,13 +46,14 @@ def list_file_names(directory):
     return sorted(path.name for path in directory.iterdir())
 
 
-@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize("encoding", [*ENCODINGS["0.3.0"], *ENCODINGS["0.4.0"]])
 def test_migrated_store_has_the_same_rows(stores_directory, encoding):
     directory = stores_directory / encoding
     old_manifest = verify_store(directory)
     migrate_store(directory)
     store = open_store(directory)
-    assert (old_manifest.format, verify_store(directory).format) == (2, STORE_FORMAT)
+    assert old_manifest.format == (2 if encoding in ENCODINGS["0.3.0"] else 3)
+    assert verify_store(directory).format == STORE_FORMAT
     assert store.fingerprint == old_manifest.fingerprint
     assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
     histogram = {"kind": "histogram", "by": [create_axis("medium", 251)], "rho": "1"}
@@ -70,6 +86,17 @@ def test_interrupted_migration_leaves_an_intact_store(
     assert verify_store(directory).row_count == row_count
     assert verify_store(directory).format == STORE_FORMAT
     assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
+
+
+def test_store_that_version_0_4_0_migrated_is_migrated_again(stores_directory):
+    manifest = verify_store(directory := stores_directory / "partitions")
+    (directory / "rows.bin").rename(directory / "rows-3.bin")
+    manifest = msgspec.structs.replace(manifest, files={"rows-3.bin": manifest.files["rows.bin"]})
+    (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
+    migrate_store(directory)
+    assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
+    statistics = create_statistics(manifest.schema, {"kind": "count"})
+    assert open_store(directory).evaluate(statistics)[0].tolist() == [manifest.row_count]
 
 
 def test_damaged_store_is_not_migrated(stores_directory):

@@ -64,13 +64,3 @@ def test_site_refuses_what_a_coordinator_without_the_limit_admits(monkeypatch):
         definitions = tuple(map(encode_statistic, canonicalize_request(request, SCHEMA)))
     with pytest.raises(TooLarge, match="scan work"):
         _validate_definitions(DefinitionValidator(SCHEMA), definitions)
-
-
-def test_lookups_that_match_one_code_are_limited():
-    def create_body(*patterns):
-        axes = [[format_has_code([item, f"X{case}"]) for case in range(256)] for item in patterns]
-        return encode_body({"kind": "histogram", "by": [{"cases": cases}]} for cases in axes)
-
-    assert get_work(create_body("E*", "E11", "E11.9", "E12*", "F*")) < MAX_SCAN_WORK
-    with pytest.raises(TooLarge, match="match one code is 768; the limit is 512"):
-        get_work(create_body("E*", "E11*", "E11"))

@@ -121,6 +121,6 @@ def test_newer_store_is_refused_and_a_damaged_one_is_not(installed):
     content = manifest_path.read_bytes()
     manifest_path.write_bytes(content[:-10])
     stores.check_formats()
-    manifest_path.write_bytes(content.replace(b'"format":3', b'"format":4', 1))
-    with pytest.raises(UnsupportedFormat, match=r"has format 4.*upgrade stickystats"):
+    manifest_path.write_bytes(content.replace(b'"format":4', b'"format":5', 1))
+    with pytest.raises(UnsupportedFormat, match=r"has format 5.*upgrade stickystats"):
         stores.check_formats()

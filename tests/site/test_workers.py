@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-import time
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -16,7 +15,6 @@ from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import PrepareAttempt
-from stickystats.store.scan import deadline
 from tests.simulation.fixtures import DATASET, SCHEMA, SCHEMAS
 from tests.support.stores import build_store
 from tests.support.strategies import canonicalize_statistic
@@ -99,12 +97,3 @@ def test_failing_job_does_not_fail_its_batch(site, caplog):
         site.create_job("s1", "age >= 2", schema=replace(SCHEMA)),
     ) == [[9], "retry", [8]]
     assert [record.exc_info[0] for record in caplog.records] == [InvalidRequest]
-
-
-def test_results_and_the_thread_are_held_until_the_deadline(site, monkeypatch):
-    site.publish_rows("s2", 20)
-    monkeypatch.setattr(deadline, "_FIXED_NS", 200_000_000)
-    jobs = site.create_job("s1", "age >= 1"), site.create_job("s2", "age >= 1")
-    started_s = time.monotonic()
-    assert site.run_jobs(*jobs) == [[9], [19]]
-    assert time.monotonic() - started_s >= 0.4

@@ -8,7 +8,6 @@ import re
 import shutil
 import subprocess
 import sysconfig
-from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
@@ -19,20 +18,22 @@ import pytest
 
 from benchmarks.timing import probes
 from stickystats.query.schema import parse_schema
-from stickystats.store.build import indexing, noisy_counts, partitions
-from stickystats.store.build.output import StoreOutput
-from stickystats.store.ingest.table import get_partitions
-from stickystats.store.options import LoadOptions
+from stickystats.store.build import indexing, ordering
+from stickystats.store.ingest.table import MAX_ROW_CODES, get_partitions
+from stickystats.store.options import LoadError
 from stickystats.store.scan import _scan, snapshot, splitting
-from tests.support.loading import create_statistics
+from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store
 
-# The bound that docs/privacy.md states: basic blocks per has_code and per code that it matches.
-MAX_BLOCKS_PER_CODE = 64
+# The bound that docs/privacy.md states: basic blocks per code, however many calls match it.
+MAX_BLOCKS_PER_CODE = 4
 SCHEMA = parse_schema(probes.format_schema("left"))
 EXTREME_VALUES = {"ward": 60, "day": 16_000, "level": 30_000, "score": 8191}
+ORDINARY_VALUES = {"ward": 20, "day": 5000, "pressure": 0, "level": 0, "score": 0, "flag_a": True}
 TARGETS = {
     "absent": None,
+    # It has the target's sort key, so the other rows have the same positions.
+    "ordinary": probes.TARGET | ORDINARY_VALUES | {"codes": []},
     "unique codes": probes.TARGET,
     "extreme values": probes.TARGET | EXTREME_VALUES | {"codes": ["T"]},
 }
@@ -43,7 +44,6 @@ class Work(NamedTuple):
     basic_block_count: int
     path_hash: int  # Of the sequence of basic blocks.
     address_hash: int  # Of the sequence of addresses that were read from the store.
-    deadline_ns: int
 
 
 @pytest.fixture(scope="module")
@@ -71,29 +71,29 @@ def count_work(tmp_path_factory):
         counters[:] = 0, 0, 0, np.frombuffer(mapping, np.uint8).ctypes.data, len(mapping)
         return module.scan_rows(kernel_name, mapping, *operands)
 
-    def count_work(store, statistics, kernel_name):
-        deadline = mock.Mock()
+    def count_work(store, statistics, kernel_name="baseline", window_offset=1000):
         with (
             mock.patch.object(_scan, "scan_rows", scan_rows),
             mock.patch.object(snapshot, "KERNEL_NAME", kernel_name),
             mock.patch.object(splitting, "MAX_THREADS", 1),
+            mock.patch.object(snapshot, "sample_window_offset", lambda: window_offset),
         ):
-            store.evaluate_batch([statistics], deadline=deadline)
-        return Work(*counters[:3], *deadline.start_interval.call_args.args)
+            store.evaluate(statistics)
+        return Work(*counters[:3])
 
     return count_work
 
 
 @pytest.fixture(scope="module")
 def stores(tmp_path_factory):
-    """Neighbouring stores whose builds drew the same noise and the same order."""
+    """Neighbouring stores whose builds drew the same thresholds for bitmaps and the same order."""
     # Ingestion orders rows by a hash of the key. The target must be last, or it moves other rows.
     keys = range(probes.ROW_COUNT, probes.ROW_COUNT + 10_000)
     last_key = keys[get_partitions(pa.array(map(str, keys))).argmax()]
     stores = {}
     with (
-        mock.patch.object(noisy_counts._random, "normalvariate", return_value=0),
-        mock.patch.object(partitions, "shuffle_positions"),
+        mock.patch.object(indexing, "MAX_POSTING_ROWS", indexing.MIN_BITMAP_ROWS + 1),
+        mock.patch.object(ordering, "shuffle_positions"),
     ):
         for name, target in TARGETS.items():
             directory = tmp_path_factory.mktemp("site")
@@ -113,59 +113,61 @@ def test_one_row_changes_only_the_work_on_its_own_postings(count_work, stores, p
     statistics, patterns = create_statistics(SCHEMA, fields), list_code_patterns(fields)
     for kernel_name in _scan.get_kernel_names():
         works = {name: count_work(store, statistics, kernel_name) for name, store in stores.items()}
-        expected = works.pop("absent")
-        assert expected.basic_block_count > 1000 and expected.address_hash != 0
-        for name, work in works.items():
-            assert work.deadline_ns == expected.deadline_ns
-            codes = TARGETS[name]["codes"]
-            match_count = sum(len(fnmatch.filter(codes, pattern)) for pattern in patterns)
-            assert work.path_hash == expected.path_hash or match_count > 0
+        assert works["absent"].basic_block_count > 1000 and works["absent"].address_hash != 0
+        # The row with extreme values sorts last, so it moves no other row either.
+        for name, other_name in (("unique codes", "ordinary"), ("extreme values", "absent")):
+            work, expected, codes = works[name], works[other_name], TARGETS[name]["codes"]
+            matches = {code for pattern in patterns for code in fnmatch.filter(codes, pattern)}
+            assert work.path_hash == expected.path_hash or matches
             # A code shifts the addresses of the later codes and of their postings.
             assert work.address_hash == expected.address_hash or patterns
-            bound = MAX_BLOCKS_PER_CODE * match_count
+            bound = MAX_BLOCKS_PER_CODE * len(matches)
             assert abs(work.basic_block_count - expected.basic_block_count) <= bound
+        # Any other row moves the last row of each later block, with its one code, to the next.
+        work, expected = works["ordinary"], works["absent"]
+        assert work == expected or patterns
+        bound = MAX_BLOCKS_PER_CODE * (probes.ROW_COUNT // _scan.BLOCK_ROWS)
+        assert abs(work.basic_block_count - expected.basic_block_count) <= bound
 
 
-def test_counters_detect_a_single_posting(count_work, stores):
-    statistics = create_statistics(SCHEMA, {"kind": "count", "where": "has_code(codes, 'V007')"})
-    absent, present = (
-        count_work(stores[name], statistics, "baseline") for name in ("absent", "unique codes")
-    )
+@pytest.mark.parametrize("call_count", [1, 256])
+def test_a_posting_is_read_once_however_many_calls_match_it(count_work, stores, call_count):
+    patterns = ["V007", "V007*"]
+    cases = [f"has_code(codes, '{patterns[index % 2]}', 'X{index}')" for index in range(call_count)]
+    statistics = create_statistics(SCHEMA, {"kind": "histogram", "by": [{"cases": cases}]})
+    absent, present = (count_work(stores[x], statistics) for x in ("ordinary", "unique codes"))
     assert 0 < present.basic_block_count - absent.basic_block_count <= MAX_BLOCKS_PER_CODE
     assert present.path_hash != absent.path_hash
 
 
-def test_no_exact_count_decides_a_layout():
-    """Near each threshold, builds from the same counts go both ways."""
-    column = SCHEMA.get_column("ward")
-
-    def has_bitmap():
-        bitmap_cost = 2500 * _scan.CHUNK_ROWS / indexing.ROWS_PER_POSTING
-        ranges, indexes = indexing.plan_index(
-            [b"T"], np.array([int(round(1.2 * bitmap_cost, -4))]), 10_000, 2500
-        )
-        return len(ranges) - 1 in indexes
-
-    def is_partitioned():
-        histogram = np.array([partitions.MIN_PARTITION_ROWS] * 2 + [0] * 59)
-        return bool(partitions.choose_grid({column: histogram}, int(histogram.sum())))
-
-    def has_fourth_chunk():
-        padding_count = noisy_counts.TAIL_SIGMAS * noisy_counts.ROW_COUNT_SIGMA
-        return noisy_counts.sample_chunk_count(3 * _scan.CHUNK_ROWS - padding_count) > 3
-
-    for decide in (has_bitmap, is_partitioned, has_fourth_chunk):
-        assert 100 < sum(decide() for _ in range(400)) < 300
+def test_one_row_adds_one_chunk_to_the_work_at_all_window_offsets_together(count_work, tmp_path):
+    """Each value fills whole chunks, so with fixed windows one row would change many zones."""
+    schema = create_schema('type = "integer", min = 0, max = 15')
+    by = [{"column": "x", "edges": [0, 3, 5, 9, 16]}]
+    statistics = create_statistics(schema, {"kind": "histogram", "where": "x <> 4", "by": by})
+    values = np.repeat([2, 4, 6, 9, 10], np.array([2, 3, 1, 2, 2]) * _scan.CHUNK_ROWS).tolist()
+    counts = []
+    for index, rows in enumerate([values, [0, *values], [4, *values]]):
+        source = write_parquet(tmp_path, {"id": range(len(rows)), "x": rows})
+        build_store(schema, [source], tmp_path / str(index))
+        store = snapshot.open_store(tmp_path / str(index))
+        offsets = range(1, _scan.CHUNK_ROWS + 1)
+        counts.append(sum(count_work(store, statistics, window_offset=x)[0] for x in offsets))
+    mean_chunk_blocks = counts[0] / len(values)
+    assert all(0 < count - counts[0] < 2 * mean_chunk_blocks for count in counts[1:])
 
 
-@pytest.mark.parametrize("code_count", [1, 200, 25_000])
-def test_one_row_has_a_bounded_effect_on_the_counts_of_all_prefixes(tmp_path, code_count):
-    codes = [b"http://example.org/icd-10-cm|%05d" % index for index in range(code_count)]
-    output = StoreOutput(None, tmp_path, LoadOptions())
-    output.set_chunk_count(1)
-    lengths = np.array([code_count] + [0] * (_scan.CHUNK_ROWS - 1))
-    counts, sigma = indexing.count_codes(output, codes, lambda _: (lengths, np.arange(code_count)))
-    totals = Counter()
-    for code, count in zip(codes, counts.tolist(), strict=True):
-        totals.update({(code + b"\0")[:length]: count for length in range(len(code) + 2)})
-    assert 0 < sum(total**2 for total in totals.values()) / (2 * sigma**2) <= 3.1e-5
+def test_no_row_count_is_a_threshold_for_a_bitmap():
+    row_counts = np.arange(2 * indexing.MAX_POSTING_ROWS)
+    shares = np.mean([indexing.choose_bitmaps(row_counts) for _ in range(4000)], axis=0)
+    assert (shares[0], shares[-1]) == (0, 1) and np.diff(shares).max() < 0.1
+
+
+def test_row_with_too_many_codes_in_all_columns_is_refused(tmp_path):
+    schema = parse_schema(
+        'dataset = "test"\nkey = "id"\n[columns]\nx = { type = "codes" }\ny = { type = "codes" }'
+    )
+    codes = [f"C{index}" for index in range(MAX_ROW_CODES)]
+    columns = {"id": [1, 2], "x": [codes[1:], codes[1:]], "y": [codes[:1], codes[:2]]}
+    with pytest.raises(LoadError, match=r"row 2, column 'x': the row has 50,001 .* is 50,000"):
+        build_store(schema, [write_parquet(tmp_path, columns)], tmp_path / "store")

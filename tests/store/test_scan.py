@@ -17,8 +17,8 @@ from hypothesis import strategies as st
 
 from stickystats.query import work
 from stickystats.query.schema import parse_schema
-from stickystats.store.build import indexing, noisy_counts, partitions
-from stickystats.store.layout import ROWS_NAME, Layout, read_layout
+from stickystats.store.build import indexing
+from stickystats.store.layout import ROWS_NAME, Layout, count_chunks, read_layout
 from stickystats.store.manifest import DamagedStore
 from stickystats.store.scan import _scan, snapshot
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS
@@ -42,15 +42,9 @@ ROW_COUNTS = [
 ]
 EXAMPLE_COUNT = int(os.environ.get("STICKYSTATS_SCAN_EXAMPLES", "60"))
 ENCODINGS = {
-    "default": [],
-    "bitmaps": [
-        (noisy_counts, "MIN_CODE_COUNT_SIGMA", 1),
-        (noisy_counts, "MAX_ROW_SIGMAS", 999),
-        (indexing, "MAX_ROW_SIGMAS", 999),
-        (indexing, "ROWS_PER_POSTING", 1000),
-    ],
-    "partitions": [(partitions, "MIN_PARTITION_ROWS", 4000), (partitions, "ROW_COUNT_SIGMA", 1)],
-    "postings": [(indexing, "ROWS_PER_POSTING", 1e-6)],
+    "default": indexing.choose_bitmaps,
+    "bitmaps": lambda row_counts: row_counts > np.sort(row_counts)[:-300].max(initial=0),
+    "postings": lambda row_counts: row_counts < 0,
 }
 CODES = [f"{letter}{number}" for letter in "AéZ" for number in range(12_000)]
 
@@ -85,9 +79,7 @@ SHAPES = [
 
 def build_encoded_store(schema, source, encoding):
     directory = source.with_name("store")
-    with contextlib.ExitStack() as stack:
-        for patch in ENCODINGS[encoding]:
-            stack.enter_context(mock.patch.object(*patch))
+    with mock.patch.object(indexing, "choose_bitmaps", ENCODINGS[encoding]):
         build_store(schema, [source], directory)
     return open_store(directory)
 
@@ -146,7 +138,7 @@ def site(request, tmp_path_factory):
     source = tmp_path_factory.mktemp("site") / "rows.parquet"
     pq.write_table(pa.table(columns), source)
     store = build_encoded_store(parse_schema(SCHEMA_TEXT), source, request.param)
-    return store, Oracle(SCHEMA_TEXT, source), request.param
+    return store, Oracle(SCHEMA_TEXT, source)
 
 
 def list_requests():
@@ -165,13 +157,12 @@ def compile_requests(store):
 
 
 def get_sizes(store):
-    layout = read_store_layout(store)
-    return layout.row_counts_offset, layout.chunk_count
+    return read_store_layout(store).zones_offset, count_chunks(store.manifest.row_count)
 
 
 def run_program(kernel_name, mapping, sizes, program):
     output = np.zeros(program.output_length, np.int64)
-    operands = (*sizes, program.register_count, program.instructions)
+    operands = (*sizes, CHUNK_ROWS, program.register_count, program.instructions)
     return _scan.scan_rows(kernel_name, mapping, *operands, output, bytearray(8))
 
 
@@ -188,15 +179,27 @@ def test_few_cells_match_the_oracle_at_each_density(site, bound):
     ]
     filters = [f"medium < {bound}", f"medium < {bound} AND wide BETWEEN -99 AND 200"]
     requests = [shape | {"where": where, "rho": "1"} for where in filters for shape in shapes]
-    check_kernels(*site[:2], requests)
+    check_kernels(*site, requests)
 
 
 def test_long_lists_and_large_histograms_match_the_oracle(site):
-    store, oracle, encoding = site
-    ranges = read_store_layout(store).codes_columns["codes"].frequent_ranges
-    assert any(item.bitmap_offset is not None for item in ranges) == (encoding != "postings")
-    assert len(read_store_layout(store).zones_offsets) == 3 or encoding != "partitions"
-    check_kernels(store, oracle, list_requests())
+    check_kernels(*site, list_requests())
+
+
+@pytest.mark.parametrize("window_offset", [1, CHUNK_ROWS])
+def test_extreme_window_offsets_match_the_oracle(site, window_offset, monkeypatch):
+    monkeypatch.setattr(snapshot, "sample_window_offset", lambda: window_offset)
+    check_kernels(*site, list_requests()[: 2 * len(SHAPES)])
+
+
+def test_calls_with_shared_and_nested_patterns_match_the_oracle(site):
+    generator = np.random.default_rng(2)
+    patterns = [code[:length] + "*" for code in CODES[::997] for length in (1, 2, 3, 4)]
+    patterns += [pattern[:-1] for pattern in patterns]
+    lists = [["*"], *(generator.choice(patterns, 1 + index % 7).tolist() for index in range(30))]
+    wheres = [f"has_code(codes, {format_list(items)})" for items in lists]
+    wheres += [f"medium > 200 AND NOT {wheres[5]}", f"small = 3 OR {wheres[5]}"]
+    check_kernels(*site, [{"kind": "count", "where": where, "rho": "1"} for where in wheres])
 
 
 @pytest.mark.parametrize("kernel_name", _scan.get_kernel_names())

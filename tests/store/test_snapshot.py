@@ -266,7 +266,7 @@ def test_damage_during_a_scan_discards_the_result(store_directory, monkeypatch):
     [
         (b'"row_count":3', b'"row_count":2', DamagedStore),
         (b"{", b"", DamagedStore),
-        (b'"format":3', b'"format":99', UnsupportedStore),
+        (b'"format":4', b'"format":99', UnsupportedStore),
     ],
 )
 def test_damaged_or_newer_manifest_is_refused(store_directory, old, new, error_type):

@@ -6,9 +6,9 @@ import pytest
 from stickystats.store.scan import _scan, splitting
 from stickystats.store.scan.snapshot import open_store
 from stickystats.store.scan.splitting import (
-    MIN_NS_PER_THREAD,
-    STRIPE_CHUNKS,
-    divide_scan,
+    ROW_WORK_PER_THREAD,
+    STRIPE_ROWS,
+    choose_thread_count,
     sum_outputs,
 )
 from tests.support.loading import create_schema, create_statistics, write_parquet
@@ -21,12 +21,13 @@ def use_two_threads(monkeypatch):
 
 
 def test_only_a_long_scan_is_split():
-    assert [divide_scan(n * MIN_NS_PER_THREAD, 9999)[0] for n in (0, 1, 2, 9)] == [1, 1, 2, 2]
+    assert [choose_thread_count(work, ROW_WORK_PER_THREAD) for work in (0, 1, 2, 9)] == [1, 1, 2, 2]
+    assert choose_thread_count(10**9, STRIPE_ROWS) == 1
 
 
-def test_allowance_covers_the_thread_with_the_most_stripes():
-    shares = [divide_scan(6 * 10**9, count * STRIPE_CHUNKS) for count in (1, 2, 3)]
-    assert shares == [(1, 6 * 10**9), (2, 3 * 10**9), (2, 4 * 10**9)]
+def test_no_row_count_is_a_threshold_for_splitting():
+    counts = [choose_thread_count(1, ROW_WORK_PER_THREAD * 5 // 4) for _ in range(4000)]
+    assert 800 < counts.count(2) < 1200
 
 
 def test_outputs_of_concurrent_calls_are_summed():
@@ -57,7 +58,7 @@ def test_threads_count_every_row_once(tmp_path, monkeypatch):
     source = write_parquet(tmp_path, {"id": np.arange(len(values)), "x": values})
     schema = create_schema('type = "integer", min = 0, max = 999')
     build_store(schema, [source], tmp_path / "store")
-    monkeypatch.setattr(splitting, "MIN_NS_PER_THREAD", 1)
+    monkeypatch.setattr(splitting, "ROW_WORK_PER_THREAD", 1)
     store = open_store(tmp_path / "store")
     by = [{"column": "x", "edges": list(range(1001))}]
     statistics = create_statistics(schema, {"kind": "histogram", "by": by})

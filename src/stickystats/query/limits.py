@@ -7,7 +7,6 @@ MAX_CELLS = 20_000
 MAX_PURPOSE_LENGTH = 2000
 MAX_REQUEST_DEFINITION_BYTES = 4 << 20
 MAX_SCAN_WORK = 200_000  # See work.py.
-MAX_OVERLAPPING_LOOKUPS = 512  # The has_code conditions that can match one and the same code.
 
 # Per statistic.
 MAX_AXES = 3

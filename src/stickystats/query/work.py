@@ -1,15 +1,14 @@
 """The work of scanning for a request, from the request and the schema alone.
 
 The unit is one operation on a bitmap of all rows. The sites' planner chooses its methods and its
-deadline by these figures, and both the coordinator and the sites limit their sum.
+threads by these figures, and both the coordinator and the sites limit their sum.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from stickystats.query.errors import TooLarge, check_limit
-from stickystats.query.limits import MAX_OVERLAPPING_LOOKUPS, MAX_SCAN_WORK
+from stickystats.query.errors import TooLarge
+from stickystats.query.limits import MAX_SCAN_WORK
 from stickystats.query.predicate import CategorySet, HasCode, Or, RangeSet, iterate_leaves
 from stickystats.query.schema import Column, Schema
 from stickystats.query.statistic import CasesAxis, Statistic
@@ -67,39 +66,13 @@ def check_scan_work(statistics: Sequence[Statistic], schema: Schema) -> int:
         work += choose_aggregation_method(statistic, schema).work
         if statistic.axes and isinstance(axis := statistic.axes[-1], CasesAxis):
             predicates += axis.cases
-    leaves = list(iterate_leaves(Or(tuple(predicates))))
-    work += sum([_get_leaf_work(leaf, schema) for leaf in leaves])
+    work += sum([_get_leaf_work(leaf, schema) for leaf in iterate_leaves(Or(tuple(predicates)))])
     if work > MAX_SCAN_WORK:
         raise TooLarge(
             f"the request's scan work is {work:,}, and the limit is {MAX_SCAN_WORK:,}; "
             "send its statistics in separate requests, or use fewer cases and conditions"
         )
-    if len(leaves) > MAX_OVERLAPPING_LOOKUPS:
-        count = _count_overlapping_lookups([leaf for leaf in leaves if isinstance(leaf, HasCode)])
-        check_limit(
-            "the number of has_code calls that match one code", count, MAX_OVERLAPPING_LOOKUPS
-        )
     return work
-
-
-def _count_overlapping_lookups(lookups: list[HasCode]) -> int:
-    """Return how often a scan can read one posting, which multiplies one patient's effect."""
-    counts = Counter(
-        (leaf.column, text, is_code)
-        for leaf in lookups
-        for is_code, texts in enumerate((leaf.prefixes, leaf.codes))
-        for text in texts
-    )
-    max_count = 0
-    stack: list[tuple[str, str, int]] = []  # The enclosing prefixes, with their cumulative counts.
-    for (column, text, is_code), count in sorted(counts.items()):
-        while stack and not (column == stack[-1][0] and text.startswith(stack[-1][1])):
-            stack.pop()
-        total = count + (stack[-1][2] if stack else 0)
-        max_count = max(max_count, total)
-        if not is_code:
-            stack.append((column, text, total))
-    return max_count
 
 
 def _get_leaf_work(leaf: HasCode | RangeSet | CategorySet, schema: Schema) -> int:

@@ -9,8 +9,8 @@ import msgspec
 from stickystats.query.schema import Schema, decode_schema, encode_schema
 from stickystats.store.source_files import FileMonitor, StatSignature, hash_file
 
-STORE_FORMAT = 3
-MIN_STORE_FORMAT = 2  # build/migration.py rewrites it.
+STORE_FORMAT = 4
+MIN_STORE_FORMAT = 2  # build/migration.py rewrites the older formats.
 MANIFEST_NAME = "manifest.json"
 
 

@@ -76,3 +76,8 @@ class StoreOutput:
 def pack_bitmap(flags: Array) -> Array:
     """Return a bitmap in which the rows with a non-zero flag are set."""
     return np.packbits(flags, bitorder="little")
+
+
+def read_array(path: Path, offset: int, dtype: npt.DTypeLike, start: int, length: int) -> Array:
+    """Return `length` items from index `start` of the array at byte `offset` of a file."""
+    return np.fromfile(path, dtype, length, offset=offset + start * np.dtype(dtype).itemsize)

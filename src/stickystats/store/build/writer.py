@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
-from math import prod
 from pathlib import Path
 from typing import Protocol
 
@@ -10,12 +9,11 @@ import numpy as np
 
 from stickystats.query.schema import Column, Schema
 from stickystats.query.work import get_plane_count
-from stickystats.store.build import partitions
+from stickystats.store.build import ordering
 from stickystats.store.build.indexing import write_index
-from stickystats.store.build.noisy_counts import sample_chunk_count
 from stickystats.store.build.output import Array, StoreOutput, pack_bitmap
-from stickystats.store.encoding import get_ordinal_count, get_ordinal_dtype
-from stickystats.store.layout import ROWS_NAME, CodesColumn, Layout, encode_layout
+from stickystats.store.encoding import get_ordinal_dtype
+from stickystats.store.layout import ROWS_NAME, CodesColumn, Layout, count_chunks, encode_layout
 from stickystats.store.options import LoadOptions, Progress, ProgressCallback
 from stickystats.store.scan._scan import CHUNK_ROWS
 
@@ -85,24 +83,17 @@ class _Writer:
 
     def arrange_rows(self) -> Layout:
         """Choose each row's position, and return a layout without columns."""
-        output, columns = self._output, partitions.list_partition_columns(self._table.schema)
-        histograms = dict(zip(columns, output.map_items(self._count_bins, columns), strict=True))
-        grid = partitions.choose_grid(histograms, self._row_count)
+        masks = ordering.assign_key_bits(self._table.schema)
 
         def write_keys(run: Run, keys: Array) -> None:
-            for column, bounds in grid.items():
-                ordinals = run.get_ordinals(column.name)
-                parts = np.array(bounds[1:-1], ordinals.dtype).searchsorted(ordinals, "right")
-                keys[:] = keys * (len(bounds) - 1) + parts
+            for column, mask in masks.items():
+                keys |= ordering.compute_key_parts(column, mask, run.get_ordinals(column.name))
 
         self._process_runs(write_keys)
-        row_counts = self._replace_keys(prod(len(bounds) - 1 for bounds in grid.values()))
-        chunk_counts = list(map(len, row_counts))
-        output.set_chunk_count(sum(chunk_counts))
-        zones = partitions.create_zones(grid, chunk_counts)
-        zones_offsets = {name: output.append_array(array) for name, array in zones.items()}
-        row_counts_offset = output.append_array(np.concatenate(row_counts).astype(np.uint16))
-        return Layout(output.chunk_count, row_counts_offset, zones_offsets, {}, {})
+        self._output.set_chunk_count(chunk_count := count_chunks(self._row_count))
+        zones = ordering.create_zones(self._replace_keys(), list(masks.values()), chunk_count)
+        key_masks = {column.name: mask for column, mask in masks.items()}
+        return Layout(self._output.append_array(zones), key_masks, {}, {})
 
     def write_planes(self, column: Column) -> int:
         output, plane_count = self._output, get_plane_count(column)
@@ -144,35 +135,23 @@ class _Writer:
         self._process_runs(scatter_ids)
         return write_index(output, codes, read_block)
 
-    def _count_bins(self, column: Column) -> Array:
-        width = partitions.get_bin_width(column)
-        counts = np.zeros(-(-get_ordinal_count(column) // width), np.int64)
-        for run in self._table.runs:
-            bins = (run.get_ordinals(column.name) // width).astype(np.uint8)
-            counts += np.bincount(bins, minlength=len(counts))
-        return counts
-
-    def _replace_keys(self, partition_count: int) -> list[Array]:
-        """Replace each row's partition by its position. Return each partition's rows per chunk."""
-        totals = np.zeros(partition_count, np.int64)
+    def _replace_keys(self) -> Array:
+        """Replace each row's sort key by its position. Return the number of rows with each key."""
+        totals = np.zeros(ordering.KEY_COUNT, np.int64)
         for keys in self._run_positions:
-            totals += np.bincount(keys, minlength=partition_count)
-        positions = self._output.create_temporary_array(self._row_count, np.uint32)
-        row_counts, start = [], 0
-        for part in _split_array(positions, totals.tolist()):
-            part[:] = np.arange(start, start + len(part), dtype=np.uint32)
-            partitions.shuffle_positions(part)
-            chunk_starts = CHUNK_ROWS * np.arange(sample_chunk_count(len(part)))
-            row_counts.append(np.clip(len(part) - chunk_starts, 0, CHUNK_ROWS))
-            start += CHUNK_ROWS * len(chunk_starts)
+            totals += np.bincount(keys, minlength=len(totals))
+        positions = self._output.create_temporary_array(self._output.padded_row_count, np.uint32)
+        for rows in self._output.blocks:
+            positions[rows] = np.arange(rows.start, rows.stop, dtype=np.uint32)
+        ordering.shuffle_positions(positions, totals)
         cursors = np.cumsum(totals) - totals
         for keys in self._run_positions:
-            counts = np.bincount(keys, minlength=partition_count)
+            counts = np.bincount(keys, minlength=len(totals))
             ranks = np.repeat(cursors - (np.cumsum(counts) - counts), counts) + np.arange(len(keys))
             # NumPy's stable sort of 16-bit integers is a radix sort.
             keys[np.argsort(keys.astype(np.uint16), kind="stable")] = positions.take(ranks)
             cursors += counts
-        return row_counts
+        return totals
 
     def _process_runs(self, function: Callable[[Run, Array], None]) -> None:
         """Call `function` with each run and its rows' positions, in parallel."""

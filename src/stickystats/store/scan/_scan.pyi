@@ -3,6 +3,10 @@ from mmap import mmap
 import numpy as np
 import numpy.typing as npt
 
+LINE_BYTES: int
+SORT_KEY_BITS: int
+MAX_SORT_COLUMNS: int
+NO_WINDOW: int
 CHUNK_ROWS: int
 BLOCK_ROWS: int
 STRIPE_BLOCKS: int
@@ -28,15 +32,16 @@ def install_fault_handler() -> None:
 def scan_rows(
     kernel_name: str,
     mapping: mmap,
-    row_counts_offset: int,
+    zones_offset: int,
     chunk_count: int,
+    window_offset: int,
     register_count: int,
     instructions: list[tuple[object, ...]],
     output: npt.NDArray[np.int64],
     next_block: bytearray,
     /,
 ) -> bool:
-    """Fill the zeroed `output`, without the GIL. Return False if `mapping` is damaged.
+    """Fill `output`, without the GIL. Return False if `mapping` is damaged.
 
     Calls that share `next_block`, which starts as 8 zero bytes, divide the rows between them.
     """

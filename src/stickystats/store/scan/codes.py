@@ -1,54 +1,57 @@
-"""Planning has_code. A plan depends on the patterns and on noisy counts, not on the vocabulary."""
+"""Planning has_code, so that a scan reads each code once, however many calls match it.
 
-from typing import NamedTuple
+Otherwise a request could multiply the time that one patient's codes take.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import chain
 
 from stickystats.query.predicate import HasCode
-from stickystats.store.layout import CODE_SUFFIX, PREFIX_SUFFIX, CodesColumn, FrequentRange
+from stickystats.store.layout import CODE_SUFFIX, PREFIX_SUFFIX
+
+_Range = tuple[bytes, bytes]
 
 
-class Cover(NamedTuple):
-    """The bitmaps and the postings that together have the rows of some patterns."""
+@dataclass(slots=True)
+class CodeGroup:
+    """The patterns that the same calls name, and that lie under the patterns of the same parent."""
 
-    bitmap_offsets: list[int]
-    keys: list[bytes]  # The start and the stop of each range of codes whose postings are read.
-    max_posting_count: int  # Up to the noise of the counts.
-
-
-class CodesPlanner:
-    def __init__(self, column: CodesColumn) -> None:
-        self.source = (column.code_count, column.text_offsets_offset, column.block_offsets_offset)
-        ranges = column.frequent_ranges
-        self._rare_count = column.rare_count
-        self._total_count = ranges[0].noisy_count if ranges else column.rare_count
-        bitmaps = [(item, item.bitmap_offset) for item in ranges if item.bitmap_offset is not None]
-        self._covers = {item.stop: _cover_range(item, bitmaps) for item in ranges}
-
-    def cover_patterns(self, leaf: HasCode) -> Cover:
-        bitmap_offsets: list[int] = []
-        keys: list[bytes] = []
-        posting_count = 0
-        for patterns, suffix in ((leaf.codes, CODE_SUFFIX), (leaf.prefixes, PREFIX_SUFFIX)):
-            for start in map(str.encode, patterns):
-                if (cover := self._covers.get(stop := start + suffix)) is None:
-                    keys += (start, stop)
-                    posting_count += self._rare_count
-                else:
-                    bitmap_offsets += cover.bitmap_offsets
-                    keys += cover.keys
-                    posting_count += cover.max_posting_count
-        return Cover(bitmap_offsets, keys, min(posting_count, self._total_count))
+    # The start and the stop of each range of codes that a pattern matches, and no child's does.
+    keys: list[bytes] = field(default_factory=list)
+    children: dict[tuple[int, ...], "CodeGroup"] = field(default_factory=dict)  # By call indexes.
 
 
-def _cover_range(outer: FrequentRange, bitmaps: list[tuple[FrequentRange, int]]) -> Cover:
-    """Take the widest bitmaps inside `outer`, and postings for the gaps between them."""
-    bitmap_offsets, keys = [], []
-    start, posting_count = outer.start, outer.noisy_count
-    for inner, offset in bitmaps:
-        if start <= inner.start and inner.stop <= outer.stop:
-            if start < inner.start:
-                keys += [start, inner.start]
-            bitmap_offsets.append(offset)
-            start, posting_count = inner.stop, posting_count - inner.noisy_count
-    if start < outer.stop:
-        keys += [start, outer.stop]
-    return Cover(bitmap_offsets, keys, max(0, posting_count))
+def group_patterns(calls: Sequence[HasCode]) -> dict[tuple[int, ...], CodeGroup]:
+    """Return the outermost groups by call indexes. No code is in the keys of two groups."""
+    range_lists = list(map(_list_ranges, calls))
+    keys = list(chain.from_iterable(sorted(chain.from_iterable(range_lists))))
+    if keys == sorted(keys):  # No ranges overlap.
+        return {
+            (index,): CodeGroup(list(chain.from_iterable(ranges)))
+            for index, ranges in enumerate(range_lists)
+        }
+    call_indexes: dict[_Range, list[int]] = {}
+    for index, ranges in enumerate(range_lists):
+        for code_range in ranges:
+            call_indexes.setdefault(code_range, []).append(index)
+    root = CodeGroup()
+    enclosing = [(PREFIX_SUFFIX, root)]  # Two patterns' ranges are either disjoint or nested.
+    for start, stop in sorted(call_indexes, key=lambda item: (item[0], -item[1][-1])):
+        while enclosing[-1][0] <= start:
+            enclosing.pop()
+        parent, indexes = enclosing[-1][1], tuple(call_indexes[start, stop])
+        parent.keys[-1:-1] = start, stop  # Splits the parent's last range around this one.
+        if (group := parent.children.get(indexes)) is None:
+            group = parent.children[indexes] = CodeGroup()
+        group.keys += start, stop
+        enclosing.append((stop, group))
+    return root.children
+
+
+def _list_ranges(call: HasCode) -> list[_Range]:
+    return [
+        (start, start + suffix)
+        for patterns, suffix in ((call.codes, CODE_SUFFIX), (call.prefixes, PREFIX_SUFFIX))
+        for start in map(str.encode, patterns)
+    ]

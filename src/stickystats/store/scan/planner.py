@@ -1,13 +1,16 @@
 """Compiles statistics into one program for the native scan (native/program.h).
 
 Apart from file offsets and vocabulary sizes, which it only passes on, a program depends on the
-request, the schema and the layout's noisy counts alone.
+request and the schema alone.
 """
 
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
 
 from stickystats.query.predicate import (
     TRUE,
@@ -37,8 +40,10 @@ from stickystats.store.scan._scan import (
     NO_CELL,
     NO_ROWS_REGISTER,
 )
-from stickystats.store.scan.codes import CodesPlanner
+from stickystats.store.scan.codes import CodeGroup, group_patterns
 
+# A costlier release skips no chunk, so that its duration does not magnify the size of a zone.
+MAX_ZONED_WORK = 16_384
 _CLAMP_SIDES = (_scan.CLAMP_BELOW, _scan.CLAMP_INSIDE, _scan.CLAMP_ABOVE)
 
 Operand = tuple[object, ...]
@@ -48,19 +53,23 @@ _Target = tuple[int, int, int | None, bool]
 _Cohort = tuple[list[Predicate], list[tuple[Statistic, int]]]
 
 
+class _Lookup(NamedTuple):
+    """A has_code call, whose instruction gets its operand once all calls are known."""
+
+    call: HasCode
+    target: _Target
+    instruction_index: int
+
+
 @dataclass(slots=True)
 class Program:
     instructions: list[Operand] = field(default_factory=list)
     register_count: int = FIRST_FREE_REGISTER
     output_slices: list[list[slice]] = field(default_factory=list)  # Per release and statistic.
     output_length: int = 0
-    # What the scan's duration is estimated from.
     work: int = 0  # See query/work.py.
-    plane_counts: dict[int, int] = field(default_factory=dict)  # By offset of a column or bitmap.
-    key_word_count: int = 0
-    interval_count: int = 0
-    table_count: int = 0  # A decoded axis has a table of up to 65,536 cells.
-    max_posting_count: int = 0
+    uses_zones: bool = True
+    lookups: dict[str, list[_Lookup]] = field(default_factory=dict)  # By column.
 
     def add_instruction(
         self, opcode: int, target: _Target, operand: object, is_decoded: bool = False
@@ -76,18 +85,18 @@ class Planner:
     def __init__(self, schema: Schema, layout: Layout) -> None:
         self._schema = schema
         self._columns = {column.name: column for column in schema.columns}
+        sort_keys = dict(zip(layout.key_masks, enumerate(layout.key_masks.values()), strict=True))
         self._planes = {
-            name: (offset, get_plane_count(self._columns[name]), layout.zones_offsets.get(name))
+            name: (offset, get_plane_count(self._columns[name]), sort_keys.get(name))
             for name, offset in layout.planes_offsets.items()
         }
-        self._partition_columns = set(layout.zones_offsets)
-        self._codes = {name: CodesPlanner(item) for name, item in layout.codes_columns.items()}
+        self._layout = layout
 
     def compile_program(self, releases: Sequence[Sequence[Statistic]]) -> Program:
         """Every statistic must have passed check_statistic."""
         program = Program()
         for statistics in releases:
-            slices = []
+            slices, previous_work = [], program.work
             groups: dict[Predicate, list[tuple[Statistic, int]]] = {}
             for statistic in statistics:
                 offset = program.output_length
@@ -101,6 +110,13 @@ class Planner:
                 for where, group in groups.items()
             ]
             self._aggregate_cohorts(program, cohorts, ALL_ROWS_REGISTER, FIRST_FREE_REGISTER)
+            program.uses_zones &= program.work - previous_work <= MAX_ZONED_WORK
+        prologue = Program(register_count=program.register_count)
+        for name, lookups in program.lookups.items():
+            index = msgspec.structs.astuple(self._layout.codes_columns[name])
+            _compile_lookups(program, prologue, index, lookups)
+        program.instructions[:0] = prologue.instructions
+        program.register_count = prologue.register_count
         return program
 
     def _aggregate_cohorts(
@@ -127,8 +143,8 @@ class Planner:
     def _select_cohort(
         self, program: Program, terms: list[Predicate], mask: int, free_register: int
     ) -> int:
-        """Return the register of the conjunction. Terms that can exclude partitions come first."""
-        columns = self._partition_columns
+        """Return the register of the conjunction. Terms that can exclude chunks come first."""
+        columns = self._layout.key_masks
         for term in sorted(terms, key=lambda term: getattr(term, "column", None) not in columns):
             self._select_rows(program, term, (mask, free_register, None, False))
             mask = free_register
@@ -147,19 +163,17 @@ class Planner:
             edges = axis.edges if isinstance(axis, EdgesAxis) else range(len(axis.values) + 1)
             cells = [NO_CELL, *range(len(edges) - 1), NO_CELL]
             null_cell = len(edges) - 1 if axis.has_null_cell else NO_CELL
-            axes.append(self._encode_axis(program, axis.column, edges, cells, null_cell, stride))
+            axes.append(self._encode_axis(axis.column, edges, cells, null_cell, stride))
         operand: Operand = (offset, cell_count, statistic.values_per_cell, axes)
         if measure := statistic.measure:
             edges = (measure.lower, measure.upper + 1)
             operand += (
-                self._encode_axis(program, measure.column, edges, _CLAMP_SIDES, NO_CELL, 1),
+                self._encode_axis(measure.column, edges, _CLAMP_SIDES, NO_CELL, 1),
                 (measure.lower - self._columns[measure.column].minimum) % 2**64,
                 measure.upper - measure.lower,
             )
         work, is_decoded = choose_aggregation_method(statistic, self._schema)
-        # A tally takes twice as long if all rows are in one cell, since its additions then wait.
-        program.work += 2 * work if is_decoded else work
-        program.table_count += is_decoded * len(axes)
+        program.work += work
         program.add_instruction(_scan.AGGREGATE, (mask, mask, mask, False), operand, is_decoded)
 
     def _assign_cases(
@@ -176,7 +190,6 @@ class Planner:
 
     def _encode_axis(
         self,
-        program: Program,
         column_name: str,
         edges: Sequence[int],
         cells: Sequence[int],
@@ -184,11 +197,7 @@ class Planner:
         stride: int,
     ) -> Operand:
         """`cells[i]` is the cell of the units in [edges[i - 1], edges[i])."""
-        column, (offset, plane_count, zones_offset) = (
-            self._columns[column_name],
-            self._planes[column_name],
-        )
-        program.plane_counts[offset] = plane_count
+        column = self._columns[column_name]
         minimum = column.minimum
         first, stop = bisect_right(edges, minimum), bisect_left(edges, column.maximum + 1)
         starts = [0, *[edge - minimum for edge in edges[first:stop]]]
@@ -196,33 +205,25 @@ class Planner:
         if column.nullable:
             starts.append(get_null_ordinal(column))
             cells = [*cells, null_cell]
-        program.interval_count += len(starts)
-        return offset, plane_count, zones_offset, starts, cells, stride
+        return *self._planes[column_name], starts, cells, stride
 
     def _select_rows(self, program: Program, predicate: Predicate, target: _Target) -> None:
         """The registers above the target's destination are free."""
         source, destination, scope, is_union = target
         if isinstance(predicate, HasCode):
-            planner = self._codes[predicate.column]
-            bitmap_offsets, keys, max_posting_count = planner.cover_patterns(predicate)
-            program.work += LOOKUP_WORK + len(bitmap_offsets) + len(keys) // 2
-            program.plane_counts.update(dict.fromkeys(bitmap_offsets, 1))
-            program.key_word_count += len(keys) + sum(map(len, keys)) // 8
-            program.max_posting_count += max_posting_count
-            lookup = (*planner.source, predicate.negated, bitmap_offsets, keys)
-            program.add_instruction(_scan.SELECT_CODES, target, lookup)
+            program.work += LOOKUP_WORK + len(predicate.codes) + len(predicate.prefixes)
+            lookup = _Lookup(predicate, target, len(program.instructions))
+            program.lookups.setdefault(predicate.column, []).append(lookup)
+            program.add_instruction(_scan.SELECT_CODES, target, None)
         elif isinstance(predicate, Constant):
             other = ALL_ROWS_REGISTER if predicate.value else NO_ROWS_REGISTER
             program.add_instruction(_scan.SELECT_REGISTER, target, other)
         elif not isinstance(predicate, Compound):
-            offset, plane_count, zones_offset = self._planes[predicate.column]
+            offset, plane_count, sort_key = self._planes[predicate.column]
             starts, cells = _get_intervals(self._columns[predicate.column], predicate)
             work, is_decoded = choose_selection_method(plane_count, len(starts) - 1)
             program.work += work
-            program.interval_count += len(starts)
-            program.table_count += is_decoded
-            program.plane_counts[offset] = plane_count
-            axis = (offset, plane_count, zones_offset, starts, cells, 1)
+            axis = (offset, plane_count, sort_key, starts, cells, 1)
             program.add_instruction(_scan.SELECT_VALUES, target, axis, is_decoded)
         elif isinstance(predicate, Or) == is_union:
             for term in predicate.terms:
@@ -233,6 +234,41 @@ class Planner:
             scope = source if scope is None else scope
             self._select_rows(program, predicate, (identity, other, scope, not is_union))
             program.add_instruction(_scan.SELECT_REGISTER, target, other)
+
+
+def _compile_lookups(
+    program: Program, prologue: Program, index: Operand, lookups: list[_Lookup]
+) -> None:
+    """A call reads the codes that it alone matches. `prologue` reads the others to its register."""
+    groups = group_patterns([lookup.call for lookup in lookups])
+    own_keys = {
+        indexes[0]: groups.pop(indexes).keys
+        for indexes, group in list(groups.items())
+        if len(indexes) == 1 and not group.children
+    }
+    first_register = prologue.register_count
+    registers = [NO_ROWS_REGISTER] * len(lookups)
+
+    def add_union(source: int, destination: int, opcode: int, operand: object) -> int:
+        prologue.add_instruction(opcode, (source, destination, ALL_ROWS_REGISTER, True), operand)
+        return destination
+
+    def read_group(indexes: tuple[int, ...], group: CodeGroup, register: int) -> None:
+        rows = NO_ROWS_REGISTER
+        for child in group.children.items():
+            read_group(*child, register + 1)
+            rows = add_union(rows, register, _scan.SELECT_REGISTER, register + 1)
+        add_union(rows, register, _scan.SELECT_CODES, (*index, False, NO_ROWS_REGISTER, group.keys))
+        for call_index in indexes:
+            registers[call_index] = add_union(
+                registers[call_index], first_register + call_index, _scan.SELECT_REGISTER, register
+            )
+
+    for item in groups.items():
+        read_group(*item, first_register + len(lookups))
+    for call_index, (call, target, instruction_index) in enumerate(lookups):
+        operand = (*index, call.negated, registers[call_index], own_keys.get(call_index, ()))
+        program.instructions[instruction_index] = (_scan.SELECT_CODES, *target, False, operand)
 
 
 def _get_intervals(column: Column, leaf: RangeSet | CategorySet) -> tuple[list[int], list[int]]:

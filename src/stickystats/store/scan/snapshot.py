@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import secrets
 import sys
 import threading
 import weakref
@@ -16,7 +17,7 @@ import numpy.typing as npt
 
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic, check_statistic
-from stickystats.store.layout import Layout, read_layout
+from stickystats.store.layout import Layout, count_chunks, read_layout
 from stickystats.store.manifest import (
     STORE_FORMAT,
     DamagedStore,
@@ -26,9 +27,9 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.scan import _scan
-from stickystats.store.scan.deadline import Deadline, estimate_parallel_ns, estimate_serial_ns
+from stickystats.store.scan.deadline import Deadline
 from stickystats.store.scan.planner import Planner
-from stickystats.store.scan.splitting import Output, divide_scan, sum_outputs
+from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.source_files import StatSignature, get_stat_signature
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
@@ -93,10 +94,7 @@ class Store:
         checked_schema: Schema | None = None,
         deadline: Deadline | None = None,
     ) -> list[list[npt.NDArray[np.int64]]]:
-        """As `evaluate`, in one pass for `releases`, which are known to fit `checked_schema`.
-
-        Starts `deadline`. The caller waits for its end.
-        """
+        """As `evaluate`, in one pass for `releases`, which are known to fit `checked_schema`."""
         if checked_schema is self._equal_schema or checked_schema == self.manifest.schema:
             self._equal_schema = checked_schema
         else:
@@ -107,7 +105,7 @@ class Store:
         while True:
             signature = file.signature
             try:
-                values = self._scan_file(file, releases, deadline or Deadline())
+                values = self._scan_file(file, releases)
             except (DamagedStore, LookupError, ValueError):
                 if (version := self._monitor.verify_files()) == file.version:
                     raise
@@ -125,25 +123,28 @@ class Store:
             self._file = None
 
     def _scan_file(
-        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]], deadline: Deadline
+        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]]
     ) -> list[list[npt.NDArray[np.int64]]]:
         program = file.planner.compile_program(releases)
-        sizes = (file.layout.row_counts_offset, file.layout.chunk_count, program.register_count)
-        operands = (*sizes, program.instructions)
+        row_count, window_offset = self.manifest.row_count, sample_window_offset()
+        operands = (
+            file.layout.zones_offset,
+            count_chunks(row_count, window_offset),
+            window_offset if program.uses_zones else _scan.NO_WINDOW,
+            program.register_count,
+            program.instructions,
+        )
         next_block = bytearray(8)
 
         def scan_rows() -> Output:  # An alias, since this annotation is evaluated per scan.
-            output = np.zeros(program.output_length, np.int64)
+            output = np.empty(program.output_length, np.int64)
             if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block):
                 raise DamagedStore(
                     f"cannot scan {self.directory / self._file_name}: unreadable page"
                 )
             return output
 
-        parallel_ns = estimate_parallel_ns(program, file.layout.chunk_count, KERNEL_NAME)
-        thread_count, thread_ns = divide_scan(parallel_ns, file.layout.chunk_count)
-        deadline.start_interval(estimate_serial_ns(program) + thread_ns)
-        output = sum_outputs(scan_rows, thread_count)
+        output = sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
         return [[output[part] for part in slices] for slices in program.output_slices]
 
     def _map_file(self, version: int) -> _MappedFile:
@@ -168,6 +169,11 @@ class Store:
                 _scan.install_fault_handler()
                 self._file = _MappedFile(mapping, layout, planner, version, descriptor)
             return self._file
+
+
+def sample_window_offset() -> int:
+    """Each scan has its own. See Zone in native/program.h."""
+    return 1 + secrets.randbelow(_scan.CHUNK_ROWS)
 
 
 def _advise_kernel(mapping: mmap.mmap, advice: int, start: int, size_bytes: int) -> None:

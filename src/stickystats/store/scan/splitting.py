@@ -1,6 +1,7 @@
 """Running a long scan on several threads, since the largest site sets a release's latency."""
 
 import os
+import random
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,25 +9,25 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import numpy.typing as npt
 
-from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, STRIPE_BLOCKS
+from stickystats.store.scan._scan import BLOCK_ROWS, STRIPE_BLOCKS
 from stickystats.store.scan.timeslice import request_long_timeslice
 
 CORE_COUNT = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 MAX_THREADS = min(4, CORE_COUNT)
-STRIPE_CHUNKS = STRIPE_BLOCKS * BLOCK_ROWS // CHUNK_ROWS  # What a thread claims at a time.
-MIN_NS_PER_THREAD = 6_000_000  # Of the deadline's allowance. A thread costs about 0.3 ms of CPU.
+STRIPE_ROWS = STRIPE_BLOCKS * BLOCK_ROWS  # What a thread claims at a time.
+# Work times rows, which takes about 2 ms. A thread costs about 0.3 ms of CPU.
+ROW_WORK_PER_THREAD = 3_000_000_000
 
 Output = npt.NDArray[np.int64]
 
+_random = random.SystemRandom()
 _executor = ThreadPoolExecutor(CORE_COUNT, "scan", request_long_timeslice)
 
 
-def divide_scan(parallel_ns: int, chunk_count: int) -> tuple[int, int]:
-    """Return the number of threads, and the part of `parallel_ns` that the busiest one takes."""
-    stripe_count = -(-chunk_count // STRIPE_CHUNKS)
-    thread_count = max(1, min(MAX_THREADS, stripe_count, parallel_ns // MIN_NS_PER_THREAD))
-    claimed_count = min(chunk_count, -(-stripe_count // thread_count) * STRIPE_CHUNKS)
-    return thread_count, parallel_ns * claimed_count // chunk_count
+def choose_thread_count(work: int, row_count: int) -> int:
+    """The rounding is random. At a fixed threshold, one row would halve a scan's duration."""
+    share_count = row_count * min(work / ROW_WORK_PER_THREAD, 1 / STRIPE_ROWS)
+    return max(1, min(MAX_THREADS, int(share_count + _random.random())))
 
 
 def sum_outputs(scan_rows: Callable[[], Output], thread_count: int) -> Output:

@@ -16,7 +16,7 @@ static void select_all_rows(const Block *block) {
     ShortVector lanes = {0};
     FOR_EACH(lane, VECTOR_BYTES / 2) lanes[lane] = (int16_t)lane;
     FOR_EACH_BIT(chunk, rows->live_chunks) {
-        uint16_t row_count = program->row_counts[first_chunk + chunk];
+        uint16_t row_count = program->zones[first_chunk + chunk].row_count;
         ShortVector distances = lanes - (int16_t)(row_count / 16); /* From the partial lane. */
         int16_t partial = (int16_t)((1u << row_count % 16) - 1);
         FOR_EACH(index, CHUNK_VECTORS) {
@@ -27,16 +27,34 @@ static void select_all_rows(const Block *block) {
     }
 }
 
+/* Finds the key bits that each chunk's window shares, without a branch on the exact counts. */
+static void find_zones(Block *block) {
+    const Program *program = block->program;
+    int16_t before = program->window_offset, after = (int16_t)(2 * CHUNK_ROWS - before);
+    block->zones = program->zones + block->index * BLOCK_CHUNKS;
+    FOR_EACH_BIT(chunk, program->registers[ALL_ROWS_REGISTER].live_chunks) {
+        const Zone *zone = &block->zones[chunk];
+        prefetch_line(zone, BLOCK_CHUNKS * sizeof *zone);
+        prefetch_line(zone, BLOCK_CHUNKS * sizeof *zone + LINE_BYTES);
+        uint16_t length = 0;
+#pragma GCC unroll 1
+        FOR_EACH(bit, SORT_KEY_BITS)
+            length += (zone->rows_before[bit] >= before) & (zone->rows_after[bit] >= after);
+        block->unknown_key_bits[chunk] = ((1 << SORT_KEY_BITS) - 1) >> length;
+    }
+}
+
 static bool run_instruction(const Block *block, const Instruction *instruction) {
     instruction->destination->live_chunks = instruction->scope->live_chunks;
-    if (instruction->scope->live_chunks == 0) return true;
+    /* Codes are read in every block. Otherwise one zone could decide on a whole block's codes. */
+    if (instruction->scope->live_chunks == 0 && instruction->opcode != SELECT_CODES) return true;
     switch (instruction->opcode) {
     case SELECT_VALUES:
         if (instruction->is_decoded) select_decoded_values(block, instruction);
         else select_compared_values(block, instruction);
         break;
     case SELECT_CODES:
-        if (!locate_postings(block, instruction->lookup)) return false;
+        if (!locate_codes(block, instruction->lookup)) return false;
         select_codes(block, instruction);
         break;
     case SELECT_REGISTER: select_rows(instruction, instruction->other->chunks); break;
@@ -59,6 +77,7 @@ bool RUN_BLOCKS(const Program *program) {
                        .stripe_length = MIN(STRIPE_BLOCKS, block_count - first)};
         for (block.index = first; block.index < first + block.stripe_length; block.index++) {
             select_all_rows(&block);
+            find_zones(&block);
             FOR_EACH(index, program->instruction_count)
                 if (!run_instruction(&block, &program->instructions[index])) return false;
         }

@@ -76,16 +76,19 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *kernel_name;
     Py_buffer mapping, output, next_block;
-    Py_ssize_t row_counts_offset, chunk_count, register_count;
+    Py_ssize_t zones_offset, chunk_count, register_count;
+    short window_offset;
     PyObject *instructions, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "sy*nnnOw*w*", &kernel_name, &mapping, &row_counts_offset,
-                          &chunk_count, &register_count, &instructions, &output, &next_block))
+    if (!PyArg_ParseTuple(arguments, "sy*nnhnOw*w*", &kernel_name, &mapping, &zones_offset,
+                          &chunk_count, &window_offset, &register_count, &instructions, &output,
+                          &next_block))
         return NULL;
     Parser parser = {.program = {.mapping = mapping.buf,
                                  .mapping_size_bytes = (size_t)mapping.len,
                                  .chunk_count = (size_t)chunk_count,
+                                 .window_offset = window_offset,
                                  .next_block = next_block.buf},
-                     .row_counts_offset = (size_t)row_counts_offset,
+                     .zones_offset = (size_t)zones_offset,
                      .register_count = (size_t)register_count,
                      .output = output.buf,
                      .output_length = (uintptr_t)output.buf % 8 ? 0 : (size_t)output.len / 8};
@@ -95,6 +98,8 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     else PyErr_SetString(PyExc_ValueError, "next_block must be one aligned 64-bit integer");
     if (kernel && parse_program(&parser, instructions)) {
         PyThreadState *thread_state = PyEval_SaveThread();
+        /* Otherwise a row that is alone in its page of the output would add a page fault. */
+        memset(output.buf, 0, (size_t)output.len);
         bool is_intact = run_guarded_program(&parser.program, kernel);
         PyEval_RestoreThread(thread_state);
         result = PyBool_FromLong(is_intact);
@@ -143,7 +148,9 @@ PyMODINIT_FUNC PyInit__scan(void) {
                    EXPORT(SELECT_VALUES) || EXPORT(SELECT_CODES) || EXPORT(SELECT_REGISTER) ||
                    EXPORT(ASSIGN_CASE) || EXPORT(AGGREGATE) || EXPORT(ALL_ROWS_REGISTER) ||
                    EXPORT(NO_ROWS_REGISTER) || EXPORT(FIRST_FREE_REGISTER) || EXPORT(CLAMP_BELOW) ||
-                   EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE) || EXPORT(STRIPE_BLOCKS)))
+                   EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE) || EXPORT(STRIPE_BLOCKS) ||
+                   EXPORT(LINE_BYTES) || EXPORT(SORT_KEY_BITS) || EXPORT(MAX_SORT_COLUMNS) ||
+                   EXPORT(NO_WINDOW)))
         Py_CLEAR(module);
     return module;
 }

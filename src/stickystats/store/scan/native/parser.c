@@ -3,7 +3,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#define MAX_REGISTERS 1024
+#define MAX_REGISTERS (1 << 20)
 #define MAX_TERMS 1024
 
 #define REQUIRE(condition) ((condition) ? (void)0 : reject_program(parser, #condition))
@@ -73,8 +73,8 @@ static Chunk *get_case_planes(Parser *parser) {
     return parser->case_planes;
 }
 
-/* (planes_offset or None for the case planes, plane_count, zones_offset or None, starts, cells,
- * stride) */
+/* (planes_offset or None for the case planes, plane_count, (sort_column, key_mask) or None,
+ * starts, cells, stride) */
 static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t cell_count,
                        Axis *axis) {
     bool is_stored = get_item(parser, fields, 0) != Py_None;
@@ -92,8 +92,12 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         .cells = ALLOCATE(uint16_t, count),
         .term_indexes = ALLOCATE(uint32_t, count + 1),
     };
-    if (get_item(parser, fields, 2) != Py_None)
-        axis->zones = parse_array(parser, fields, 2, 16 * parser->program.chunk_count);
+    PyObject *sort_key = get_item(parser, fields, 2);
+    if (sort_key != Py_None) {
+        axis->sort_column = get_integer(parser, sort_key, 0, MAX_SORT_COLUMNS - 1);
+        axis->key_mask = (unsigned)get_integer(parser, sort_key, 1, (1 << SORT_KEY_BITS) - 1);
+        REQUIRE((size_t)__builtin_popcount(axis->key_mask) <= plane_count);
+    }
     axis->term_indexes[0] = 0;
     uint64_t ordinal_count = UINT64_C(1) << plane_count, start_bits = ordinal_count;
     for (size_t index = 0; index < count; index++) {
@@ -129,13 +133,13 @@ static void parse_keys(Parser *parser, PyObject *keys, Lookup *lookup) {
     }
 }
 
-/* (code_count, text_offsets_offset, block_offsets_offset, is_negated, bitmap offsets, keys) */
+/* (code_count, text_offsets_offset, block_offsets_offset, is_negated, shared_rows, keys) */
 static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     size_t chunk_count = parser->program.chunk_count;
     size_t block_count = (chunk_count + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS;
     size_t code_count = get_integer(parser, fields, 0, INT32_MAX);
-    PyObject *bitmaps = get_item(parser, fields, 4), *keys = get_item(parser, fields, 5);
-    size_t bitmap_count = get_length(parser, bitmaps), key_count = get_length(parser, keys);
+    PyObject *keys = get_item(parser, fields, 5);
+    size_t key_count = get_length(parser, keys);
     REQUIRE(key_count % 2 == 0);
     Lookup *lookup = ALLOCATE(Lookup, 1);
     *lookup = (Lookup){
@@ -143,15 +147,12 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
         .text_offsets = parse_array(parser, fields, 1, 8 * (code_count + 2)),
         .block_offsets = parse_array(parser, fields, 2, 8 * block_count),
         .is_negated = get_integer(parser, fields, 3, 1),
-        .bitmap_count = bitmap_count,
-        .bitmaps = ALLOCATE(const Chunk *, bitmap_count),
+        .shared_rows = get_register(parser, fields, 4),
         .key_count = key_count,
         .keys = ALLOCATE(Key, key_count),
         .ids = ALLOCATE(uint32_t, key_count),
-        .positions = ALLOCATE(uint64_t, STRIPE_BLOCKS * key_count),
+        .positions = ALLOCATE(Position, STRIPE_BLOCKS * key_count),
     };
-    for (size_t index = 0; index < bitmap_count; index++)
-        lookup->bitmaps[index] = parse_array(parser, bitmaps, index, chunk_count * CHUNK_BYTES);
     parse_keys(parser, keys, lookup);
     return lookup;
 }
@@ -266,7 +267,7 @@ bool parse_program(Parser *parser, PyObject *instructions) {
     if (setjmp(parser->on_error)) return false;
     Program *program = &parser->program;
     REQUIRE(program->chunk_count <= UINT32_MAX / CHUNK_ROWS);
-    program->row_counts = get_array(parser, parser->row_counts_offset, 2 * program->chunk_count);
+    program->zones = get_array(parser, parser->zones_offset, sizeof(Zone) * program->chunk_count);
     REQUIRE(program->mapping_size_bytes >= CHUNK_BYTES);
     REQUIRE(parser->register_count - FIRST_FREE_REGISTER <= MAX_REGISTERS);
     program->registers = ALLOCATE(Register, parser->register_count);

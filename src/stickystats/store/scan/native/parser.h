@@ -12,7 +12,7 @@ typedef struct {
     Program program;
     uint64_t *output;
     size_t output_length;
-    size_t row_counts_offset;
+    size_t zones_offset;
     size_t register_count;
     Chunk *terms;      /* The factors of every aggregation share these. */
     Chunk *case_planes;

@@ -4,38 +4,47 @@ typedef struct {
     const Program *program;
     size_t index;
     size_t stripe_length; /* In blocks. */
+    const Zone *zones;
+    uint16_t unknown_key_bits[BLOCK_CHUNKS];
 } Block;
 
 /* An axis in one chunk. */
 typedef struct {
     const Chunk *planes;
+    size_t plane_count;     /* The higher planes are constant in the chunk's zone. */
+    uint64_t first_ordinal; /* Of the zone. */
     size_t first_interval, last_interval; /* Those that overlap the chunk's zone. */
 } Span;
 
-INLINE void prefetch_planes(const Axis *axis, const Chunk *planes) {
+INLINE void prefetch_planes(const Axis *axis, Span span) {
     size_t count = axis->plane_count, distance = count < 4 ? 4 : count < 8 ? 2 : 1;
-    for (size_t plane = axis->first_plane; plane < count; plane++)
-        prefetch_chunk(planes, distance * count + plane);
+    for (size_t plane = axis->first_plane; plane < span.plane_count; plane++)
+        prefetch_chunk(span.planes, distance * count + plane);
 }
 
-/* Returns the interval of `ordinal`, or `first` if that is higher. */
-INLINE size_t find_interval(const Axis *axis, uint64_t ordinal, size_t first) {
-    for (size_t length = axis->interval_count - first; length > 1; length -= length / 2)
-        if (axis->starts[first + length / 2] <= ordinal) first += length / 2;
+INLINE size_t find_interval(const Axis *axis, uint64_t ordinal) {
+    size_t first = 0;
+    for (size_t length = axis->interval_count; length > 1; length -= length / 2)
+        first += length / 2 & expand_flag(axis->starts[first + length / 2] <= ordinal);
     return first;
 }
 
 /* If the planes will be read, this prefetches those of a later chunk. */
 INLINE Span get_span(const Block *block, const Axis *axis, size_t chunk, bool is_always_read) {
-    Span span = {axis->planes + block->index * axis->block_stride + chunk * axis->plane_count, 0,
-                 axis->interval_count - 1};
-    if (axis->zones) {
-        const uint64_t *zone = axis->zones + 2 * (block->index * BLOCK_CHUNKS + chunk);
-        span.first_interval = find_interval(axis, zone[0], 0);
-        span.last_interval = find_interval(axis, zone[1] - 1, span.first_interval);
+    Span span = {axis->planes + block->index * axis->block_stride + chunk * axis->plane_count,
+                 axis->plane_count, 0, 0, axis->interval_count - 1};
+    if (axis->key_mask) {
+        size_t unknown_count = __builtin_popcount(axis->key_mask & block->unknown_key_bits[chunk]);
+        size_t known_count = __builtin_popcount(axis->key_mask) - unknown_count;
+        uint64_t high_bits = block->zones[chunk].high_bits[axis->sort_column] >> unknown_count;
+        span.plane_count -= known_count;
+        span.first_ordinal = (high_bits & ((1u << known_count) - 1)) << span.plane_count;
+        uint64_t last_ordinal = span.first_ordinal + (UINT64_C(1) << span.plane_count) - 1;
+        span.first_interval = find_interval(axis, span.first_ordinal);
+        span.last_interval = find_interval(axis, last_ordinal);
     }
     if (is_always_read || span.first_interval < span.last_interval)
-        prefetch_planes(axis, span.planes);
+        prefetch_planes(axis, span);
     return span;
 }
 
@@ -67,7 +76,7 @@ static void split_intervals(const Axis *axis, Span span, Chunk *terms) {
                 FOR_EACH(index, STRIP_VECTORS) term[index] = remainder[index];
                 break;
             }
-            compare_strip(span.planes, axis->plane_count, axis->starts[interval + 1], first, rows);
+            compare_strip(span.planes, span.plane_count, axis->starts[interval + 1], first, rows);
             FOR_EACH(index, STRIP_VECTORS) {
                 term[index] = remainder[index] ^ rows[index];
                 remainder[index] = rows[index];

@@ -1,6 +1,6 @@
-/* Setting the bits of a lookup's postings. A range of codes costs the same whether or not any code
- * is in it, plus a constant per posting. Adjacent ranges are not merged: that would reveal whether
- * a code lies between them. */
+/* Setting the bits of the rows that have a lookup's codes. A range of codes costs the same whether
+ * or not any code is in it, plus a constant per posting and per bitmap. Adjacent ranges are not
+ * merged: that would reveal whether a code lies between them. */
 
 #define PREFETCH_RANGES 24
 #define PREFETCH_POSTING_LINES 4
@@ -8,7 +8,7 @@
 #define POSTING_BUFFER_LENGTH 256
 
 /* Fills `positions` from `block` to its stripe's end. Returns false if the store is damaged. */
-static bool locate_postings(const Block *block, Lookup *lookup) {
+static bool locate_codes(const Block *block, Lookup *lookup) {
     if (block->index < lookup->located_stop) return true;
     size_t first = block->index % STRIPE_BLOCKS;
     lookup->located_stop = block->index - first + block->stripe_length;
@@ -18,22 +18,29 @@ static bool locate_postings(const Block *block, Lookup *lookup) {
     size_t key_count = lookup->key_count;
     /* Two passes, so that each has independent loads whose cache misses overlap. */
     for (size_t index = first; index < block->stripe_length; index++) {
-        uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
-        if (offset % 8 || offset > limit || lookup->code_count / 4 > limit - offset) return false;
+        uint64_t offset = block_offsets[index];
+        Position *positions = lookup->positions + index * key_count;
+        if (offset % LINE_BYTES || offset > limit || lookup->code_count / 2 > limit - offset)
+            return false;
         FOR_EACH(key, key_count) {
-            uint32_t id = lookup->ids[key];
-            const uint32_t *entry = (const uint32_t *)(mapping + offset) + id / 32 * 2;
-            uint64_t lower_count = __builtin_popcount(entry[0] & ((UINT32_C(1) << id % 32) - 1));
-            positions[key] = offset + 4 * (entry[1] + lower_count);
-            prefetch_line(mapping, positions[key]);
+            uint32_t id = lookup->ids[key], lower_ids = (UINT32_C(1) << id % 32) - 1;
+            const uint32_t *entry = (const uint32_t *)(mapping + offset) + id / 32 * 4;
+            uint64_t list_count = __builtin_popcount(entry[0] & lower_ids);
+            uint64_t bitmap_count = __builtin_popcount(entry[2] & lower_ids);
+            positions[key].postings = offset + 4 * (entry[1] + list_count);
+            positions[key].bitmaps =
+                offset + LINE_BYTES * (uint64_t)entry[3] + BLOCK_BYTES * bitmap_count;
+            prefetch_line(mapping, positions[key].postings);
         }
     }
     for (size_t index = first; index < block->stripe_length; index++) {
-        uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
+        uint64_t offset = block_offsets[index];
+        Position *positions = lookup->positions + index * key_count;
         FOR_EACH(key, key_count) {
-            if (positions[key] > limit) return false;
-            positions[key] = offset + 2 * (uint64_t)*(const uint32_t *)(mapping + positions[key]);
-            if (positions[key] > limit || positions[key] < positions[key & ~1]) return false;
+            if (positions[key].postings > limit || positions[key].bitmaps > limit) return false;
+            uint64_t position = *(const uint32_t *)(mapping + positions[key].postings);
+            positions[key].postings = position = offset + 2 * position;
+            if (position > limit || position < positions[key & ~1].postings) return false;
         }
     }
     return true;
@@ -65,9 +72,18 @@ INLINE void set_groups(const uint16_t *postings, size_t count, size_t distance_b
     }
 }
 
+/* Also prefetches the bitmap at `distance_bytes` from this one. */
+INLINE void set_bitmap(const Chunk *bitmap, size_t distance_bytes, Chunk *output) {
+    FOR_EACH(chunk, BLOCK_CHUNKS) {
+        prefetch_chunk((const Chunk *)((uintptr_t)bitmap + distance_bytes), chunk);
+        FOR_EACH(index, CHUNK_VECTORS)
+            get_vectors(output + chunk)[index] |= get_vectors(bitmap + chunk)[index];
+    }
+}
+
 /* The postings that do not fill a group are concatenated by fixed-size copies, since a loop per
  * range would mispredict. So an empty range reads the same page as a range with one posting. */
-static void set_postings(const Block *block, const Lookup *lookup, Chunk *output) {
+static void set_code_rows(const Block *block, const Lookup *lookup, Chunk *output) {
     const uint8_t *mapping = block->program->mapping;
     uint16_t buffer[POSTING_BUFFER_LENGTH + POSTING_GROUP_LENGTH];
     size_t buffered_count = 0, key_count = lookup->key_count;
@@ -76,16 +92,21 @@ static void set_postings(const Block *block, const Lookup *lookup, Chunk *output
     /* A short list prefetches each range of the next block, and a long one later ranges. */
     bool is_short = key_count <= 2 * PREFETCH_RANGES;
     for (size_t key = first_key; key < first_key + key_count; key += 2) {
-        const uint64_t *range = lookup->positions + key;
-        const uint64_t *later_range =
+        const Position *range = lookup->positions + key;
+        const Position *later_range =
             lookup->positions + MIN(key + MIN(key_count, 2 * PREFETCH_RANGES), last_key);
         FOR_EACH(line, PREFETCH_POSTING_LINES)
-            prefetch_line(mapping, MIN(later_range[0] + line * LINE_BYTES,
-                                       later_range[1] + 2 * POSTING_GROUP_LENGTH - 1));
-        size_t distance_bytes = is_short ? later_range[0] - range[0] + LINE_BYTES
+            prefetch_line(mapping, MIN(later_range[0].postings + line * LINE_BYTES,
+                                       later_range[1].postings + 2 * POSTING_GROUP_LENGTH - 1));
+        for (uint64_t offset = range[0].bitmaps; offset + BLOCK_BYTES <= range[1].bitmaps;
+             offset += BLOCK_BYTES)
+            set_bitmap((const Chunk *)(mapping + offset),
+                       is_short ? later_range[0].bitmaps - range[0].bitmaps : 0, output);
+        size_t distance_bytes = is_short ? later_range[0].postings - range[0].postings + LINE_BYTES
                                          : PREFETCH_POSTING_LINES * LINE_BYTES;
-        const uint16_t *postings = (const uint16_t *)(mapping + range[0]);
-        size_t count = (range[1] - range[0]) / 2, single_count = count % POSTING_GROUP_LENGTH;
+        const uint16_t *postings = (const uint16_t *)(mapping + range[0].postings);
+        size_t count = (range[1].postings - range[0].postings) / 2;
+        size_t single_count = count % POSTING_GROUP_LENGTH;
         set_groups(postings, count - single_count, distance_bytes, output);
         memcpy(buffer + buffered_count, postings + count - single_count, 2 * POSTING_GROUP_LENGTH);
         buffered_count += single_count;

@@ -3,8 +3,8 @@
  *
  * The kernel is mask-blind: no branch depends on which rows a condition matches. Otherwise an
  * analyst could put costly work behind a condition on one patient, and time it. Chunks are skipped
- * only by their zones, which come from noisy counts. A row affects the loops over its own postings,
- * and the addresses of its own table entries and cell. Its codes also shift the addresses of later
+ * only by their zones. A row affects the loop over its own postings, which a scan reads once, and
+ * the addresses of its own table entries and cell. It also shifts the addresses of later rows,
  * codes and postings.
  *
  * The parser checks every array's extent against the mapping. An offset that is read from the
@@ -25,7 +25,12 @@
 #define CHUNK_ROWS (8 * CHUNK_BYTES)
 #define BLOCK_CHUNKS 16
 #define BLOCK_ROWS (BLOCK_CHUNKS * CHUNK_ROWS)
+#define BLOCK_BYTES (BLOCK_CHUNKS * CHUNK_BYTES)
 #define STRIPE_BLOCKS 8 /* What a thread claims at a time. */
+
+#define SORT_KEY_BITS 16
+#define MAX_SORT_COLUMNS 3
+#define NO_WINDOW (3 * CHUNK_ROWS) /* A window_offset at which no key bit is known. */
 
 #define MAX_AXES 3
 #define MAX_PLANES 63
@@ -43,10 +48,27 @@ typedef struct {
     _Alignas(LINE_BYTES) uint8_t bytes[CHUNK_BYTES];
 } Chunk;
 
+/* Rows are sorted by a key. A scan gives each chunk a window of 2 * CHUNK_ROWS rows, which starts
+ * window_offset rows before it. The chunk's zone is the key prefix that all those rows share, and
+ * that alone decides what the scan skips or reads in the chunk.
+ *
+ * Each scan draws window_offset uniformly from 1 to CHUNK_ROWS, and reads the chunks whose windows
+ * have a row. So every window of the sorted rows is used with probability 1 / CHUNK_ROWS. A prefix
+ * that n rows have contains max(0, n + 1 - 2 * CHUNK_ROWS) windows. So one more row adds one window
+ * to one zone, and removes none: it adds 1 / CHUNK_ROWS of a chunk to the expected work. With fixed
+ * windows, it could change the zones of all later chunks at once. */
+typedef struct {
+    /* Per length of the prefix, from 1: how many rows with the first row's prefix precede that row,
+     * and how many do not. Both are at most 2 * CHUNK_ROWS. */
+    int16_t rows_before[SORT_KEY_BITS], rows_after[SORT_KEY_BITS];
+    uint16_t high_bits[MAX_SORT_COLUMNS]; /* The first row's bits that are in the key. */
+    uint16_t row_count;                   /* The rest of the chunk is padding. */
+} Zone;
+
 /* A set of rows of the current block. */
 typedef struct {
     Chunk chunks[BLOCK_CHUNKS];
-    /* A bit per chunk whose partition the request does not exclude. Other chunks are undefined. */
+    /* A bit per chunk whose zone the request does not exclude. Other chunks are undefined. */
     unsigned live_chunks;
 } Register;
 
@@ -55,7 +77,8 @@ typedef struct {
     const Chunk *planes; /* [chunk][plane] */
     size_t block_stride; /* In chunks. It is 0 for the case planes, which every block reuses. */
     size_t plane_count;
-    const uint64_t *zones; /* [chunk][2], or NULL unless it is a partition column. */
+    unsigned key_mask;  /* The bits of the sort key that are this column's high bits. */
+    size_t sort_column; /* Its index in a Zone. */
     size_t first_plane; /* No lower plane decides a row's interval. */
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
@@ -68,7 +91,7 @@ typedef struct {
 typedef struct {
     size_t term_count;
     Chunk *terms;
-    size_t first_term, stop_term; /* The others are empty in the current chunk's partition. */
+    size_t first_term, stop_term; /* The others are empty in the current chunk's zone. */
     size_t *output_offsets; /* Per term. */
     uint64_t *weights;      /* Per term: what one row adds to the output. */
 } Factor;
@@ -103,18 +126,22 @@ typedef struct {
     size_t size_bytes;
 } Key;
 
-/* The union of some bitmaps, and of the postings of the codes between each pair of keys. */
+/* The offsets of a block's first postings and first bitmap from some id on. */
+typedef struct {
+    uint64_t postings, bitmaps;
+} Position;
+
+/* The union of `shared_rows`, and of the rows of the codes between each pair of keys. */
 typedef struct {
     size_t code_count;
     const uint64_t *text_offsets;
     const uint64_t *block_offsets;
     bool is_negated;
-    size_t bitmap_count;
-    const Chunk **bitmaps;
+    const Register *shared_rows;
     size_t key_count;
     Key *keys;
     uint32_t *ids;       /* Per key, the number of codes below it. */
-    uint64_t *positions; /* [block of the stripe][key]: the offset of that id's postings. */
+    Position *positions; /* [block of the stripe][key] */
     size_t located_stop; /* The block at which `positions` must be computed again. */
 } Lookup;
 
@@ -146,7 +173,8 @@ typedef struct {
 typedef struct {
     const uint8_t *mapping;
     size_t mapping_size_bytes;
-    const uint16_t *row_counts; /* Per chunk. */
+    const Zone *zones; /* Per chunk. */
+    int16_t window_offset;
     size_t chunk_count;   /* Includes the padding rows. */
     uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;

@@ -31,7 +31,7 @@ static void select_compared_values(const Block *block, const Instruction *instru
             FOR_EACH(index, STRIP_VECTORS)
                 matches[index] = (Vector){0} - (uint64_t)is_first_selected;
             for (size_t interval = span.first_interval; interval++ < span.last_interval;) {
-                compare_strip(span.planes, axis.plane_count, axis.starts[interval], first, rows);
+                compare_strip(span.planes, span.plane_count, axis.starts[interval], first, rows);
                 FOR_EACH(index, STRIP_VECTORS) matches[index] ^= rows[index];
             }
             store_strip(instruction, chunk, first, matches);
@@ -57,16 +57,12 @@ static void select_codes(const Block *block, const Instruction *instruction) {
     const Lookup lookup = *instruction->lookup;
     Chunk posted_rows[BLOCK_CHUNKS];
     memset(posted_rows, 0, sizeof posted_rows);
-    set_postings(block, &lookup, posted_rows);
+    set_code_rows(block, &lookup, posted_rows);
     FOR_EACH_BIT(chunk, instruction->scope->live_chunks) {
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
             Vector rows[STRIP_VECTORS], *posted = get_vectors(posted_rows + chunk) + first;
-            FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index];
-            FOR_EACH(bitmap, lookup.bitmap_count) {
-                const Chunk *bits = lookup.bitmaps[bitmap] + block->index * BLOCK_CHUNKS + chunk;
-                if (first == 0) prefetch_chunk(bits, BLOCK_CHUNKS);
-                FOR_EACH(index, STRIP_VECTORS) rows[index] |= get_vectors(bits)[first + index];
-            }
+            const Vector *shared = get_vectors(lookup.shared_rows->chunks + chunk) + first;
+            FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index] | shared[index];
             FOR_EACH(index, STRIP_VECTORS) rows[index] ^= -(uint64_t)lookup.is_negated;
             store_strip(instruction, chunk, first, rows);
         }
