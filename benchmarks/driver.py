@@ -10,6 +10,7 @@ import hashlib
 import json
 import math
 import resource
+import socket
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Sequence
@@ -17,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache, partial
 from multiprocessing.synchronize import Barrier
+from typing import Any
 
 import aiohttp
 import uvloop
@@ -30,6 +32,8 @@ UNFINISHED = "unfinished"
 _WAIT_S = 30
 _WARM_CONNECTION_COUNT = 8
 _RECONNECT_DELAY_S = 0.05
+_KEEPALIVE_INTERVAL_S = 1
+_KEEPALIVE_PROBE_COUNT = 2
 _START_TIMEOUT_S = 120
 _MAX_CLIENT_THREADS = 512
 
@@ -126,7 +130,9 @@ async def _drive_calls(
     calls: Sequence[Call], options: DriverOptions, deadline_s: float
 ) -> list[Outcome]:
     context = ssl.create_default_context(cafile=options.ca_file) if options.ca_file else True
-    connector = aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=60)
+    connector = aiohttp.TCPConnector(
+        limit=0, ssl=context, keepalive_timeout=60, socket_factory=_create_socket
+    )
     outcomes = [Outcome() for _ in calls]
     in_flight = asyncio.Semaphore(
         math.ceil(options.max_in_flight / options.worker_count)
@@ -158,6 +164,16 @@ async def _drive_calls(
         except TimeoutError:
             pass  # The outcomes of the cancelled calls remain UNFINISHED.
     return outcomes
+
+
+def _create_socket(address_info: tuple[Any, ...]) -> socket.socket:
+    """TCP keepalive breaks a long-poll whose coordinator lost power, so the call fails over."""
+    connection = socket.socket(*address_info[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_INTERVAL_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVE_PROBE_COUNT)
+    return connection
 
 
 async def _open_connections(session: aiohttp.ClientSession, urls: Sequence[str]) -> None:
