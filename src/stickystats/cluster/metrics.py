@@ -37,7 +37,6 @@ GAUGES = {
     "budget_reserved": "The part of a site's budget that open releases hold.",
     "is_rolled_back": "Whether the site has stopped until its ledger is restored.",
     "ledger_sequence": "The length of the site's audit chain.",
-    "deadline_overruns_total": "Scans or draws that outlasted the deadline that hides them.",
     "missing_stores": "Snapshots of which the site replica has no verified store.",
     "is_drifted": "Whether the sources of the current snapshot changed.",
     "is_paused": "Whether the steward has paused the dataset.",

@@ -9,7 +9,6 @@ from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.history_server import ROLLBACK_MESSAGE
 from stickystats.site.server.replica import SiteReplica
-from stickystats.store.scan.deadline import Deadline
 
 # A restart or a store transfer ends sooner, and is no problem to alert on.
 GRACE_PERIOD_S = 5.0
@@ -80,7 +79,6 @@ class SiteHealth:
     def list_samples(self) -> Iterator[Sample]:
         state = self._replica.machine.state
         yield Sample("is_rolled_back", state.missing_position is not None)
-        yield Sample("deadline_overruns_total", Deadline.overrun_count)
         yield Sample("ledger_sequence", state.sequence)
         copy_states = self._copies.get_states().values()
         yield Sample("missing_stores", sum(item != "intact" for item in copy_states))

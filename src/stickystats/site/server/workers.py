@@ -19,11 +19,9 @@ from stickystats.site.server.scheduler import Scheduler
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.store.manifest import MigrationPending
-from stickystats.store.scan.deadline import Deadline, estimate_noise_ns
 from stickystats.store.scan.splitting import CORE_COUNT
 
-# A slot's thread sleeps for most of its time, until its scan's deadline.
-LIGHT_SLOT_COUNT = 8
+LIGHT_SLOT_COUNT = min(4, CORE_COUNT)
 HEAVY_SLOT_COUNT = 4 if CORE_COUNT >= 8 else 1
 
 logger = logging.getLogger(__name__)
@@ -128,17 +126,8 @@ class DrawWorkers:
         jobs = [task.job for task in tasks if self._replica.is_job_needed(task.job)]
         noisy_values: dict[DrawJob, list[bytes]] = {job: [] for job in jobs}
         if jobs := [job for job in jobs if job.statistics]:
-            deadline = Deadline()
             with self._stores.acquire(first.key) as store:
-                outputs = store.evaluate_batch(
-                    [job.statistics for job in jobs], first.job.schema, deadline
-                )
-            # Sampling holds the GIL, so the event loop's replies would show when it starts.
-            deadline.wait_until_end()
-            sizes = [values.size for true_values in outputs for values in true_values]
-            deadline.start_interval(estimate_noise_ns(len(sizes), sum(sizes)))
+                outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
             for job, true_values in zip(jobs, outputs, strict=True):
                 noisy_values[job] = compute_noisy_values(true_values, job, self._noise_key)
-            # The thread waits too: the start of its next batch would reveal this one's duration.
-            deadline.wait_until_end()
         return [noisy_values.get(task.job, "retry") for task in tasks]
