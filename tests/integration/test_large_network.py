@@ -5,7 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 from stickystats.cluster.metrics import format_metrics
-from stickystats.coordinator.commit.assembly import MIN_DELEGATED_LOAD
+from stickystats.coordinator.commit.followers import MIN_DELEGATED_LOAD
 from stickystats.runtime.net.site_port import SITES_PER_RELAY
 from tests.support.network import start_network, wait_until
 

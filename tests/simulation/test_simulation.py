@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.coordinator.commit import assembly, batching, publisher, rounds, scheduler
+from stickystats.coordinator.commit import batching, followers, links, publisher, scheduler
 from stickystats.query import weight
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import replies
@@ -90,13 +90,13 @@ def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
 
 
-@pytest.mark.parametrize("sliced_site_count", [2, assembly.MIN_SLICED_SITE_COUNT])
-def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, sliced_site_count):
-    monkeypatch.setattr(assembly, "MIN_DELEGATED_LOAD", 0)
-    monkeypatch.setattr(assembly, "MIN_SLICED_SITE_COUNT", sliced_site_count)
+@pytest.mark.parametrize("sites_per_slice", [1, followers.SITES_PER_SLICE])
+def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, sites_per_slice):
+    monkeypatch.setattr(followers, "MIN_DELEGATED_LOAD", 0)
+    monkeypatch.setattr(followers, "SITES_PER_SLICE", sites_per_slice)
     monkeypatch.setattr(batching, "INTERVAL_MS_PER_SITE", 100)
     monkeypatch.setattr(batching, "MAX_BATCH_ATTEMPTS", 3)
-    monkeypatch.setattr(rounds, "MAX_COPIED_BYTES", 150)
+    monkeypatch.setattr(links, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_COLLECTOR_BYTES", 150)
     monkeypatch.setattr(weight, "MAX_LIGHT_STATISTICS", 1)

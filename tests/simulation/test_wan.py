@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from stickystats.coordinator.commit import assembly
+from stickystats.coordinator.commit import assembly, followers
 from stickystats.coordinator.commit.batching import BASE_INTERVAL_MS, BURST_MS
 from stickystats.coordinator.commit.driver import RETRY_DELAY_MS
 from stickystats.protocol import messages
@@ -51,12 +51,12 @@ def delay_jobs(monkeypatch, delay_ms, min_statistic_count=1):
     monkeypatch.setattr(SiteGroup, "_run_draw_job", run_later)
 
 
-def test_release_takes_two_round_trips_and_two_copies_of_each_message(world):
+def test_release_takes_two_round_trips_and_three_copies_of_each_message(world):
     [wait_ms] = world.time_releases()
     world.run_for(20)
     assert 2 * ROUND_TRIP_MS < wait_ms < HEALTHY_WAIT_MS
-    assert {world.counts[name, call] for name in world.sites for call in (Prepare, Commit)} == {2}
-    assert world.counts["coordinator", Votes] == world.counts["coordinator", Committed] == 6
+    assert {world.counts[name, call] for name in world.sites for call in (Prepare, Commit)} == {3}
+    assert world.counts["coordinator", Votes] == world.counts["coordinator", Committed] == 9
 
 
 @pytest.mark.parametrize("lost_type", ROUND_TYPES)
@@ -84,7 +84,7 @@ def test_releases_share_calls_and_log_entries_under_load(world):
     name, site = next(iter(world.sites.items()))
     entry_count = len(site.history.entries)
     waits_ms = world.time_releases(*([query] for query in world.queries), interval_ms=2)
-    batch_count = world.counts[name, Prepare] / 2
+    batch_count = world.counts[name, Prepare] / 3
     assert batch_count <= 2 + (BURST_MS + 2 * len(waits_ms)) / BASE_INTERVAL_MS < len(waits_ms) / 3
     assert len(site.history.entries) - entry_count == 2 * batch_count
     assert max(waits_ms) < HEALTHY_WAIT_MS + 31
@@ -113,7 +113,7 @@ def test_new_site_leader_resumes_from_the_call_that_a_replica_kept(world, monkey
 
 @pytest.fixture
 def delegating_world(world, monkeypatch):
-    monkeypatch.setattr(assembly, "MIN_DELEGATED_LOAD", 0)
+    monkeypatch.setattr(followers, "MIN_DELEGATED_LOAD", 0)
     replica = world.coordinator.get_leader().replica
     while any(map(replica.is_replica_slow, replica.peer_names)):  # Until their paths are measured.
         world.time_releases()
@@ -152,18 +152,43 @@ def test_followers_collect_a_slice_of_the_sites_each(delegating_world, monkeypat
         return collectors[list(world.sites).index(site) % len(collectors)] if collectors else ""
 
     world = delegating_world
-    monkeypatch.setattr(assembly, "MIN_SLICED_SITE_COUNT", 0)
+    monkeypatch.setattr(followers, "SITES_PER_SLICE", 1)
     for module in (messages, assembly):  # A hash of three names may give one slice only.
         monkeypatch.setattr(module, "get_collector", get_collector)
     leader, recipients = world.coordinator.get_leader(), record_sealed_recipients(world)
-    followers = [node for node in world.coordinator.nodes if node is not leader]
-    for _ in followers:  # Each assembles once.
+    nodes = [node for node in world.coordinator.nodes if node is not leader]
+    for _ in nodes:  # Each assembles once.
         recipients.clear()
         assert world.time_releases()[0] < HEALTHY_WAIT_MS
-        assert set(recipients) == set(followers)
-    followers[0].pause(10_000)
+        assert set(recipients) == set(nodes)
+    nodes[0].pause(10_000)
+    world.api_nodes = [leader, nodes[1]]
     waits_ms = world.time_releases(PROBE_QUERIES[:1], PROBE_QUERIES[1:2], interval_ms=5)
     assert max(waits_ms) < HEALTHY_WAIT_MS + 3 * ROUND_TRIP_MS
+
+
+def test_leader_exchanges_no_call_or_reply_with_sites_under_load(delegating_world):
+    world, nodes = delegating_world, set()
+    world.is_lost = lambda sender, recipient, content: (
+        type(content) in ROUND_TYPES and nodes.update((sender, recipient))
+    )
+    assert world.time_releases()[0] < HEALTHY_WAIT_MS
+    assert nodes and world.coordinator.get_leader() not in nodes
+    assert {world.counts[name, call] for name in world.sites for call in (Prepare, Commit)} == {2}
+
+
+@pytest.mark.parametrize("call_type", [Prepare, Commit])
+def test_round_of_a_follower_that_pauses_moves_to_another_replica(delegating_world, call_type):
+    world, paused = delegating_world, []
+
+    def pause_first_sender(sender, recipient, content):
+        if type(content) is call_type and not paused:
+            paused.append(sender)
+            world.scheduler.schedule(1, sender.pause, 10_000)
+
+    world.is_lost, world.api_nodes = pause_first_sender, [world.coordinator.get_leader()]
+    assert world.time_releases()[0] < HEALTHY_WAIT_MS + 2 * ROUND_TRIP_MS
+    assert paused != world.api_nodes
 
 
 def test_order_that_lacks_a_sealed_reply_goes_to_another_replica(delegating_world):
@@ -198,7 +223,7 @@ def test_postponed_votes_are_asked_for_again_in_one_batch(world):
     world.scheduler.schedule(2000, world.counts.clear)
     world.scheduler.schedule(3000, setattr, world, "profile", usual_profile)
     world.time_releases(*([query] for query in PROBE_QUERIES), interval_ms=100)
-    assert 0 < world.counts[name, Prepare] / 2 <= 2 + 1000 / RETRY_DELAY_MS
+    assert 0 < world.counts[name, Prepare] / 3 <= 2 + 1000 / RETRY_DELAY_MS
 
 
 def test_statuses_of_idle_sites_arrive_together(world):

@@ -13,7 +13,8 @@ Item = TypeVar("Item")
 class RecentCalls(Generic[Item]):
     """Items by call id. Losing one costs a resend, and never a wrong answer."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_bytes: int = MAX_RETAINED_BYTES) -> None:
+        self._max_bytes = max_bytes
         self._items: OrderedDict[bytes, tuple[Item, int, float]] = OrderedDict()
         self._size_bytes = 0
 
@@ -27,6 +28,9 @@ class RecentCalls(Generic[Item]):
         self._size_bytes += size_bytes
         self.remove_expired(now_ms)
 
+    def get_item(self, call_id: bytes) -> Item | None:
+        return self._items[call_id][0] if call_id in self._items else None
+
     def pop_item(self, call_id: bytes) -> Item | None:
         item, size_bytes, _ = self._items.pop(call_id, (None, 0, 0.0))
         self._size_bytes -= size_bytes
@@ -38,6 +42,6 @@ class RecentCalls(Generic[Item]):
     def remove_expired(self, now_ms: float) -> None:
         while self._items:
             call_id, (_, _, expiry_ms) = next(iter(self._items.items()))
-            if expiry_ms > now_ms and self._size_bytes <= MAX_RETAINED_BYTES:
+            if expiry_ms > now_ms and self._size_bytes <= self._max_bytes:
                 return
             self.pop_item(call_id)

@@ -1,12 +1,10 @@
 """Decides which coordinator replica turns a batch's sealed replies into documents.
 
-At low load the leader does. Otherwise its commit call names a follower. Sites then send their
-sealed replies there, and only an acknowledgement to the leader, which orders the documents once it
-has every acknowledgement. A follower holds nothing durable: if it fails or becomes slow, the leader
-repeats the commit call and names another replica.
-
-In a large network, most of a reply is shares. Every healthy follower then collects a slice of the
-sites, and passes the assembling one only their ciphertexts and the XOR of their shares.
+At low load the leader does. Otherwise its commit call names the followers that collect the sealed
+replies, a slice of the sites each, and it orders the documents once every site has answered.
+In a large network most of a reply is shares, so each collector passes the first one only its
+ciphertexts and the XOR of its shares. A follower holds nothing durable: if it fails or becomes
+slow, the leader repeats the commit call and names others.
 """
 
 import math
@@ -14,24 +12,20 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-import msgspec
-
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.commit.attempts import Attempt
+from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.rounds import Round
 from stickystats.coordinator.state.archive import Archive
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Message, Position, encode, get_collector
 from stickystats.protocol.recent_calls import RecentCalls
-from stickystats.protocol.seal import combine_shares
+from stickystats.protocol.seal import SHARE_SIZE_BYTES, combine_shares
 
-MIN_SLICED_SITE_COUNT = 256  # A batch then has 1 MB of shares.
-# Active attempts times sites: 12 attempts at 40 sites, and any attempt at 500.
-MIN_DELEGATED_LOAD = 500
 REPLY_TIMEOUT_MS = 1000.0  # From the order, or the latest sealed reply, to the next one.
-ORDER_TIMEOUT_MS = 5000.0  # Also how long a follower is avoided after a failure.
-SLOW_FOLLOWER_TIMEOUT_MS = 100.0  # Without a document, while Raft finds the follower slow.
+ORDER_TIMEOUT_MS = 5000.0
+MAX_EARLY_SLICE_BYTES = 64 * 2**20  # Per follower, of slices that arrive before their order.
 ORDER_BYTES_PER_MS = 4000  # Of sealed replies. It extends the timeout of a large order.
 
 
@@ -62,10 +56,9 @@ class OrderFailure(Message, frozen=True, tag=3):
     call_id: bytes
 
 
-decode_group_message = msgspec.msgpack.Decoder(Order | Slice | Documents | OrderFailure).decode
-
-
-def create_batch_job(archive: Archive, order: Order, replies: list[bytes]) -> BatchJob:
+def create_batch_job(
+    archive: Archive, order: Order, replies: list[bytes], combined_shares: bytes = b""
+) -> BatchJob:
     jobs = []
     for release in order.releases:
         record = archive.get_network(release.network_snapshot_id).record
@@ -79,7 +72,7 @@ def create_batch_job(archive: Archive, order: Order, replies: list[bytes]) -> Ba
                 definitions=list(release.definitions),
             )
         )
-    return BatchJob(order.call_id, jobs, replies)
+    return BatchJob(order.call_id, jobs, replies, combined_shares)
 
 
 @dataclass(slots=True)
@@ -90,36 +83,29 @@ class Assembly:
     attempts: dict[int, Attempt]  # By index in the order, until each has its document.
     positions: dict[str, Position]  # Of the sites, after their commits.
     deadline_ms: float
-    progress_ms: float  # When its replies should have arrived, or its assembler's last document.
+    arrival_ms: float  # Of the replies. Receiving them can itself make a follower look slow.
+    is_opened: bool = False
+    has_failed: bool = False
 
 
 class Assemblies:
     """The leader's side. Lives for one term of leadership."""
 
     def __init__(
-        self, group: Group, archive: Archive, start_job: Callable[[BatchJob], None]
+        self, followers: Followers, archive: Archive, start_job: Callable[[BatchJob], None]
     ) -> None:
-        self._group = group
+        self._followers = followers
         self._archive = archive
         self._start_job = start_job
-        self._failure_times_ms: dict[str, float] = {}  # By follower.
-        self._followers = list(group.peer_names)  # The least recently selected first.
         self.pending: dict[bytes, Assembly] = {}  # By call id.
 
-    def select_collectors(
-        self, active_count: int, site_count: int, now_ms: float
-    ) -> tuple[str, ...]:
-        """Return healthy followers, the one with the fewest pending documents first, or none."""
-        names = [name for name in self._followers if self._is_healthy(name, now_ms)]
-        if active_count * site_count < MIN_DELEGATED_LOAD or not names:
-            return ()
-        pending_counts: Counter[str] = Counter()
+    def count_pending_documents(self) -> Counter[str]:
+        """Return their number by assembling follower."""
+        counts: Counter[str] = Counter()
         for assembly in self.pending.values():
             if assembly.collectors:
-                pending_counts[assembly.collectors[0]] += len(assembly.attempts)
-        names.sort(key=pending_counts.__getitem__)
-        self._followers.sort(key=names[0].__eq__)
-        return tuple(names if site_count >= MIN_SLICED_SITE_COUNT else names[:1])
+                counts[assembly.collectors[0]] += len(assembly.attempts)
+        return counts
 
     def start_assembly(
         self,
@@ -138,47 +124,41 @@ class Assemblies:
             size_bytes = len(links) * commit_round.reply_bytes
             deadline_ms = now_ms + ORDER_TIMEOUT_MS + size_bytes / ORDER_BYTES_PER_MS
             for name in collectors:
-                self._group.send_to_replica(name, encode(order))
+                self._followers.send_message(name, order)
         else:
             replies = [commit_round.sealed_replies[link] for link in links]
             self._start_job(create_batch_job(self._archive, order, replies))
-        # Receiving them can itself make a follower look slow.
         arrival_ms = now_ms + commit_round.get_transfer_ms(len(links))
         self.pending[call_id] = Assembly(
             collectors, dict(enumerate(attempts)), positions, deadline_ms, arrival_ms
         )
 
-    def record_progress(self, collectors: tuple[str, ...], now_ms: float) -> None:
-        for assembly in self.pending.values():
-            if assembly.collectors == collectors:
-                assembly.progress_ms = max(assembly.progress_ms, now_ms)
-
-    def fail_order(self, call_id: bytes) -> None:
+    def fail_order(self, call_id: bytes, name: str, now_ms: float) -> None:
         if call_id in self.pending:
-            self.pending[call_id].deadline_ms = -math.inf
+            self.pending[call_id].has_failed = True
+            self._followers.record_failure(name, now_ms)
 
     def take_abandoned(self, now_ms: float) -> Iterable[Assembly]:
         """Remove the assemblies of failed followers. Raft's heartbeats pace this check."""
+        followers = self._followers
         for call_id, assembly in list(self.pending.items()):
-            names = assembly.collectors
-            is_stalled = now_ms >= assembly.progress_ms + SLOW_FOLLOWER_TIMEOUT_MS
             if now_ms >= assembly.deadline_ms:
-                self._failure_times_ms[names[0]] = now_ms
+                self.fail_order(call_id, assembly.collectors[0], now_ms)
+            # After the first document, only the assembler has work left.
+            names = assembly.collectors[: 1 if assembly.is_opened else None]
+            if assembly.has_failed or any(
+                followers.detect_stall(name, assembly.arrival_ms, now_ms) for name in names
+            ):
                 yield self.pending.pop(call_id)
-            elif is_stalled and any(map(self._group.is_replica_slow, names)):
-                yield self.pending.pop(call_id)
-
-    def _is_healthy(self, name: str, now_ms: float) -> bool:
-        failure_ms = self._failure_times_ms.get(name, -math.inf)
-        return now_ms >= failure_ms + ORDER_TIMEOUT_MS and not self._group.is_replica_slow(name)
 
 
 @dataclass(slots=True)
 class _Collection:
     order: Order
     site_count: int  # Of the roster.
-    replies: dict[str, bytes]  # By site, in roster order. Empty until it arrives.
-    missing_count: int
+    ciphertexts: dict[str, bytes]  # By site, in roster order.
+    missing_sites: set[str]
+    shares: list[bytes]  # Each starts with the shares of one site or of one slice.
     deadline_ms: float
 
 
@@ -196,24 +176,26 @@ class ReplyCollector:
         self._start_job = start_job
         # By site, so that no site can displace the replies of another.
         self._early_replies: dict[str, RecentCalls[bytes]] = defaultdict(RecentCalls)
+        self._early_slices: dict[str, RecentCalls[Slice]] = defaultdict(
+            lambda: RecentCalls(MAX_EARLY_SLICE_BYTES)
+        )
         self._collections: dict[bytes, _Collection] = {}  # By call id.
 
     def add_reply(self, site: str, call_id: bytes, sealed: bytes, now_ms: float) -> None:
         collection = self._collections.get(call_id)
         if collection is None:
             self._early_replies[site].put_item(call_id, sealed, len(sealed), now_ms)
-        elif sealed and collection.replies.get(site) == b"":
-            collection.replies[site], collection.deadline_ms = sealed, now_ms + REPLY_TIMEOUT_MS
-            collection.missing_count -= 1
-            if not collection.missing_count:
-                self._finish_collection(self._collections.pop(call_id))
+        elif site in collection.missing_sites:
+            ciphertext = sealed[collection.site_count * SHARE_SIZE_BYTES :]
+            self._extend_collection(collection, sealed, {site: ciphertext}, now_ms)
 
-    def add_slice(self, message: Slice, now_ms: float) -> None:
-        """Only the XOR of all shares matters, so one reply of the slice stands for all of them."""
-        shares, zero_shares = message.combined_shares, bytes(len(message.combined_shares))
-        for site, ciphertext in message.ciphertexts.items():
-            self.add_reply(site, message.call_id, shares + ciphertext, now_ms)
-            shares = zero_shares
+    def add_slice(self, sender: str, message: Slice, now_ms: float) -> None:
+        collection, ciphertexts = self._collections.get(message.call_id), message.ciphertexts
+        if collection is None:
+            size_bytes = sum(map(len, ciphertexts.values()))
+            self._early_slices[sender].put_item(message.call_id, message, size_bytes, now_ms)
+        elif ciphertexts.keys() <= collection.missing_sites:
+            self._extend_collection(collection, message.combined_shares, ciphertexts, now_ms)
 
     def add_order(self, order: Order, now_ms: float) -> None:
         archive = self._get_archive()
@@ -229,14 +211,19 @@ class ReplyCollector:
             if not sites:
                 return
         self._collections[order.call_id] = _Collection(
-            order, site_count, dict.fromkeys(sites, b""), len(sites), now_ms + REPLY_TIMEOUT_MS
+            order, site_count, dict.fromkeys(sites, b""), set(sites), [], now_ms + REPLY_TIMEOUT_MS
         )
         for site in sites:
             if sealed := self._early_replies[site].pop_item(order.call_id):
                 self.add_reply(site, order.call_id, sealed, now_ms)
+        for sender, slices in self._early_slices.items():
+            if message := slices.pop_item(order.call_id):
+                self.add_slice(sender, message, now_ms)
 
     def remove_expired_replies(self, site: str, now_ms: float) -> None:
         self._early_replies[site].remove_expired(now_ms)
+        for slices in self._early_slices.values():
+            slices.remove_expired(now_ms)
 
     def fail_overdue_orders(self, now_ms: float) -> None:
         for call_id, collection in list(self._collections.items()):
@@ -248,11 +235,21 @@ class ReplyCollector:
         if (name := self._group.leader_name) and name in self._group.peer_names:
             self._group.send_to_replica(name, encode(message))
 
+    def _extend_collection(
+        self, collection: _Collection, shares: bytes, ciphertexts: dict[str, bytes], now_ms: float
+    ) -> None:
+        collection.shares.append(shares)
+        collection.ciphertexts |= ciphertexts
+        collection.missing_sites.difference_update(ciphertexts)
+        collection.deadline_ms = now_ms + REPLY_TIMEOUT_MS
+        if not collection.missing_sites:
+            self._finish_collection(self._collections.pop(collection.order.call_id))
+
     def _finish_collection(self, collection: _Collection) -> None:
-        order, replies = collection.order, collection.replies
-        if (assembler := order.collectors[0]) not in self._group.peer_names:
-            job = create_batch_job(self._get_archive(), order, list(replies.values()))
-            return self._start_job(job)
-        shares = combine_shares(replies.values(), collection.site_count).tobytes()
-        ciphertexts = {site: reply[len(shares) :] for site, reply in replies.items()}
-        self._group.send_to_replica(assembler, encode(Slice(order.call_id, shares, ciphertexts)))
+        order, ciphertexts = collection.order, collection.ciphertexts
+        shares = combine_shares(collection.shares, collection.site_count).tobytes()
+        if (assembler := order.collectors[0]) in self._group.peer_names:
+            message = Slice(order.call_id, shares, ciphertexts)
+            return self._group.send_to_replica(assembler, encode(message))
+        archive = self._get_archive()
+        self._start_job(create_batch_job(archive, order, list(ciphertexts.values()), shares))

@@ -34,7 +34,7 @@ Event = Literal[
     "vote_lost",
     "assembled",
     "reply_invalid",
-    "assembler_failed",
+    "follower_failed",
     "aborted",
     "in_doubt",
 ]
@@ -48,12 +48,16 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     # A site postpones its vote if it cannot scan yet, for example while it copies a store.
     "preparing": {"accepted": "committing", "refused": "aborting", "postponed": "preparing"},
     # Every site voted yes, so the release is saved. Only a site's rollback can lose a vote.
-    "committing": {"committed": "assembling", "vote_lost": "preparing"},
+    "committing": {
+        "committed": "assembling",
+        "vote_lost": "preparing",
+        "follower_failed": "committing",
+    },
     # Every site has charged. Some replica opens the replies and renders the document.
     "assembling": {
         "assembled": "closing",
         "reply_invalid": "committing",
-        "assembler_failed": "committing",
+        "follower_failed": "committing",
     },
     # The refusal is logged, and admission frees the budget, only after every site has answered. A
     # request admitted sooner could find a reservation held, and be refused although it fits.

@@ -4,9 +4,12 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
+import msgspec
+
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator.commit import assembly
 from stickystats.coordinator.commit.driver import Driver
+from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.history import (
     MAX_PENDING_QUERIES_PER_SITE,
     create_charge_command,
@@ -16,6 +19,7 @@ from stickystats.coordinator.commit.history import (
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller
+from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.state import commands, numbering, settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -27,6 +31,15 @@ from stickystats.protocol.state_format import encode_state
 
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 4 * 2**20
+
+_decode_group_message = msgspec.msgpack.Decoder(
+    SliceCall
+    | SliceReplies
+    | assembly.Order
+    | assembly.Slice
+    | assembly.Documents
+    | assembly.OrderFailure
+).decode
 
 
 class Coordinator:
@@ -55,6 +68,7 @@ class Coordinator:
         self._collector = assembly.ReplyCollector(
             group, lambda: self.machine.archive, start_assembly
         )
+        self._slice_caller = SliceCaller(group, self.get_link)
         self._watchers: dict[bytes, dict[Callable[[], None], None]] = {}
         self._closed_ids: list[bytes] = []
         self._links: dict[str, Link] = {}
@@ -156,11 +170,12 @@ class Coordinator:
         for link in self._links.values():
             link.last_acknowledgement = None
             self._skip_site_attempts(link)
-        term = self._group.term
+        term, followers = self._group.term, Followers(self._group)
         self.driver = Driver(
             machine,
-            Caller(self._origin + term.to_bytes(8), self._get_position),
-            assembly.Assemblies(self._group, machine.archive, self._start_assembly),
+            followers,
+            Caller(self._origin + term.to_bytes(8), followers, self._get_position),
+            assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose),
             self.get_link,
             self._now_ms,
@@ -176,7 +191,8 @@ class Coordinator:
 
     def get_deadline_ms(self) -> float:
         driver_deadline_ms = math.inf if self.driver is None else self.driver.get_deadline_ms()
-        return max(self._now_ms, min(self._submissions.deadline_ms, driver_deadline_ms))
+        deadline_ms = min(self._submissions.deadline_ms, self._slice_caller.deadline_ms)
+        return max(self._now_ms, min(deadline_ms, driver_deadline_ms))
 
     def receive(self, peer: Peer, payload: bytes) -> None:
         if peer.group not in self.machine.state.sites:
@@ -188,7 +204,7 @@ class Coordinator:
             return
         link = self.get_link(peer.group)
         if isinstance(message, messages.Reply):
-            self._receive_reply(link, message, len(payload))
+            self._receive_reply(link, message)
         elif isinstance(message, messages.Status):
             self._receive_status(peer, link, message, len(payload))
         else:
@@ -197,48 +213,64 @@ class Coordinator:
                 self._receive_history_query(peer, link, message)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
-        message = assembly.decode_group_message(payload)
-        if isinstance(message, assembly.Order):
+        message = _decode_group_message(payload)
+        if isinstance(message, SliceCall):
+            self._slice_caller.start_slice(name, message, self._now_ms)
+        elif isinstance(message, assembly.Order):
             self._collector.add_order(message, self._now_ms)
         elif isinstance(message, assembly.Slice):
-            self._collector.add_slice(message, self._now_ms)
-        elif self.driver is not None and isinstance(message, assembly.Documents):
-            self.driver.finish_assembly(message.call_id, message.documents)
-        elif self.driver is not None:
-            self.driver.assemblies.fail_order(message.call_id)
+            self._collector.add_slice(name, message, self._now_ms)
+        elif (driver := self.driver) is None:
+            return
+        elif isinstance(message, assembly.OrderFailure):
+            driver.assemblies.fail_order(message.call_id, name, self._now_ms)
+        elif isinstance(message, assembly.Documents):
+            driver.followers.record_progress(name, self._now_ms)
+            driver.finish_assembly(message.call_id, message.documents)
+        else:
+            driver.followers.record_progress(name, self._now_ms)
+            for site, reply in message.replies:
+                link, is_member = self.get_link(site), site in self.machine.state.sites
+                if is_member and driver.caller.accepts_relayed_reply(link, reply):
+                    self._record_reply(driver, link, reply)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
+        output = self._slice_caller.take_messages(self._now_ms)
         if self.driver is None:
-            return []
-        output, self._history_pages = self._history_pages, []
+            return output
+        output += self._history_pages
+        self._history_pages.clear()
         if self._unacknowledged:
             output += self._flush_acknowledgements(self.driver)
         return output + self.driver.flush()
 
-    def _receive_reply(self, link: Link, reply: messages.Reply, size_bytes: int) -> None:
+    def _receive_reply(self, link: Link, reply: messages.Reply) -> None:
+        is_relayed = self._slice_caller.add_reply(link.name, reply, self._now_ms)
+        if self.driver is not None and not is_relayed:
+            self._record_reply(self.driver, link, reply)
+        elif isinstance(answer := reply.answer, messages.Committed) and answer.sealed:
+            self._collector.add_reply(link.name, reply.call_id, answer.sealed, self._now_ms)
+
+    def _record_reply(self, driver: Driver, link: Link, reply: messages.Reply) -> None:
         position, answer = reply.position, reply.answer
         if position is not None:
             link.record_position(position)
-        if self.driver is None:
-            if isinstance(answer, messages.Committed) and answer.sealed:
-                self._collector.add_reply(link.name, reply.call_id, answer.sealed, self._now_ms)
-            return
-        self.driver.receive_answer(link, reply.call_id, answer)
+        driver.receive_answer(link, reply.call_id, answer)
         if isinstance(answer, messages.Aborted) and position is not None:
             outcomes = settlement.get_outcomes(self.machine.state.sites[link.name], answer)
-            if outcomes and link.take_log_credit(size_bytes, self._now_ms):
+            if outcomes and link.take_log_credit(len(encode(reply)), self._now_ms):
                 self._propose(commands.SettleAttempts(link.name, position, outcomes))
 
     def _receive_status(
         self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
     ) -> None:
         self._collector.remove_expired_replies(link.name, self._now_ms)
-        previous = (link.peer, link.term, link.is_up(self._now_ms))
+        previous = (link.peer, link.term, link.leader_nonce, link.is_up(self._now_ms))
         if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
             return
-        if status.is_serving and previous != (peer, status.term, True):
+        if status.is_serving and previous != (peer, status.term, status.leader_nonce, True):
             self.driver.on_link_up(link)
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)

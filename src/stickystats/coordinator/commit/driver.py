@@ -20,9 +20,10 @@ from stickystats.coordinator.commit.attempts import (
 )
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
-from stickystats.coordinator.commit.links import Link
+from stickystats.coordinator.commit.calls import CallBuilder
+from stickystats.coordinator.commit.followers import Followers
+from stickystats.coordinator.commit.links import Link, Links
 from stickystats.coordinator.commit.publisher import Publisher
-from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
 from stickystats.coordinator.state.commands import Publish, Readmit, Refuse
@@ -38,8 +39,7 @@ RETRY_DELAY_MS = 250.0
 # Per request and term. A cheating site can claim that every attempt number is closed.
 MAX_READMISSIONS = 4
 MAX_DETAIL_LENGTH = 1000
-
-Links = tuple[Link, ...]
+MIN_SLICED_SHARE_FRACTION = 1 / 8
 
 
 class Driver:
@@ -48,6 +48,7 @@ class Driver:
     def __init__(
         self,
         machine: CoordinatorMachine,
+        followers: Followers,
         caller: Caller,
         assemblies: Assemblies,
         publisher: Publisher,
@@ -56,10 +57,11 @@ class Driver:
     ) -> None:
         self._state = machine.state
         self._archive = machine.archive
+        self.followers = followers
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
-        self._reply_sizes = ReplySizes()
+        self._calls = CallBuilder(machine, self._backlog)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
         self._interval = BatchInterval()
@@ -125,7 +127,7 @@ class Driver:
         """`documents` are by index in the batch. An empty one has failed."""
         if (assembly := self.assemblies.pending.get(call_id)) is None:
             return
-        self.assemblies.record_progress(assembly.collectors, self.now_ms)
+        assembly.is_opened = True
         entries, failed_attempts = [], []
         for index, document in documents.items():
             if (attempt := assembly.attempts.pop(index, None)) is None or not attempt.is_open:
@@ -160,7 +162,9 @@ class Driver:
             for batch in self._group_attempts(retries):
                 self._start_phase(batch)
         for assembly in self.assemblies.take_abandoned(self.now_ms):
-            self._advance_batch(assembly.attempts.values(), "assembler_failed")
+            self._advance_batch(assembly.attempts.values(), "follower_failed")
+        for commit_round in self.caller.remove_stalled_followers(self.now_ms):
+            self._advance_batch(commit_round.attempts, "follower_failed")
         return self.caller.take_messages(self.now_ms)
 
     # Questions from the API, and from a site that restores its ledger.
@@ -258,20 +262,35 @@ class Driver:
     def _start_phase(self, batch: list[Attempt]) -> None:
         phase, links = batch[0].phase, self._get_links(batch[0].request)
         if phase in ("screening", "preparing"):
-            call = self._create_prepare(batch, links)
+            call = self._calls.create_prepare(batch, links)
             if phase == "screening":
-                names = batch[0].screening_sites
-                links = tuple(link for link in links if link.name in names) or links
-            self.caller.start_round(call, batch, links)
+                sites = batch[0].screening_sites
+                links = tuple(link for link in links if link.name in sites) or links
+            self.caller.start_round(call, batch, links, self._select_followers(links))
         elif phase == "committing":
             value_count = sum(attempt.request.value_count for attempt in batch)
             reply_bytes = get_reply_size(len(links), value_count, len(batch))
-            self.caller.start_round(self._create_commit(batch, links), batch, links, reply_bytes)
+            names = self._select_collectors(links, reply_bytes)
+            self.caller.start_round(
+                self._calls.create_commit(batch, names), batch, links, names, reply_bytes
+            )
         elif phase in ("aborting", "resolving"):
-            self.caller.start_round(self._create_abort(batch, links), batch, links)
+            names = self._select_followers(links)
+            self.caller.start_round(self._calls.create_abort(batch, links), batch, links, names)
         elif phase == "closing":
             positions = self._omit_logged_positions(_get_positions(links))
             self.publisher.log_outcomes(map(self._create_refusal, batch), positions)
+
+    def _select_followers(self, links: Links) -> tuple[str, ...]:
+        counts = self.assemblies.count_pending_documents()
+        return self.followers.select_names(len(self._active), len(links), counts, self.now_ms)
+
+    def _select_collectors(self, links: Links, reply_bytes: int) -> tuple[str, ...]:
+        if names := self._select_followers(links):
+            self.followers.record_assembler(names[0])
+        # A slice passes its ciphertexts on, so it saves little unless shares are much of a reply.
+        share_fraction = get_reply_size(len(links), 0) / reply_bytes
+        return names if share_fraction >= MIN_SLICED_SHARE_FRACTION else names[:1]
 
     def _finish_round(self, call_round: Round) -> None:
         """Every site has answered."""
@@ -309,43 +328,7 @@ class Driver:
             if attempt.refusals.get(site) != messages.REUSED_REFUSAL:
                 attempt.charged_sites.add(site)
 
-    # Calls and log entries.
-
-    def _create_prepare(self, batch: list[Attempt], links: Links) -> messages.Prepare:
-        requests = tuple(
-            messages.ReleaseRequest(
-                request.attempt,
-                request.release_id,
-                self._archive.get_network(request.network_snapshot_id).encoded,
-                request.definitions,
-                request.analyst,
-                request.requesters[0].purpose,
-                tuple(request.supersedes),
-            )
-            for request in (attempt.request for attempt in batch)
-        )
-        dataset = batch[0].request.dataset
-        return messages.Prepare(dataset, self._get_floor(dataset, links), requests)
-
-    def _create_commit(self, batch: list[Attempt], links: Links) -> messages.Commit:
-        requests = [attempt.request for attempt in batch]
-        return messages.Commit(
-            requests[0].dataset,
-            tuple(request.attempt for request in requests),
-            self._reply_sizes.select_packed_sizes(batch),
-            self.assemblies.select_collectors(len(self._active), len(links), self.now_ms),
-        )
-
-    def _create_abort(self, batch: list[Attempt], links: Links) -> messages.Abort:
-        keeps_charge = {}
-        for attempt in batch:
-            if attempt.phase == "resolving":
-                keeps_charge[attempt.request.attempt] = attempt.could_be_opened(len(links))
-                attempt.charged_sites, attempt.in_doubt_sites = set(), set()
-        dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
-        return messages.Abort(
-            dataset, tuple(numbers), keeps_charge, self._get_floor(dataset, links)
-        )
+    # Log entries.
 
     def _create_publication(self, attempt: Attempt, document: bytes) -> Publish:
         attempt.advance_phase("assembled")
@@ -383,14 +366,6 @@ class Driver:
 
     def _create_links(self, roster_id: bytes) -> Links:
         return tuple(map(self._get_link, self._archive.get_roster(roster_id).site_names))
-
-    def _get_floor(self, dataset: str, links: Links) -> int:
-        """A site must remember an attempt until it is closed, and that site has settled it."""
-        floor = self._backlog.get_floor(dataset)
-        for link in links:
-            for number, name in self._state.sites[link.name].unsettled_attempts.items():
-                floor = min(floor, number) if name == dataset else floor
-        return floor
 
     def _omit_logged_positions(self, positions: dict[str, Position]) -> dict[str, Position]:
         sites = self._state.sites

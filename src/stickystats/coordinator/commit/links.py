@@ -1,11 +1,19 @@
 """What a coordinator replica knows about each site. None of it is replicated."""
 
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Peer
-from stickystats.protocol.messages import Acknowledgement, Position, Status
+from stickystats.protocol.messages import (
+    MAX_COPIED_BYTES,
+    Acknowledgement,
+    Call,
+    Position,
+    Status,
+    encode,
+)
 
 # A leader sends a status every second.
 SILENCE_TIMEOUT_MS = 3500.0
@@ -18,6 +26,9 @@ STATUS_GROUP_OFFSET_MS = 100
 ACKNOWLEDGEMENT_INTERVAL_MS = 5000
 ALIGNED_STATUS_DELAYS_MS = range(750, 1010)  # A status arrives a round trip after its due time.
 MAX_STATUS_GAP_MS = 1500
+# A lost packet blocks its connection for over a round trip, so on a long path two connections are
+# often blocked together. At low load, a site at this round trip or more gets a third copy.
+DISTANT_ROUND_TRIP_MS = 50.0
 # A token bucket for the log entries that a site causes by itself: events and reported charges.
 MAX_LOG_CREDIT_BYTES = 16.0 * 2**20
 LOG_CREDIT_BYTES_PER_MS = 64
@@ -31,12 +42,15 @@ class Link:
     peer: Peer | None = None  # The leader, while it is connected.
     replicas: dict[Peer, None] = field(default_factory=dict)  # All that are connected.
     term: int = 0
+    leader_nonce: bytes = b""
+    leader_since_ms: float = -math.inf  # When `leader_nonce` last changed.
     last_status_ms: float = 0.0
     is_serving: bool = False
     last_attempt: int = 0  # The highest attempt number that the site reports.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
+    min_round_trip_ms: float = math.inf
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
     log_credit_ms: float = 0.0
     # With the number of its interval. Unset by a status that is not routine.
@@ -58,7 +72,22 @@ class Link:
         if self.peer == peer:
             self.peer = None
 
+    def get_copy_count(self, is_busy: bool) -> int:
+        """Return the number of replicas that get the first transmission of a call."""
+        return 2 if is_busy or self.min_round_trip_ms < DISTANT_ROUND_TRIP_MS else 3
+
+    def address_call(self, call: Call, copy_count: int) -> list[tuple[Peer, bytes]]:
+        """Return the copies for the leader and the least recently used followers."""
+        peers = [peer for peer in self.replicas if peer != self.peer]
+        if self.peer is not None:
+            peers = [self.peer, *peers][: copy_count if len(call.body) <= MAX_COPIED_BYTES else 1]
+        for peer in peers[1:]:
+            self.replicas[peer] = self.replicas.pop(peer)
+        payload = encode(call)
+        return [(peer, payload) for peer in peers]
+
     def record_round_trip(self, sample_ms: float) -> None:
+        self.min_round_trip_ms = min(self.min_round_trip_ms, sample_ms)
         self.round_trip_ms += (sample_ms - self.round_trip_ms) / (8 if self.round_trip_ms else 1)
 
     def accept_status(self, peer: Peer, status: Status, now_ms: float) -> bool:
@@ -72,6 +101,8 @@ class Link:
             or now_ms - self.last_status_ms > MAX_STATUS_GAP_MS
         ):
             self.last_acknowledgement = None
+        if status.leader_nonce != self.leader_nonce:
+            self.leader_nonce, self.leader_since_ms = status.leader_nonce, now_ms
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt = status.last_attempt
@@ -106,3 +137,6 @@ class Link:
             return False
         self.log_credit_bytes -= max(size_bytes, MIN_LOG_ENTRY_BYTES)
         return True
+
+
+Links = tuple[Link, ...]

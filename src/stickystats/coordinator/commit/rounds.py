@@ -1,20 +1,26 @@
 """Sends one call to every site of a batch, and repeats it until each has answered.
 
-A small call goes to a site's leader and to one of its followers, which passes it on. So a single
+A small call goes to a site's leader and to a follower, which passes it on. So a single
 loss costs nothing, and resends are rare: they need to be certain, and not fast. A resend goes to
 every replica of the site.
+
+Under load, the coordinator's followers send the calls and receive the replies, a slice of the sites
+each. The leader resends on its own connections, which also tries another path.
 """
 
 import itertools
 import math
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.coordinator.commit.links import Link
+from stickystats.coordinator.commit.followers import Followers
+from stickystats.coordinator.commit.links import Link, Links
+from stickystats.coordinator.commit.slices import SiteCall, SliceCall
 from stickystats.protocol import messages
-from stickystats.protocol.messages import MAX_COPIED_BYTES, CallBody, Position
+from stickystats.protocol.messages import CallBody, Position
 
 MIN_TIMEOUT_MS = 10.0
 MAX_TIMEOUT_MS = 1000.0
@@ -24,6 +30,8 @@ STRAGGLER_TIMEOUT_RATIO = 1.5
 # Large calls and replies extend the timeouts: by 2 MB/s per site, and by 40 MB/s over all sites.
 TRANSFER_BYTES_PER_MS = 2000
 PARALLEL_TRANSFER_COUNT = 20
+# Per timeout. If more sites are late, the cause is an overload, which resends would deepen.
+MAX_RESENT_SITE_COUNT = 128
 
 
 @dataclass(slots=True, eq=False)
@@ -33,8 +41,9 @@ class Round:
     encoded_body: bytes
     reply_bytes: int
     attempts: list[Attempt]
-    links: tuple[Link, ...]  # In roster order.
+    links: Links  # In roster order.
     unanswered: dict[Link, None]
+    followers: tuple[str, ...]  # One per slice. Empty if the leader sends the calls.
     deadline_ms: float = -math.inf  # Of the next transmission.
     transmission: int = 0
     sent_ms: float = math.inf  # Of the first transmission.
@@ -42,6 +51,9 @@ class Round:
     failed_links: set[Link] = field(default_factory=set)  # Since the last timeout.
     restarted_links: dict[Link, None] = field(default_factory=dict)  # Since the last flush.
     sealed_replies: dict[Link, bytes] = field(default_factory=dict)
+
+    def get_follower(self, link: Link) -> str:
+        return messages.get_collector(self.followers, link.name)
 
     def get_transfer_ms(self, site_count: int) -> float:
         site_ms = (len(self.encoded_body) + self.reply_bytes) / TRANSFER_BYTES_PER_MS
@@ -52,12 +64,15 @@ class Caller:
     """Lives for one term of leadership. `call_id_prefix` is never used in another."""
 
     def __init__(
-        self, call_id_prefix: bytes, get_position: Callable[[Link], Position | None]
+        self,
+        call_id_prefix: bytes,
+        followers: Followers,
+        get_position: Callable[[Link], Position | None],
     ) -> None:
+        self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
         self._output: list[tuple[Peer, bytes]] = []
-        self._follower_indexes = itertools.count()
         self.rounds: dict[bytes, Round] = {}  # By call id.
         self.deadline_ms = math.inf
         self.call_count = self.resend_count = 0
@@ -66,12 +81,13 @@ class Caller:
         self,
         body: CallBody,
         attempts: list[Attempt],
-        links: tuple[Link, ...],
+        links: Links,
+        followers: tuple[str, ...],
         reply_bytes: int = 0,
     ) -> None:
         call_id, encoded = next(self._call_ids), messages.encode_body(body)
         self.rounds[call_id] = Round(
-            call_id, body, encoded, reply_bytes, attempts, links, dict.fromkeys(links)
+            call_id, body, encoded, reply_bytes, attempts, links, dict.fromkeys(links), followers
         )
         self.deadline_ms = -math.inf
         for attempt in attempts:
@@ -84,14 +100,28 @@ class Caller:
             call = messages.Call(position, next(self._call_ids), 1, encoded)
             self._output.append((link.peer, messages.encode(call)))
 
+    def accepts_relayed_reply(self, link: Link, reply: messages.Reply) -> bool:
+        """Return whether the reply is from a leader that has led the site since before the call.
+
+        A paused follower can hold a call or a reply while the site is rolled back. A position of
+        the new chain could then overtake one of the lost chain, and hide the rollback.
+        """
+        call_round = self.rounds.get(reply.call_id)
+        return call_round is not None and (
+            (reply.position is None and isinstance(reply.answer, messages.Failure))
+            or (
+                reply.leader_nonce == link.leader_nonce
+                and link.leader_since_ms < call_round.sent_ms
+            )
+        )
+
     def record_answer(self, call_round: Round, link: Link, now_ms: float) -> None:
         unanswered, elapsed_ms = call_round.unanswered, now_ms - call_round.sent_ms
         del unanswered[link]
         if isinstance(call_round.body, messages.Commit) and not call_round.attempts[0].is_heavy:
             # The limit keeps an outage from setting the timeouts that follow it.
             link.record_round_trip(min(elapsed_ms, 2 * link.round_trip_ms or MAX_TIMEOUT_MS))
-        straggler_count = math.ceil(STRAGGLER_SHARE * len(call_round.links))
-        if len(unanswered) == straggler_count:
+        if len(unanswered) == math.ceil(STRAGGLER_SHARE * len(call_round.links)):
             expected_ms = max(elapsed_ms, *(other.round_trip_ms for other in unanswered))
             timeout_ms = STRAGGLER_TIMEOUT_RATIO * expected_ms + MIN_TIMEOUT_MS
             if timeout_ms < call_round.timeout_ms:
@@ -110,6 +140,29 @@ class Caller:
                 call_round.restarted_links[link] = None
                 self.deadline_ms = -math.inf
 
+    def remove_stalled_followers(self, now_ms: float) -> list[Round]:
+        """Resend their calls through the others. Remove and return their commit rounds."""
+        commit_rounds = []
+        for call_round in [item for item in self.rounds.values() if item.followers]:
+            due_ms = call_round.sent_ms + call_round.get_transfer_ms(len(call_round.links))
+            names, detect_stall = call_round.followers, self._followers.detect_stall
+            others = tuple([name for name in names if not detect_stall(name, due_ms, now_ms)])
+            if others == names:
+                continue
+            links = [
+                link
+                for link in call_round.unanswered
+                if call_round.get_follower(link) not in others
+            ]
+            if links and isinstance(call_round.body, messages.Commit):
+                commit_rounds.append(self.rounds.pop(call_round.call_id))
+            elif links:
+                call_round.followers = others
+                call_round.transmission += 1
+                self.resend_count += len(links)
+                self._distribute_call(call_round, links)
+        return commit_rounds
+
     def take_messages(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         if now_ms >= self.deadline_ms:
             self.deadline_ms = math.inf
@@ -120,10 +173,14 @@ class Caller:
         return output
 
     def _transmit_if_due(self, call_round: Round, now_ms: float) -> None:
-        links = [link for link in call_round.restarted_links if link in call_round.unanswered]
+        links = restarted = [
+            link for link in call_round.restarted_links if link in call_round.unanswered
+        ]
         call_round.restarted_links.clear()
         if now_ms >= call_round.deadline_ms:
-            links, backoff = list(call_round.unanswered), 2 if call_round.transmission else 1
+            links, backoff = list(call_round.unanswered), 1
+            if call_round.transmission:
+                links, backoff = list(dict.fromkeys(restarted + links[:MAX_RESENT_SITE_COUNT])), 2
             call_round.failed_links.clear()
             self._set_timeout(call_round, now_ms, backoff * call_round.timeout_ms)
         if not links:
@@ -133,9 +190,7 @@ class Caller:
             return self._resend_call(call_round, links)
         call_round.sent_ms = now_ms
         self.call_count += len(links)
-        # A socket write takes about 60 µs, so the most distant site gets its call first.
-        links.sort(key=lambda link: -link.round_trip_ms)
-        self._send_call(call_round, links, next(self._follower_indexes))
+        self._distribute_call(call_round, links)
 
     def _set_timeout(self, call_round: Round, start_ms: float, timeout_ms: float) -> None:
         call_round.timeout_ms = min(timeout_ms, MAX_TIMEOUT_MS)
@@ -145,19 +200,25 @@ class Caller:
 
     def _resend_call(self, call_round: Round, links: list[Link]) -> None:
         self.resend_count += len(links)
-        self._send_call(call_round, links, None)
-
-    def _send_call(
-        self, call_round: Round, links: Iterable[Link], follower_index: int | None
-    ) -> None:
-        """Send to each site's leader, and to one follower, or with no `follower_index` to all."""
-        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
-        is_copied = len(call_round.encoded_body) <= MAX_COPIED_BYTES
         for link in links:
-            payload = messages.encode(messages.Call(self._get_position(link), *fields))
-            peers = [peer for peer in link.replicas if peer != link.peer]
-            if link.peer is not None:
-                if peers and follower_index is not None:
-                    peers = [peers[follower_index % len(peers)]]
-                peers = [link.peer, *peers] if is_copied else [link.peer]
-            self._output += [(peer, payload) for peer in peers]
+            self._send_call(call_round, link, len(link.replicas))
+
+    def _distribute_call(self, call_round: Round, links: list[Link]) -> None:
+        # A socket write takes about 60 µs, so the most distant site gets its call first.
+        links.sort(key=lambda link: -link.round_trip_ms)
+        slices: dict[str, list[SiteCall]] = defaultdict(list)
+        for link in links:
+            copy_count = link.get_copy_count(is_busy=bool(call_round.followers))
+            if call_round.followers and link.leader_since_ms < call_round.sent_ms:
+                site_call = (link.name, self._get_position(link), copy_count)
+                slices[call_round.get_follower(link)].append(site_call)
+            else:
+                self._send_call(call_round, link, copy_count)
+        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
+        for name, site_calls in slices.items():
+            self._followers.send_message(name, SliceCall(*fields, site_calls))
+
+    def _send_call(self, call_round: Round, link: Link, copy_count: int) -> None:
+        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
+        call = messages.Call(self._get_position(link), *fields)
+        self._output += link.address_call(call, copy_count)

@@ -1,0 +1,60 @@
+"""Creates the body of each call from the attempts of a batch."""
+
+from stickystats.coordinator.commit.attempts import Attempt
+from stickystats.coordinator.commit.backlog import Backlog
+from stickystats.coordinator.commit.links import Links
+from stickystats.coordinator.commit.reply_sizes import ReplySizes
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.protocol import messages
+
+
+class CallBuilder:
+    def __init__(self, machine: CoordinatorMachine, backlog: Backlog) -> None:
+        self._state = machine.state
+        self._archive = machine.archive
+        self._backlog = backlog
+        self._reply_sizes = ReplySizes()
+
+    def create_prepare(self, batch: list[Attempt], links: Links) -> messages.Prepare:
+        requests = tuple(
+            messages.ReleaseRequest(
+                request.attempt,
+                request.release_id,
+                self._archive.get_network(request.network_snapshot_id).encoded,
+                request.definitions,
+                request.analyst,
+                request.requesters[0].purpose,
+                tuple(request.supersedes),
+            )
+            for request in (attempt.request for attempt in batch)
+        )
+        dataset = batch[0].request.dataset
+        return messages.Prepare(dataset, self._get_floor(dataset, links), requests)
+
+    def create_commit(self, batch: list[Attempt], collectors: tuple[str, ...]) -> messages.Commit:
+        requests = [attempt.request for attempt in batch]
+        return messages.Commit(
+            requests[0].dataset,
+            tuple(request.attempt for request in requests),
+            self._reply_sizes.select_packed_sizes(batch),
+            collectors,
+        )
+
+    def create_abort(self, batch: list[Attempt], links: Links) -> messages.Abort:
+        keeps_charge = {}
+        for attempt in batch:
+            if attempt.phase == "resolving":
+                keeps_charge[attempt.request.attempt] = attempt.could_be_opened(len(links))
+                attempt.charged_sites, attempt.in_doubt_sites = set(), set()
+        dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
+        return messages.Abort(
+            dataset, tuple(numbers), keeps_charge, self._get_floor(dataset, links)
+        )
+
+    def _get_floor(self, dataset: str, links: Links) -> int:
+        """A site must remember an attempt until it is closed, and that site has settled it."""
+        floor = self._backlog.get_floor(dataset)
+        for link in links:
+            for number, name in self._state.sites[link.name].unsettled_attempts.items():
+                floor = min(floor, number) if name == dataset else floor
+        return floor
