@@ -47,6 +47,29 @@ def unusual_release():
     return create_release(({**fields, **EXACT}, range(-3, 4)), schema=schema)
 
 
+@pytest.mark.parametrize("options", [{"indent": 1}, {"separators": ",:", "sort_keys": True}])
+def test_reformatted_document_has_the_same_results(release, options):
+    copy = Release(json.dumps(json.loads(release.document), **options).encode())
+    for result, expected in zip(copy.statistics, release.statistics, strict=True):
+        assert (result.sites, result.pooled) == (expected.sites, expected.pooled)
+
+
+def test_labels_that_resemble_the_document_stay_labels():
+    labels = ['],"sites":{', '"pooled":[', "],", "]"]
+    column = f'ward = {{type = "category", values = {json.dumps(labels)}}}'
+    schema = parse_schema(f'dataset = "patients"\nkey = "id"\n[columns]\n{column}')
+    fields = {"kind": "histogram", "by": [{"column": "ward"}], **EXACT}
+    result = create_result(fields, range(4), schema=schema)
+    assert result.axes[0].labels == labels
+    assert result.sites["site-001"].values == [cell.estimate for cell in result.pooled]
+
+
+def test_every_truncated_document_is_refused(release):
+    for size_bytes in range(len(release.document)):
+        with pytest.raises(errors.UnsupportedFormat, match="not a release document"):
+            Release(release.document[:size_bytes])
+
+
 def test_data_frames(release):
     frame = release.statistics[1].to_pandas()
     assert frame["estimate"].tolist() == [15, 26, 37] and frame["estimate"].dtype == np.int64

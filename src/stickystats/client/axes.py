@@ -1,6 +1,7 @@
 """A released statistic's axes and encoded values, and the selection of cells on those axes."""
 
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from typing import NotRequired, TypedDict
 
 import msgspec
@@ -37,11 +38,16 @@ class EncodedSite(msgspec.Struct, gc=False):
     sums: msgspec.Raw = msgspec.Raw(b"null")
 
 
-class EncodedResult(msgspec.Struct):
+class EncodedResult(msgspec.Struct, dict=True):
     """The sites' values are most of a document, and are decoded only when they are used."""
 
     definition: msgspec.Raw
     axes: list[ResultAxis]
     pooled: msgspec.Raw
-    sites: dict[str, EncodedSite] = {}  # Empty for pooled output.
+    encoded_sites: msgspec.Raw = msgspec.field(default=msgspec.Raw(b"{}"), name="sites")
     sums: msgspec.Raw = msgspec.Raw(b"null")  # The totals of a mean or variance with pooled output.
+
+    @cached_property
+    def sites(self) -> dict[str, EncodedSite]:
+        """Empty for pooled output."""
+        return msgspec.json.decode(self.encoded_sites, type=dict[str, EncodedSite])

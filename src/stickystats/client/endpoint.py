@@ -1,6 +1,7 @@
 """Persistent HTTP connections to one coordinator replica."""
 
 import http.client
+import io
 import math
 import os
 import ssl
@@ -14,7 +15,7 @@ from stickystats.client.errors import ConfigurationError
 from stickystats.runtime.config import is_loopback
 
 MAX_IDLE_CONNECTIONS = 32
-DECOMPRESSION_CHUNK_BYTES = 4 * 2**20
+READ_CHUNK_BYTES = 128 * 2**10
 
 
 class Response(NamedTuple):
@@ -123,17 +124,19 @@ class Endpoint:
 
 
 def _read_body(reply: http.client.HTTPResponse) -> bytes:
-    body = reply.read()
+    """Decompress each part of a large body while the next one arrives."""
     if reply.headers.get("Content-Encoding") != "zstd":
-        return body
-    import zstandard  # Only large documents are compressed.
+        return reply.read()
+    import zstandard  # Only documents are compressed.
 
     # A proxy may compress other responses, without stating their size in the frame.
-    decompressor = zstandard.ZstdDecompressor().decompressobj(write_size=DECOMPRESSION_CHUNK_BYTES)
+    decompressor = zstandard.ZstdDecompressor().decompressobj(write_size=8 * READ_CHUNK_BYTES)
+    body = io.BytesIO()
     try:
-        body = decompressor.decompress(body)
+        while chunk := reply.read(READ_CHUNK_BYTES):
+            body.write(decompressor.decompress(chunk))
     except zstandard.ZstdError as error:
         raise http.client.HTTPException(f"the compressed response is damaged: {error}") from None
     if not decompressor.eof or decompressor.unused_data:
         raise http.client.HTTPException("the compressed response is not one whole Zstandard frame")
-    return body
+    return body.getvalue()

@@ -21,6 +21,9 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 MAX_DOCUMENT_FORMAT = POOLED_DOCUMENT_FORMAT = 2
+_DOCUMENT_START = b'{"format":1,"id":'
+# No JSON string contains these, since its quotes would be escaped.
+_SITES_START, _POOLED_START = b'],"sites":{', b'"pooled":['
 
 
 class Site(msgspec.Struct, frozen=True):
@@ -174,16 +177,43 @@ def _get_label_columns(table: Table) -> dict[str, Any]:
     return {name: column.values for name, column in zip(table.header, table.labels, strict=False)}
 
 
+def _split_document(document: bytes) -> tuple[bytes, dict[bytes, msgspec.Raw]]:
+    """Return the JSON with a placeholder for each result's `sites` and `pooled`, and their text.
+
+    A byte search passes over the numbers 10 times faster than the JSON decoder skips them.
+    """
+    if not document.startswith(_DOCUMENT_START):  # Such as a copy with sorted keys.
+        return document, {}
+    view, offset = memoryview(document), 0
+    parts: list[bytes] = []
+    values: dict[bytes, msgspec.Raw] = {}
+    while (sites_index := document.find(_SITES_START, offset)) >= 0:
+        if (pooled_index := document.find(_POOLED_START, sites_index)) < 0:
+            break
+        for start, stop in (
+            (sites_index + len(_SITES_START) - 1, pooled_index - 1),
+            (pooled_index + len(_POOLED_START) - 1, document.index(b"]", pooled_index) + 1),
+        ):
+            values[placeholder := b"%d" % start] = msgspec.Raw(view[start:stop])
+            parts += (document[offset:start], placeholder)
+            offset = stop
+    return b"".join([*parts, document[offset:]]), values
+
+
 def _decode_document(document: bytes) -> _Document:
     try:
+        outline, values = _split_document(document)
         try:
-            fields = msgspec.json.decode(document, type=_Document)
+            fields = msgspec.json.decode(outline, type=_Document)
         except msgspec.ValidationError:
             _check_version(msgspec.json.decode(document, type=_Version))
             raise
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, ValueError) as error:
         raise UnsupportedFormat(f"not a release document: {error}") from None
     _check_version(fields)
+    for result in fields.statistics if values else ():
+        result.encoded_sites = values.get(bytes(result.encoded_sites), result.encoded_sites)
+        result.pooled = values.get(bytes(result.pooled), result.pooled)
     return fields
 
 
