@@ -11,13 +11,14 @@ import msgspec
 from stickystats.protocol.source_file import SourceFile
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.transport import Transport
-from stickystats.site.commit.drift import BACKGROUND_INTERVAL_MS, PROMPT_CHECK_MS
+from stickystats.site.commit.drift import PROMPT_CHECK_MS
 from stickystats.site.server.methods import CheckSources, SourceStates, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.store.source_files import SourceMonitor, VerifiedFiles
 
 # Saves a restarted replica the hash of every source, which releases would wait for.
 VERIFIED_FILES_NAME = "verified-sources.v1"
+AUDIT_INTERVAL_S = 5.0
 HASH_POLL_INTERVAL_S = PROMPT_CHECK_MS / 4000
 
 Callback = Callable[[SourceStates], None]
@@ -29,6 +30,7 @@ class _SourceCheck:
     """One binding of sources. Callers share a pass, which begins after the last of them called.
 
     A pass runs on a thread, because even `stat` can block for minutes on a network file system.
+    A few unchanged files on local disks need no pass.
     """
 
     def __init__(
@@ -47,6 +49,9 @@ class _SourceCheck:
         self._hash_timer: asyncio.TimerHandle | None = None
 
     def request_states(self, callback: Callback) -> None:
+        if self._running_callbacks is None and (states := self.monitor.read_local_states()):
+            self._loop.call_soon(callback, states)
+            return
         self._queued_callbacks.append(callback)
         self._start_pass()
 
@@ -126,7 +131,7 @@ class SourceChecks:
             if verified_files and verified_files != self._verified_files:
                 self._verified_files = verified_files
                 await asyncio.to_thread(self._save_verified_files)
-            await asyncio.sleep(BACKGROUND_INTERVAL_MS / 1000)
+            await asyncio.sleep(AUDIT_INTERVAL_S)
 
     def _save_verified_files(self) -> None:
         try:

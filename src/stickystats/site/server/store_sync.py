@@ -195,13 +195,17 @@ class StoreSync:
                 logger.info("erased a retired store", extra={"snapshot": key.snapshot})
 
     async def _erase_abandoned_stores(self) -> None:
-        await asyncio.to_thread(self._stores.discard_idle_uploads, UPLOAD_IDLE_TIMEOUT_S)
-        if not await self._find_abandoned_stores():
+        def discard_uploads_and_read_ages() -> dict[str, float]:
+            self._stores.discard_idle_uploads(UPLOAD_IDLE_TIMEOUT_S)
+            return self._stores.get_store_ages()
+
+        if not self._find_abandoned_stores(await asyncio.to_thread(discard_uploads_and_read_ages)):
             return
         # To a replica with a stale or empty log, bound stores look abandoned too.
         with suppress(NotLeader):
             await self._replica.wait_for_read_index()
-            names = await self._find_abandoned_stores()
+            ages_s = await asyncio.to_thread(self._stores.get_store_ages)
+            names = self._find_abandoned_stores(ages_s)
             for key in self.copies.list_intact_keys():
                 if key.directory_name in names:
                     self.copies.forget_store(key)
@@ -209,8 +213,7 @@ class StoreSync:
                 await asyncio.to_thread(self._stores.erase, name)
                 logger.info("erased an abandoned store", extra={"directory": name})
 
-    async def _find_abandoned_stores(self) -> set[str]:
-        ages_s = await asyncio.to_thread(self._stores.get_store_ages)
+    def _find_abandoned_stores(self, ages_s: dict[str, float]) -> set[str]:
         if not self._replica.machine.is_serving:
             return set()
         names = {name for name, age_s in ages_s.items() if age_s >= UNBOUND_STORE_TIMEOUT_S}
