@@ -14,6 +14,7 @@ from stickystats.query.schema import load_schema
 from stickystats.query.statistic import check_statistic, get_columns
 from stickystats.query.statistic_codec import decode_statistic
 from stickystats.query.validation import DefinitionValidator, ValidStatistic
+from stickystats.query.work import get_aggregation_work, get_filter_work
 from tests.query.test_fuzz import DEFINITIONS, mutated_documents
 from tests.query.test_statistic import ADULT, CODES, SEX_AXIS, encode_definition
 from tests.support.query import PATIENTS
@@ -34,7 +35,9 @@ def check_agreement(validator, definition):
             validator.validate_definition(definition)
         assert str(raised.value) == str(expected)
         return False
-    expected = ValidStatistic(statistic, get_columns(statistic), statistic.cell_count)
+    schema = validator.schema
+    works = get_aggregation_work(statistic, schema), get_filter_work(statistic.where, schema)
+    expected = ValidStatistic(statistic, get_columns(statistic), statistic.cell_count, *works)
     assert validator.validate_definition(definition) == expected
     return True
 

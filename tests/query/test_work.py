@@ -12,7 +12,6 @@ from stickystats.query.schema import load_schema
 from stickystats.query.statistic_codec import encode_statistic
 from stickystats.query.validation import DefinitionValidator
 from stickystats.query.work import check_scan_work
-from stickystats.site.commit.requests import _validate_definitions
 
 SCHEMA = load_schema(SCHEMA_PATH)
 
@@ -63,4 +62,4 @@ def test_site_refuses_what_a_coordinator_without_the_limit_admits(monkeypatch):
         patch.setattr(work, "MAX_SCAN_WORK", 10**9)
         definitions = tuple(map(encode_statistic, canonicalize_request(request, SCHEMA)))
     with pytest.raises(TooLarge, match="scan work"):
-        _validate_definitions(DefinitionValidator(SCHEMA), definitions)
+        DefinitionValidator(SCHEMA).validate_release(definitions)

@@ -22,9 +22,9 @@ from typing import NamedTuple
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member, select_roster_keys
@@ -75,7 +75,7 @@ class Sealer:
             )
         self._site_name = site_name
         self._site_index = roster.members.index(own_member)
-        self._signing_key = Ed25519PrivateKey.from_private_bytes(keys.signing_key)
+        _, self._signing_key = crypto_sign_seed_keypair(keys.signing_key)
         exchange_key = X25519PrivateKey.from_private_bytes(keys.exchange_key)
         roster_id = get_roster_id(roster)
         self._pair_keys = [
@@ -102,7 +102,8 @@ class Sealer:
     def _sign_values(self, release: SiteValues) -> bytes:
         release_id, snapshot, as_of, values, packed_size_bytes = release
         message = get_signed_message(release_id, self._site_name, snapshot, as_of, values)
-        return self._signing_key.sign(message) + encode_reply_values(values, packed_size_bytes)
+        signature = crypto_sign(message, self._signing_key)[:SIGNATURE_SIZE_BYTES]
+        return signature + encode_reply_values(values, packed_size_bytes)
 
 
 def get_batch_id(release_ids: Sequence[bytes]) -> bytes:

@@ -2,11 +2,11 @@
 
 Statistics share most of their text: the terms of a cohort, the axes and clamp, and the cost. So a
 definition is split into its cost, the terms of its filter and its template (itself, with the filter
-FALSE and a fixed cost), and each distinct part is validated once. Canonical parts in these
-positions form a canonical whole, whose noise scale remains to be checked.
+FALSE and a fixed cost), and each distinct part is validated, and its scan work computed, once.
+Canonical parts in these positions form a canonical whole, whose noise scale remains to be checked.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
 import msgspec
@@ -14,11 +14,13 @@ import msgspec
 from stickystats.privacy.amounts import Cost
 from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.predicate import FALSE, TRUE, And, Predicate, iterate_leaves
 from stickystats.query.predicate_codec import PredicateDecoder, encode_conjunction
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic, check_references, check_statistic, get_columns
 from stickystats.query.statistic_codec import DEFINITION_VERSION, decode_statistic
+from stickystats.query.work import check_work_limit, get_aggregation_work, get_filter_work
 
 # Two limits apply to sums over the parts. A definition has fewer patterns, and fewer nodes, than
 # commas. With more commas than this, it is validated whole.
@@ -35,11 +37,17 @@ class ValidStatistic(msgspec.Struct, gc=False):
     statistic: Statistic
     columns: frozenset[str]
     cell_count: int
+    aggregation_work: int
+    filter_work: int
 
 
 class _Filter(msgspec.Struct, gc=False):
     predicate: Predicate
     columns: frozenset[str]
+    work: int
+
+
+_NO_FILTER = _Filter(TRUE, _NO_COLUMNS, 0)
 
 
 class _Conjunction(msgspec.Struct, rename={"terms": "and"}):
@@ -74,7 +82,24 @@ class DefinitionValidator:
         self._costs = _PartCache(_validate_cost)
         self._templates = _PartCache(self._validate_template)
         self._terms = _PartCache(self._validate_term)
-        self._last_filter = (b"false", _Filter(FALSE, _NO_COLUMNS))
+        self._last_filter = (b"false", _Filter(FALSE, _NO_COLUMNS, 0))
+
+    def validate_release(self, definitions: Sequence[bytes]) -> list[ValidStatistic]:
+        """Also checks the limits on the release as a whole. Raises InvalidRequest."""
+        if not 1 <= len(definitions) <= limits.MAX_STATISTICS:
+            raise InvalidRequest(f"a release has 1 to {limits.MAX_STATISTICS} statistics")
+        if sum(map(len, definitions)) > (max_bytes := limits.MAX_REQUEST_DEFINITION_BYTES):
+            raise InvalidRequest(f"definitions exceed {max_bytes} bytes in all")
+        results, filter_works, cell_count, work = [], {}, 0, 0
+        for definition in definitions:
+            results.append(result := self.validate_definition(definition))
+            cell_count += result.cell_count
+            work += result.aggregation_work
+            filter_works[result.statistic.where] = result.filter_work
+        if cell_count > limits.MAX_CELLS:
+            raise InvalidRequest(f"a release has at most {limits.MAX_CELLS} cells")
+        check_work_limit(work + sum(filter_works.values()))
+        return results
 
     def validate_definition(self, definition: bytes) -> ValidStatistic:
         """Raises InvalidRequest."""
@@ -92,7 +117,13 @@ class DefinitionValidator:
     def _validate_whole(self, definition: bytes) -> ValidStatistic:
         statistic = decode_statistic(definition)
         check_statistic(statistic, self.schema)
-        return ValidStatistic(statistic, frozenset(get_columns(statistic)), statistic.cell_count)
+        return ValidStatistic(
+            statistic,
+            frozenset(get_columns(statistic)),
+            statistic.cell_count,
+            get_aggregation_work(statistic, self.schema),
+            get_filter_work(statistic.where, self.schema),
+        )
 
     def _validate_parts(self, definition: bytes) -> ValidStatistic:
         body, cost_field, version_field = definition.rsplit(b",", 2)
@@ -106,15 +137,19 @@ class DefinitionValidator:
             last_filter = self._last_filter
             if last_filter[0] != encoded:
                 last_filter = self._last_filter = (encoded, self._validate_filter(encoded))
-            where, columns = last_filter[1].predicate, last_filter[1].columns | template.columns
+            where = last_filter[1]
         else:
-            template = self._templates[body]
-            where, columns = TRUE, template.columns
+            template, where = self._templates[body], _NO_FILTER
         cost, shape = self._costs[cost_field], template.statistic
-        statistic = Statistic(shape.kind, cost, where, shape.axes, shape.measure, shape.pooled)
+        statistic = Statistic(
+            shape.kind, cost, where.predicate, shape.axes, shape.measure, shape.pooled
+        )
         if shape.measure or shape.pooled:
             check_noise_scale(statistic.noise_cost, shape.sensitivity)
-        return ValidStatistic(statistic, columns, template.cell_count)
+        columns = where.columns | template.columns if template.columns else where.columns
+        return ValidStatistic(
+            statistic, columns, template.cell_count, template.aggregation_work, where.work
+        )
 
     def _validate_template(self, body: bytes) -> ValidStatistic:
         """With rho=1, the noise scale of every valid clamp is valid."""
@@ -126,18 +161,20 @@ class DefinitionValidator:
         encodings = _decode_conjunction(encoded).terms
         if len(encodings) < 2 or encode_conjunction(encodings) != encoded:
             raise ValueError("the conjunction is not canonical")
-        predicates, columns = [], _NO_COLUMNS
+        predicates, columns, work = [], _NO_COLUMNS, 0
         for encoding in encodings:
             term = self._terms[bytes(encoding)]
             predicates.append(term.predicate)
             columns |= term.columns
-        return _Filter(And(tuple(predicates)), columns)
+            work += term.work
+        return _Filter(And(tuple(predicates)), columns, work)
 
     def _validate_term(self, encoded: bytes, depth: int = 2) -> _Filter:
         predicate = PredicateDecoder().decode_canonical_node(encoded, depth)
         leaves = list(iterate_leaves(predicate))
         check_references(leaves, self.schema)
-        return _Filter(predicate, frozenset([leaf.column for leaf in leaves]))
+        columns = frozenset([leaf.column for leaf in leaves])
+        return _Filter(predicate, columns, get_filter_work(predicate, self.schema))
 
 
 def _validate_cost(cost_field: bytes) -> Cost:

@@ -9,7 +9,14 @@ from typing import NamedTuple
 
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_SCAN_WORK
-from stickystats.query.predicate import CategorySet, HasCode, Or, RangeSet, iterate_leaves
+from stickystats.query.predicate import (
+    CategorySet,
+    HasCode,
+    Or,
+    Predicate,
+    RangeSet,
+    iterate_leaves,
+)
 from stickystats.query.schema import Column, Schema
 from stickystats.query.statistic import CasesAxis, Statistic
 
@@ -60,19 +67,30 @@ def check_scan_work(statistics: Sequence[Statistic], schema: Schema) -> int:
 
     A `where` that several statistics have counts once, since a scan evaluates it once.
     """
-    predicates = list({statistic.where for statistic in statistics})
-    work = 0
-    for statistic in statistics:
-        work += choose_aggregation_method(statistic, schema).work
-        if statistic.axes and isinstance(axis := statistic.axes[-1], CasesAxis):
-            predicates += axis.cases
-    work += sum([_get_leaf_work(leaf, schema) for leaf in iterate_leaves(Or(tuple(predicates)))])
+    work = get_filter_work(Or(tuple({statistic.where for statistic in statistics})), schema)
+    work += sum([get_aggregation_work(statistic, schema) for statistic in statistics])
+    check_work_limit(work)
+    return work
+
+
+def check_work_limit(work: int) -> None:
     if work > MAX_SCAN_WORK:
         raise TooLarge(
             f"the request's scan work is {work:,}, and the limit is {MAX_SCAN_WORK:,}; "
             "send its statistics in separate requests, or use fewer cases and conditions"
         )
+
+
+def get_aggregation_work(statistic: Statistic, schema: Schema) -> int:
+    """Return the work of `statistic` apart from its `where`."""
+    work = choose_aggregation_method(statistic, schema).work
+    if statistic.axes and isinstance(axis := statistic.axes[-1], CasesAxis):
+        work += get_filter_work(Or(axis.cases), schema)
     return work
+
+
+def get_filter_work(predicate: Predicate, schema: Schema) -> int:
+    return sum([_get_leaf_work(leaf, schema) for leaf in iterate_leaves(predicate)])
 
 
 def _get_leaf_work(leaf: HasCode | RangeSet | CategorySet, schema: Schema) -> int:

@@ -19,12 +19,10 @@ from stickystats.query.identity import (
     get_release_id,
     get_statistic_id,
 )
-from stickystats.query.limits import MAX_CELLS, MAX_REQUEST_DEFINITION_BYTES, MAX_STATISTICS
 from stickystats.query.pooled import check_mechanisms
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic
-from stickystats.query.validation import DefinitionValidator, ValidStatistic
-from stickystats.query.work import check_scan_work
+from stickystats.query.validation import DefinitionValidator
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
@@ -51,7 +49,7 @@ class RequestValidator:
             if roster_id not in dataset.roster_versions:
                 return PrepareAttempt(*header, *requester, refusal=UNPINNED_ROSTER_REFUSAL), []
             network_snapshot_id, snapshot = self._resolve_snapshot(request.network_snapshot)
-            results = _validate_definitions(get_validator(dataset, snapshot), request.definitions)
+            results = get_validator(dataset, snapshot).validate_release(request.definitions)
             mechanisms = [result.statistic.pooled for result in results]
             check_mechanisms(mechanisms, network_snapshot_id, len(network.snapshots))
             statistic_ids = list(map(get_statistic_id, request.definitions))
@@ -101,20 +99,6 @@ def get_validator(dataset: Dataset, snapshot: str) -> DefinitionValidator:
 @lru_cache(maxsize=16)
 def _create_validator(encoded_schema: bytes) -> DefinitionValidator:
     return DefinitionValidator(decode_schema(encoded_schema))
-
-
-def _validate_definitions(
-    validator: DefinitionValidator, definitions: tuple[bytes, ...]
-) -> list[ValidStatistic]:
-    if not 1 <= len(definitions) <= MAX_STATISTICS:
-        raise InvalidRequest(f"a release has 1 to {MAX_STATISTICS} statistics")
-    if sum(map(len, definitions)) > MAX_REQUEST_DEFINITION_BYTES:
-        raise InvalidRequest(f"definitions exceed {MAX_REQUEST_DEFINITION_BYTES} bytes in all")
-    results = list(map(validator.validate_definition, definitions))
-    if sum([result.cell_count for result in results]) > MAX_CELLS:
-        raise InvalidRequest(f"a release has at most {MAX_CELLS} cells")
-    check_scan_work([result.statistic for result in results], validator.schema)
-    return results
 
 
 @lru_cache(maxsize=256)
