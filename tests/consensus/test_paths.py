@@ -105,11 +105,21 @@ def test_site_that_answers_is_not_pinged():
     assert network.path_message_count == 0
 
 
+def test_silent_follower_of_a_site_causes_few_pings():
+    network = TwoGroups()
+    leader = network.coordinator.nodes[network.leaders["coordinator"]].replica
+    network.site.crash(name := min(set("abc") - {network.leaders["site"]}), False)
+    for _ in range(100):
+        leader.application.outbox.append((Peer("site", name), b"copy"))
+        network.run_for(50)
+    assert 0 < network.path_message_count < 150  # Continuous pings would be 750.
+
+
 @pytest.mark.parametrize("value", [nan, inf, -inf, -1, "text"])
 def test_invalid_path_messages_are_ignored(value):
     network = TwoGroups()
     network.set_leader_delays([], inf)
-    messages = [Pong(value), Ping(value, dict.fromkeys("abcx", value))]
+    messages = [Pong(value, True), Ping(value, dict.fromkeys("abcx", value))]
     for _ in range(20):
         network.run_for(50)
         for message, name in product(messages, "abc"):

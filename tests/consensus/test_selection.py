@@ -1,12 +1,13 @@
 """The choice of leader under load, in virtual time."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import count
 from random import Random
 
 import pytest
 
 from stickystats.consensus.interface import Peer
+from stickystats.consensus.messages import Keepalive, Probe
 from stickystats.consensus.predecessor import HOLD_DOWN_MS
 from stickystats.consensus.replica import Replica
 from stickystats.consensus.selection import FAILBACK_DELAY_MS
@@ -275,6 +276,28 @@ def test_replicas_on_the_same_cores_share_their_load():
     for node in cluster.nodes.values():
         node.cpu_set_id = 1
     cluster.nodes[leader].cpu_load = 12
+    assert_not_replaced(cluster)
+
+
+def test_only_one_follower_gets_keepalives_and_probes_travel_with_other_messages():
+    cluster, leader = start_loaded_group()
+    batches = defaultdict(set)
+
+    def record_message(sender, recipient, message):
+        batches[cluster.now_ms, sender, recipient].add(type(message))
+        return True
+
+    cluster.filter_message = record_message
+    cluster.run_for(10_000)
+    assert len({key[2] for key, types in batches.items() if Keepalive in types}) == 1
+    assert {Probe} not in [types for key, types in batches.items() if key[1] == leader]
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_follower_that_alone_misses_the_keepalives_moves_nothing(replica_count):
+    cluster, leader = start_loaded_group(replica_count)
+    monitor = max(get_followers(cluster, leader), key=cluster.nodes[leader].raft.ranks.get)
+    cluster.blocked_links = {(leader, monitor), (monitor, leader)}
     assert_not_replaced(cluster)
 
 

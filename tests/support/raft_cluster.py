@@ -179,6 +179,7 @@ class RaftCluster:
                     node.cpu_share * self.now_ms,
                     node.segment_loss_rate,
                     node.cpu_set_id,
+                    node.segment_loss_rate > 0,
                 ),
             )
         except (SimulatedCrash, OSError):

@@ -51,7 +51,7 @@ class Leader:
         self.first_index = raft.log.last_index
         self._round_number = 0
         self._is_round_due = True
-        self.deadline_ms = self._heartbeat_deadline_ms = raft.now_ms
+        self.deadline_ms = self.heartbeat_deadline_ms = raft.now_ms
         self._checked_round_number = 1
         self._quorum_deadline_ms = raft.now_ms + 2 * raft.settings.election_timeout_ms
         self.reads: dict[str, PendingRead] = {}
@@ -206,12 +206,12 @@ class Leader:
     def send_messages(self) -> None:
         """Entries leave before the leader's own sync, which therefore overlaps the followers'."""
         raft, settings = self._raft, self._raft.settings
-        if self._is_round_due or raft.now_ms >= self._heartbeat_deadline_ms:
+        if self._is_round_due or raft.now_ms >= self.heartbeat_deadline_ms:
             self._is_round_due = False
             self._round_number += 1
-            self._heartbeat_deadline_ms = raft.now_ms + settings.heartbeat_interval_ms
+            self.heartbeat_deadline_ms = raft.now_ms + settings.heartbeat_interval_ms
         deferred_names = () if settings.broadcasts_commit else self._fanout.select_deferred_names()
-        self.deadline_ms = min(self._heartbeat_deadline_ms, self._fanout.deadline_ms)
+        self.deadline_ms = min(self.heartbeat_deadline_ms, self._fanout.deadline_ms)
         for name, progress in self.progress.items():
             is_commit_due = (
                 # A follower that serves no client applies entries in batches, off the commit path.

@@ -149,6 +149,7 @@ class Probe(Compact, tag=15):
     echo_ms: float | None  # the recipient's `sent_ms`, plus the time that the sender has held it
     active_ms: float  # for how much longer the sender needs probes
     interval_ms: float  # until its next probe
+    gap_ms: float  # the longest between its messages to the recipient until then
     is_urgent: bool  # it has evidence against the leader
     report: Report
 

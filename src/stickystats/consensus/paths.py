@@ -3,7 +3,8 @@
 Regular pings would cost the coordinator time in proportion to the site count. So its leader
 *watches* a site only after one of its replicas has been silent, and its followers join in. Each
 pings every replica of that site. The leader's pings carry its results, so the site's replicas learn
-how their own paths compare without sending any.
+how their own paths compare without sending any. A prompt answer from the site's leader ends the
+pings: the silent replica was a follower, or had nothing to say.
 """
 
 import logging
@@ -17,6 +18,7 @@ import msgspec
 from stickystats.consensus.interface import Peer
 from stickystats.consensus.messages import Compact, PathDelays
 from stickystats.consensus.probes import Probes
+from stickystats.consensus.scores import MARGIN_MS, RATIO
 
 if TYPE_CHECKING:
     from stickystats.consensus.raft import Raft
@@ -27,6 +29,7 @@ PATH_PREFIX = b"\xc1path "  # No MessagePack value starts with this byte.
 RESPONSE_TIMEOUT_MS = 150
 PING_INTERVAL_MS = 100
 WATCH_DURATION_MS = 1500  # Also the longest silence of a site, whose leader reports every second.
+CLEARED_DURATION_MS = 500  # A site whose leader answered promptly is not pinged for this long.
 MAX_WATCH_COUNT = 16
 # A pong would wait behind this much data, and so would a pong from any other leader of the site.
 MAX_WATCH_INPUT_BYTES = 16 << 10
@@ -40,6 +43,7 @@ class Ping(Compact, tag=1):
 
 class Pong(Compact, tag=2):
     echo_ms: float
+    is_leader: bool
 
 
 _decoder: msgspec.msgpack.Decoder[Ping | Pong] = msgspec.msgpack.Decoder(Ping | Pong)
@@ -51,6 +55,7 @@ class Watch:
     end_ms: float
     ping_ms: float = -inf
     input_bytes: int = 0
+    is_cleared: bool = False
     # By replica: when its last answered ping was sent, and that ping's round trip.
     answers: dict[str, tuple[float, float]] = field(default_factory=dict)
 
@@ -130,8 +135,9 @@ class Paths:
                 return False
             self._watches[name] = Watch(now_ms, now_ms)
             self._send_pings(name, self._watches[name])
-        self._watches[name].end_ms = now_ms + duration_ms
-        self._probes.keep_active(duration_ms)
+        if not self._watches[name].is_cleared:
+            self._watches[name].end_ms = now_ms + duration_ms
+            self._probes.keep_active(duration_ms)
         return True
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -142,18 +148,26 @@ class Paths:
             logger.debug("dropping a path message from %s: %s", peer.replica, error)
             return
         if isinstance(message, Pong):
-            watch, echo_ms = self._watches.get(peer.group), message.echo_ms
-            if watch and watch.start_ms <= echo_ms <= now_ms:
-                watch.answers[peer.replica] = echo_ms, now_ms - echo_ms
-                group = self._groups[peer.group]
-                group.min_round_trip_ms = min(group.min_round_trip_ms or inf, now_ms - echo_ms)
+            self._receive_pong(peer, message)
         elif not raft.settings.watches_paths:
-            self.outbox.append((peer, PATH_PREFIX + msgspec.msgpack.encode(Pong(message.sent_ms))))
+            pong = Pong(message.sent_ms, raft.leader is not None)
+            self.outbox.append((peer, PATH_PREFIX + msgspec.msgpack.encode(pong)))
             if message.delays_ms:
                 names = (raft.name, *raft.peer_names)  # One that is missing has no connection.
                 delays_ms = {name: message.delays_ms.get(name, inf) for name in names}
                 self._received_delays, self._received_ms = {peer.group: delays_ms}, now_ms
                 self._probes.keep_active(WATCH_DURATION_MS)
+
+    def _receive_pong(self, peer: Peer, pong: Pong) -> None:
+        watch, now_ms = self._watches.get(peer.group), self._raft.now_ms
+        if watch is None or watch.is_cleared or not watch.start_ms <= pong.echo_ms <= now_ms:
+            return
+        group, round_trip_ms = self._groups[peer.group], now_ms - pong.echo_ms
+        watch.answers[peer.replica] = pong.echo_ms, round_trip_ms
+        group.min_round_trip_ms = min(group.min_round_trip_ms or inf, round_trip_ms)
+        is_prompt = round_trip_ms <= RATIO * group.min_round_trip_ms + MARGIN_MS
+        if is_prompt and pong.is_leader and self._raft.leader:
+            watch.is_cleared, watch.end_ms = True, now_ms + CLEARED_DURATION_MS
 
     def measure_delays(self) -> PathDelays:
         """Send the pings that are due, and return what this replica knows about watched paths."""
@@ -161,12 +175,14 @@ class Paths:
         if not raft.settings.watches_paths:
             is_fresh = now_ms - self._received_ms < 2 * PING_INTERVAL_MS
             return self._received_delays if is_fresh else {}
-        if (link := self._probes.links.get(raft.leader_name or "")) and link.report:
+        if (link := self._probes.get_leader_link()) and link.report:
             for name in link.report.paths if now_ms - link.report_ms < PING_INTERVAL_MS else ():
                 self._start_watch(name, PING_INTERVAL_MS)
         self._watches = {name: item for name, item in self._watches.items() if now_ms < item.end_ms}
         delays: PathDelays = {}
         for name, watch in self._watches.items():
+            if watch.is_cleared:
+                continue
             if now_ms - watch.ping_ms >= PING_INTERVAL_MS:
                 self._send_pings(name, watch)
             if watch.answers or raft.leader:

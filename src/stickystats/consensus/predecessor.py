@@ -38,7 +38,7 @@ class Predecessor:
         """Record one interval's scores, and return by how much the leader's limit is raised."""
         if leader_name is None or leader_name not in scores_ms:
             return 0
-        self._record_leader(leader_name, scores_ms[leader_name], slow_names, now_ms)
+        self.record_leader(leader_name, scores_ms[leader_name], leader_name in slow_names, now_ms)
         previous = self._previous
         if previous is None or now_ms >= previous.end_ms or previous.name == leader_name:
             return 0
@@ -48,11 +48,8 @@ class Predecessor:
             previous.end_ms = now_ms + HOLD_DOWN_MS
         return RATIO * (previous.peak_ms + self._resolution_ms)
 
-    def _record_leader(
-        self, name: str, score_ms: float, slow_names: Collection[str], now_ms: float
-    ) -> None:
+    def record_leader(self, name: str, score_ms: float, is_slow: bool, now_ms: float) -> None:
         if self._current and self._current.name != name:
             self._previous, self._current = self._current, None
         peak_ms = max(score_ms, self._current.peak_ms if self._current else 0)
-        is_slow = name in slow_names
         self._current = SlowLeader(name, peak_ms, now_ms + HOLD_DOWN_MS) if is_slow else None

@@ -1,9 +1,9 @@
 """Measures a replica and its links to its group, and exchanges the results with its peers.
 
 While work is open, every replica sends every peer a `Probe` per interval, through the same queue as
-the log's entries. An idle group sends none. A probe costs about 1 ms of CPU time, so a site's
-interval is long until a replica has evidence against the leader, which fills the gaps with
-keepalives.
+the log's entries. An idle group sends none. Each wake-up costs about 0.3 ms of CPU time, so a site's
+probes travel with the heartbeat and its acknowledgements until a replica has evidence against the
+leader. In between, one follower gets keepalives, and alerts the others when it misses one.
 
 Delay that a replica's own work explains is subtracted, because that work would follow the
 leadership to any other replica. So is its wait for a core, which the CPU load measures instead.
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 MIN_LINK_BYTES_PER_MS = 2500
 # 100 Mbit/s. The same for the sum of a replica's connections to other groups.
 MIN_MACHINE_BYTES_PER_MS = 12_500
+MISSED_KEEPALIVE_MS = 40  # after it was due
 SATURATED_SHARE = 0.9  # of one core, which is all that Python code can use
 
 
@@ -34,6 +35,7 @@ class Readings(NamedTuple):
     busy_time_ms: float = 0  # for which this process has run or waited for a core, cumulative
     loss_rate: float = 0  # the share of recent TCP segments to the group that were lost
     cpu_set_id: int = 0  # equal for processes that run on the same cores; 0 if unknown
+    has_loss: bool = False  # any connection to the group has recently lost several segments
 
 
 @dataclass(slots=True)
@@ -44,6 +46,7 @@ class Link:
     report_ms: float = -inf  # when `report` arrived
     contact_ms: float = 0  # the peer's silence is counted from here
     interval_ms: float = 0  # between its probes
+    gap_ms: float = 0  # between its messages of any kind, while it leads
     round_trip_ms: float = 0
     # From the arrival of the oldest probe that is not echoed yet: its `sent_ms` minus local time.
     echo_offset_ms: float | None = None
@@ -55,9 +58,10 @@ class Probes:
     def __init__(self, raft: "Raft", read_sensors: Callable[[], Readings]) -> None:
         self._raft = raft
         self._read_sensors = read_sensors
-        self._min_interval_ms = raft.settings.probe_interval_ms
-        self._is_peer_urgent = False
-        self.links = {name: Link() for name in raft.peer_names}
+        self.interval_ms = self._min_interval_ms = raft.settings.probe_interval_ms
+        self._is_peer_urgent = self._has_loss = False
+        self._monitor_name = ""  # the follower that gets keepalives until the next probe
+        self.links = {name: Link(gap_ms=self._min_interval_ms) for name in raft.peer_names}
         self.deadline_ms = inf
         self._own_end_ms = self._end_ms = -inf  # of probing; the second includes peers' requests
         self._report_ms = raft.now_ms
@@ -109,8 +113,15 @@ class Probes:
         link, now_ms = self.links[sender], self._raft.now_ms
         if probe.active_ms > 0:
             self._extend_activity(probe.active_ms)
-        if probe.is_urgent and self.deadline_ms < inf:
-            self._is_peer_urgent = True
+        leader_link = self.get_leader_link()
+        if probe.is_urgent and leader_link and leader_link.gap_ms > self._min_interval_ms:
+            # The leader answers the same probe, unless the sender has missed a keepalive.
+            leader_link.gap_ms = self._min_interval_ms
+            missed_ms = now_ms - self._min_interval_ms - MISSED_KEEPALIVE_MS
+            leader_link.contact_ms = max(leader_link.contact_ms, missed_ms)
+        link.gap_ms = probe.gap_ms
+        if (probe.is_urgent or link is leader_link) and self.deadline_ms < inf:
+            self._is_peer_urgent |= probe.is_urgent
             self.deadline_ms = min(self.deadline_ms, max(self.get_earliest_probe_ms(), now_ms))
         link.report, link.report_ms, link.interval_ms = probe.report, now_ms, probe.interval_ms
         if link.echo_offset_ms is None:
@@ -118,30 +129,36 @@ class Probes:
         if probe.echo_ms is not None:
             link.round_trip_ms = now_ms - probe.echo_ms
 
+    def get_leader_link(self) -> Link | None:
+        return self.links.get(self._raft.leader_name or "")
+
+    def get_missed_keepalive_ms(self) -> float:
+        """Return the time from which the leader's next message is overdue."""
+        link = self.get_leader_link()
+        return link.contact_ms + link.gap_ms + MISSED_KEEPALIVE_MS if link else inf
+
     def get_earliest_probe_ms(self) -> float:
         return self._report_ms + self._min_interval_ms
 
-    def send_keepalives(self) -> float:
+    def send_keepalive(self) -> float:
         """Run on the leader. Return when the next one is due."""
-        raft, deadline_ms = self._raft, inf
-        for name, link in self.links.items():
-            due_ms = link.sent_ms + self._min_interval_ms
-            # Slightly early ones share a wake-up.
-            if raft.now_ms >= due_ms - self._min_interval_ms / 5:
-                due_ms = raft.now_ms + self._min_interval_ms
-                if all(recipient != name for recipient, _ in raft.outbox):
-                    raft.outbox.append((name, Keepalive()))
-            deadline_ms = min(deadline_ms, due_ms)
-        return deadline_ms
+        raft, name = self._raft, self._monitor_name
+        due_ms = self.links[name].sent_ms + self._min_interval_ms if name else inf
+        if name and any(recipient == name for recipient, _ in raft.outbox):
+            return raft.now_ms + self._min_interval_ms
+        if raft.now_ms < due_ms - self._min_interval_ms / 5:  # An early one shares a wake-up.
+            return due_ms
+        raft.outbox.append((name, Keepalive()))
+        return raft.now_ms + self._min_interval_ms
 
     def create_report(self, stall_ms: float, is_eligible: bool, paths: PathDelays) -> Report:
         """`stall_ms` is how late this call is. No peer is blamed for that time."""
         raft, now_ms, readings = self._raft, self._raft.now_ms, self._read_sensors()
         busy_ms = self._measure_busy_ms(readings.busy_time_ms, stall_ms)
-        round_trips_ms = {}
+        self._has_loss, round_trips_ms = readings.has_loss, {}
         for name, link in self.links.items():
             link.contact_ms = min(link.contact_ms + stall_ms, now_ms)
-            interval_ms = self._min_interval_ms if name == raft.leader_name else link.interval_ms
+            interval_ms = link.gap_ms if name == raft.leader_name else link.interval_ms
             expected_gap_ms = interval_ms + (link.report.busy_ms if link.report else 0)
             overdue_ms = now_ms - link.contact_ms - expected_gap_ms
             round_trips_ms[name] = max(link.round_trip_ms - busy_ms, overdue_ms, 0)
@@ -159,9 +176,14 @@ class Probes:
 
     def send_report(self, report: Report, is_urgent: bool) -> None:
         raft, now_ms = self._raft, self._raft.now_ms
+        # Only more segments can show which end of a connection loses them.
+        is_urgent |= self._has_loss and raft.leader is not None
+        is_urgent |= now_ms >= self.get_missed_keepalive_ms()
         is_frequent = is_urgent or self._is_peer_urgent or raft.settings.watches_paths
-        interval_ms = self._min_interval_ms if is_frequent else raft.settings.heartbeat_interval_ms
-        self.deadline_ms, self._is_peer_urgent = now_ms + interval_ms, False
+        interval_ms = self._min_interval_ms if is_frequent else self._get_routine_interval_ms()
+        self._monitor_name = self._select_monitor() if raft.leader and not is_frequent else ""
+        self.interval_ms, self.deadline_ms = interval_ms, now_ms + interval_ms
+        self._is_peer_urgent = False
         for name, link in self.links.items():
             if is_urgent:  # The peer answers at once, unless its link has just become slow too.
                 gap_ms = max(now_ms - link.report_ms, self._min_interval_ms)
@@ -170,8 +192,22 @@ class Probes:
             offset_ms, link.echo_offset_ms = link.echo_offset_ms, None
             echo_ms = None if offset_ms is None else sent_ms + offset_ms + report.busy_ms
             active_ms = self._own_end_ms - now_ms
-            probe = Probe(sent_ms, echo_ms, active_ms, interval_ms, is_urgent, report)
+            gap_ms = self._min_interval_ms if name == self._monitor_name else interval_ms
+            probe = Probe(sent_ms, echo_ms, active_ms, interval_ms, gap_ms, is_urgent, report)
             raft.outbox.append((name, probe))
+
+    def _get_routine_interval_ms(self) -> float:
+        """A leader probes with its heartbeat. A follower answers that, just before it is due."""
+        raft = self._raft
+        if raft.leader:
+            return max(raft.leader.heartbeat_deadline_ms - raft.now_ms, self._min_interval_ms)
+        return raft.settings.heartbeat_interval_ms + MISSED_KEEPALIVE_MS / 2
+
+    def _select_monitor(self) -> str:
+        """Usually the follower that gets entries at once, each of which replaces a keepalive."""
+        raft = self._raft
+        ranks = {name: (name not in raft.slow_names, raft.ranks[name]) for name in self.links}
+        return max(ranks, key=ranks.__getitem__, default="")
 
     def _measure_busy_ms(self, busy_time_ms: float, stall_ms: float) -> float:
         """Return for how long this process's own work can have delayed a message."""

@@ -32,7 +32,6 @@ logger = logging.getLogger(__name__)
 ACTIVE_DURATION_MS = 3000  # work counts as open for this long after an entry
 MAX_EVIDENCE_STEP_MS = 100  # per probe interval, so that one short stall proves nothing
 EVIDENCE_THRESHOLD_MS = 300
-MISSED_KEEPALIVE_INTERVALS = 1.8
 MAX_TIMEOUT_FACTOR = 5
 SMOOTHING_WEIGHT = 1 / 3
 FAILBACK_DELAY_MS = 60_000
@@ -82,19 +81,15 @@ class Selection:
             probes.send_report(reports[raft.name], is_urgent=self._evidence_ms > 0)
         self.deadline_ms = self._get_comparison_deadline_ms()
         if raft.leader:
-            self.deadline_ms = min(self.deadline_ms, probes.send_keepalives())
+            self.deadline_ms = min(self.deadline_ms, probes.send_keepalive())
         else:
             self._update_suspicion(repeats_challenge=is_due)
 
     def _get_comparison_deadline_ms(self) -> float:
         """A follower compares early once it has missed a keepalive."""
         probes = self.probes
-        if (link := probes.links.get(self._raft.leader_name or "")) is None:
-            return probes.deadline_ms
-        overdue_ms = (
-            link.contact_ms + MISSED_KEEPALIVE_INTERVALS * self._raft.settings.probe_interval_ms
-        )
-        return min(probes.deadline_ms, max(overdue_ms, probes.get_earliest_probe_ms()))
+        early_ms = max(probes.get_missed_keepalive_ms(), probes.get_earliest_probe_ms())
+        return min(probes.deadline_ms, early_ms)
 
     def _update_scores(
         self, reports: dict[str, Report], ages_ms: dict[str, float], stall_ms: float
@@ -126,7 +121,7 @@ class Selection:
 
     def _get_leader_backlog_ms(self) -> float:
         """Return by how much the leader's own work can delay its next message."""
-        link = self.probes.links.get(self._raft.leader_name or "")
+        link = self.probes.get_leader_link()
         busy_ms = link.report.busy_ms if link and link.report else 0
         return max(busy_ms - self._raft.settings.probe_interval_ms, 0)
 
@@ -145,7 +140,7 @@ class Selection:
             if self._evidence_ms == EVIDENCE_THRESHOLD_MS:
                 self._transfer_leadership(max(candidates, key=raft.ranks.__getitem__), "slow")
             elif raft.name != self._preferred_name and not raft.settings.watches_paths:
-                self._check_failback(self._preferred_name in candidates)
+                self._check_failback(self._preferred_name in candidates and not self._tolerance_ms)
 
     def _collect_reports(self, stall_ms: float) -> tuple[dict[str, Report], dict[str, float]]:
         """Return every replica's report, and by how much its next one is overdue."""
@@ -175,7 +170,7 @@ class Selection:
         if self._preferred_name in raft.slow_names:
             self._preferred_healthy_ms = max(self._preferred_healthy_ms - HOLD_DOWN_MS, 0)
         elif is_candidate and raft.leader and raft.leader.is_follower_current(self._preferred_name):
-            self._preferred_healthy_ms += raft.settings.heartbeat_interval_ms
+            self._preferred_healthy_ms += self.probes.interval_ms
         # After a restart of the whole group, the first leader is whichever replica started first.
         delay_ms = 0 if raft.term == self._first_leader_term else FAILBACK_DELAY_MS
         if not delay_ms and self._preferred_name in self.scores_ms.keys() - raft.slow_names:
@@ -192,10 +187,10 @@ class Selection:
     def _update_suspicion(self, repeats_challenge: bool) -> None:
         raft, election = self._raft, self._raft.election
         previous, election.suspicion = election.suspicion, None
-        if (link := self.probes.links.get(raft.leader_name or "")) is None:
+        if (link := self.probes.get_leader_link()) is None:
             return
         timeout_ms = self._silence_timeout_ms + self._tolerance_ms + self._get_leader_backlog_ms()
-        silence_deadline_ms = link.contact_ms + timeout_ms
+        silence_deadline_ms = link.contact_ms + link.gap_ms + timeout_ms
         if raft.now_ms >= silence_deadline_ms:
             election.suspicion = "silent"
         elif self._evidence_ms == EVIDENCE_THRESHOLD_MS:
@@ -203,7 +198,10 @@ class Selection:
         else:
             self.deadline_ms = min(self.deadline_ms, silence_deadline_ms)
             return
-        if not previous:
+        if not previous and (name := raft.leader_name):
+            raft.slow_names.add(name)
+            overdue_ms = raft.now_ms - link.contact_ms - link.gap_ms
+            self._predecessor.record_leader(name, overdue_ms, True, raft.now_ms)
             details = self._describe_scores(election.suspicion)
             details["silence_ms"] = round(raft.now_ms - link.contact_ms)
             logger.info("suspecting leader %s", raft.leader_name, extra=details)

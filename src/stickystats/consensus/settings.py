@@ -12,9 +12,9 @@ class Settings:
     election_timeout_ms: float = 850
     # The shortest interval between probes; the longest is `heartbeat_interval_ms`.
     probe_interval_ms: float = 50
-    # While work is open, followers replace a leader after this much silence, plus a margin that
-    # grows with their own round trips and load: see `selection`.
-    silence_timeout_ms: float = 130
+    # While work is open, followers replace a leader whose next message is this late, plus a margin
+    # that grows with their own round trips and load: see `selection`.
+    silence_timeout_ms: float = 80
     # True for the coordinator, which measures the paths between groups: see `paths`.
     watches_paths: bool = False
     # First retry of an election, a read or a chunk request. Elections and chunks back off.

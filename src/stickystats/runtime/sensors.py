@@ -101,9 +101,9 @@ class Sensors:
             loads.append(max(means[0], means[2] / max(means[1], min_share)))
         busy_time_ms = (time.process_time() + self._wait_time_s) * 1000
         cpu_set_id = zlib.crc32(self._boot_id + repr(os.sched_getaffinity(0)).encode())
-        return Readings(
-            loads[0], loads[1], busy_time_ms, self._read_loss_rate(elapsed_s), cpu_set_id
-        )
+        loss_rate = self._read_loss_rate(elapsed_s)
+        has_loss = any(history.lost_count > 1 for history in self._histories.values())
+        return Readings(loads[0], loads[1], busy_time_ms, loss_rate, cpu_set_id, has_loss)
 
     def _read_machine_load(self) -> float:
         """Count the whole machine's runnable threads, which a follower sees as a leader does."""
