@@ -2,97 +2,123 @@
 
     python -m benchmarks etcd_writes --seconds 300 --output writes.csv HOST:2379 HOST:2379 HOST:2379
 
-Writes go to the members in rotation, as those of etcd's own client do, through its JSON gateway.
-One that has failed or is unanswered after 1 s goes to the next member too. Latency is counted from
-when a write was due. Afterwards, every write is read back.
+Like the Python client, this one avoids a slow member. A write goes to the member that last answered
+first, and to the next one too whenever it has failed or is unanswered after --hedge-ms. Latency is
+counted from when a write was due. Afterwards, every acknowledged write is read back.
 """
 
 import argparse
 import asyncio
 import csv
 import itertools
+import math
 import random
 import secrets
-import statistics
 import time
 from base64 import b64decode, b64encode
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
 
-RETRY_TIMEOUT_S = 1.0
+from benchmarks.report import get_percentile
+
 ERROR_DELAY_S = 0.02
-WRITE_TIMEOUT_S = 60.0
+CALL_TIMEOUT_S = 20.0
 VALUE_SIZE_BYTES = 1024
+PAGE_KEY_COUNT = 100  # Hedges of one large read would compete for the link.
 
 
 class Sample(NamedTuple):
     due_unix_s: float
-    latency_ms: float
-    attempt_count: int
+    latency_ms: float  # Infinite after `CALL_TIMEOUT_S`.
 
 
-async def call_member(
-    session: aiohttp.ClientSession, endpoint: str, method: str, **fields: bytes
-) -> dict | None:
-    """Return the response, or `None` after a failure."""
-    body = {name: b64encode(value).decode() for name, value in fields.items()}
-    try:
-        async with session.post(f"http://{endpoint}/v3/kv/{method}", json=body) as response:
-            response.raise_for_status()
-            return await response.json()
-    except aiohttp.ClientError:
+class EtcdClient:
+    def __init__(self, session: aiohttp.ClientSession, endpoints: list[str], hedge_s: float):
+        self._session = session
+        self._endpoints = endpoints
+        self._hedge_s = hedge_s
+        self._preferred_index = 0
+
+    async def call_cluster(self, method: str, **fields: bytes) -> dict | None:
+        """Return the first successful response, or `None` after `CALL_TIMEOUT_S`."""
+        body = {name: b64encode(value).decode() for name, value in fields.items()}
+        deadline_s = time.monotonic() + CALL_TIMEOUT_S
+        indexes: dict[asyncio.Task, int] = {}
+        numbers = itertools.count(self._preferred_index)
+        try:
+            while time.monotonic() < deadline_s:
+                index = next(numbers) % len(self._endpoints)
+                indexes[asyncio.create_task(self._call_member(index, method, body))] = index
+                done, _ = await asyncio.wait(
+                    indexes, timeout=self._hedge_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    index = indexes.pop(task)
+                    if response := task.result():
+                        self._preferred_index = index
+                        return response
+            return None
+        finally:
+            for task in indexes:
+                task.cancel()
+
+    async def _call_member(self, index: int, method: str, body: dict[str, str]) -> dict | None:
+        url = f"http://{self._endpoints[index]}/v3/kv/{method}"
+        with suppress(aiohttp.ClientError):  # The caller tries the next member.
+            async with self._session.post(url, json=body, raise_for_status=True) as response:
+                return await response.json()
         await asyncio.sleep(ERROR_DELAY_S)
         return None
 
 
-async def call_cluster(
-    session: aiohttp.ClientSession, endpoints: list[str], method: str, **fields: bytes
-) -> tuple[dict, int]:
-    """Return the first successful response, and the number of attempts."""
-    pending: set[asyncio.Task] = set()
-    try:
-        async with asyncio.timeout(WRITE_TIMEOUT_S):
-            for attempt_count, endpoint in enumerate(itertools.cycle(endpoints), 1):
-                pending.add(asyncio.create_task(call_member(session, endpoint, method, **fields)))
-                done, pending = await asyncio.wait(
-                    pending, timeout=RETRY_TIMEOUT_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    if response := task.result():
-                        return response, attempt_count
-    finally:
-        for task in pending:
-            task.cancel()
+async def check_values(client: EtcdClient, values: dict[bytes, bytes]) -> None:
+    keys = sorted(values)
+    for start in range(0, len(keys), PAGE_KEY_COUNT):
+        page = keys[start : start + PAGE_KEY_COUNT]
+        response = await client.call_cluster("range", key=page[0], range_end=page[-1] + b"\0")
+        if response is None:
+            raise SystemExit(f"no member answered a read within {CALL_TIMEOUT_S} s")
+        stored = {b64decode(it["key"]): b64decode(it["value"]) for it in response.get("kvs", [])}
+        if lost_keys := [key for key in page if stored.get(key) != values[key]]:
+            raise SystemExit(f"{len(lost_keys)} acknowledged writes were lost: {lost_keys[0]!r}")
 
 
-async def run_writes(options: argparse.Namespace) -> list[Sample]:
+def report_samples(samples: list[Sample], path: Path) -> None:
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([Sample._fields, *samples])
+    latencies_ms = [sample.latency_ms for sample in samples]
+    print(
+        f"writes={len(samples)} timeouts={latencies_ms.count(math.inf)} "
+        f"p50_ms={get_percentile(latencies_ms, 50):.1f} "
+        f"p99_ms={get_percentile(latencies_ms, 99):.1f} max_ms={max(latencies_ms):.1f}"
+    )
+
+
+async def run_writes(options: argparse.Namespace) -> None:
     prefix, values = secrets.token_hex(8).encode(), {}
 
     async def time_write(index: int, due_s: float) -> Sample:
-        key = b"%s/%d" % (prefix, index)
-        values[key] = random.randbytes(VALUE_SIZE_BYTES)
-        offset = index % len(options.endpoints)
-        endpoints = options.endpoints[offset:] + options.endpoints[:offset]
-        _, attempt_count = await call_cluster(session, endpoints, "put", key=key, value=values[key])
-        latency_s = time.monotonic() - due_s
-        return Sample(round(time.time() - latency_s, 3), round(latency_s * 1000, 2), attempt_count)
+        due_unix_s = round(time.time() - time.monotonic() + due_s, 3)
+        key, value = b"%s/%d" % (prefix, index), random.randbytes(VALUE_SIZE_BYTES)
+        if await client.call_cluster("put", key=key, value=value) is None:
+            return Sample(due_unix_s, math.inf)
+        values[key] = value
+        return Sample(due_unix_s, round((time.monotonic() - due_s) * 1000, 2))
 
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        client = EtcdClient(session, options.endpoints, options.hedge_ms / 1000)
         start_s = due_s = time.monotonic()
         async with asyncio.TaskGroup() as group:
             tasks = []
-            while (due_s := due_s + random.expovariate(options.rate)) < start_s + options.seconds:
+            while due_s < start_s + options.seconds:
                 await asyncio.sleep(due_s - time.monotonic())
                 tasks.append(group.create_task(time_write(len(tasks), due_s)))
-        response, _ = await call_cluster(
-            session, options.endpoints, "range", key=prefix + b"/", range_end=prefix + b"0"
-        )
-    stored = {b64decode(item["key"]): b64decode(item["value"]) for item in response["kvs"]}
-    if stored != values:
-        raise SystemExit(f"{len(stored)} stored values differ from the {len(values)} written")
-    return [task.result() for task in tasks]
+                due_s += random.expovariate(options.rate)
+        report_samples([task.result() for task in tasks], options.output)
+        await check_values(client, values)
 
 
 def main() -> None:
@@ -100,14 +126,6 @@ def main() -> None:
     parser.add_argument("endpoints", nargs="+", metavar="HOST:PORT", help="client addresses")
     parser.add_argument("--rate", type=float, default=14, help="writes per second")
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--hedge-ms", type=float, default=150, help="above a healthy write's time")
     parser.add_argument("--output", type=Path, required=True, help="CSV file, one row per write")
-    options = parser.parse_args()
-    samples = asyncio.run(run_writes(options))
-    with options.output.open("w", newline="") as file:
-        csv.writer(file).writerows([Sample._fields, *samples])
-    latencies_ms = [sample.latency_ms for sample in samples]
-    percentiles_ms = statistics.quantiles(latencies_ms, n=100, method="inclusive")
-    print(
-        f"writes={len(samples)} p50_ms={percentiles_ms[49]:.1f} p99_ms={percentiles_ms[98]:.1f} "
-        f"max_ms={max(latencies_ms):.1f}"
-    )
+    asyncio.run(run_writes(parser.parse_args()))
