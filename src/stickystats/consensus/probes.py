@@ -1,7 +1,7 @@
 """Measures a replica and its links to its group, and exchanges the results with its peers.
 
 While work is open, every replica sends every peer a `Probe` per interval, through the same queue as
-the log's entries. An idle group sends none. Each wake-up costs about 0.3 ms of CPU time, so a site's
+the log's entries. An idle group sends none. A wake-up costs about 0.3 ms of CPU time, so a site's
 probes travel with the heartbeat and its acknowledgements until a replica has evidence against the
 leader. In between, one follower gets keepalives, and alerts the others when it misses one.
 
