@@ -26,13 +26,6 @@ def test_numbers_equal_the_reference(values, places):
     assert actual.decode() == f"[{expected}]"
 
 
-@given(st.lists(st.integers(-(2**31), 2**31 - 1), min_size=1), st.sampled_from([b"%", b"[%]"]))
-@example([-(2**31)] * 100, b"%")
-def test_32_bit_table_renders_as_a_64_bit_one(values, template):
-    expected = "[" + ",".join(template.decode().replace("%", str(value)) for value in values) + "]"
-    assert format_rows(np.array(values, dtype=np.int32), template, b"\0").decode() == expected
-
-
 def test_every_four_digit_group_in_both_halves_of_a_word():
     values = np.concatenate([np.arange(10_000) * multiplier for multiplier in (1, 10_000, 10_001)])
     assert format_rows(values, b"%", b"\0").decode() == str(values.tolist()).replace(" ", "")
@@ -72,12 +65,12 @@ def test_rows_that_do_not_divide_among_the_keys_are_refused(keys):
         format_objects(keys, (b"v", np.zeros(3, dtype=np.int64), b"%", b"\0"))
 
 
-@pytest.mark.parametrize("dtype", ["int16", "uint32", "float64", np.dtype("int64").newbyteorder()])
+@pytest.mark.parametrize("dtype", ["int32", "uint32", "float64", np.dtype("int64").newbyteorder()])
 def test_table_of_another_type_is_refused(dtype):
     table = np.zeros(4, dtype)
-    with pytest.raises(ValueError, match="expected native int32 or int64"):
+    with pytest.raises(ValueError, match="expected native int64"):
         format_rows(table, b"%", b"\0")
-    with pytest.raises(ValueError, match="expected native int32 or int64"):
+    with pytest.raises(ValueError, match="expected native int64"):
         format_objects((b"a",), (b"v", table, b"%", b"\0"))
 
 

@@ -26,7 +26,6 @@ typedef struct {
     Py_ssize_t column_count;
     Py_ssize_t max_row_size_bytes;
     int is_plain_integer;
-    int value_size_bytes; /* 4 or 8. */
 } RowFormat;
 
 /* One member of every object: a name, and that object's rows of a table. */
@@ -88,23 +87,17 @@ static inline char *write_number(char *output, int64_t value, int places, uint64
     return output;
 }
 
-static inline int64_t read_value(const char *table, int value_size_bytes) {
-    int32_t narrow_value;
+static inline int64_t read_value(const char *table) {
     int64_t value;
-    if (value_size_bytes == sizeof narrow_value) {
-        memcpy(&narrow_value, table, sizeof narrow_value);
-        return narrow_value;
-    }
     memcpy(&value, table, sizeof value);
     return value;
 }
 
 /* Writes a comma after every integer. */
-static inline char *write_integers(char *output, const char *table, Py_ssize_t count,
-                                   int value_size_bytes) {
+static inline char *write_integers(char *output, const char *table, Py_ssize_t count) {
 #pragma GCC unroll 4
     for (Py_ssize_t index = 0; index < count; index++) {
-        int64_t value = read_value(table + index * value_size_bytes, value_size_bytes);
+        int64_t value = read_value(table + index * WORD_SIZE_BYTES);
         uint64_t small_index = (uint64_t)value - SMALL_MINIMUM;
         if (__builtin_expect(small_index < SMALL_COUNT, 1)) {
             /* Read before the store, which may alias the table as far as the processor knows. */
@@ -123,22 +116,20 @@ static char *write_rows(char *output, const char *table, Py_ssize_t row_count,
                         const RowFormat *format) {
     *output++ = '[';
     if (format->is_plain_integer && row_count > 0) {
-        output = format->value_size_bytes == sizeof(int32_t)
-                     ? write_integers(output, table, row_count, sizeof(int32_t))
-                     : write_integers(output, table, row_count, sizeof(int64_t));
+        output = write_integers(output, table, row_count);
         output[-1] = ']';
         return output;
     }
     for (Py_ssize_t row = 0; row < row_count; row++) {
         if (row > 0) *output++ = ',';
         for (Py_ssize_t column = 0; column < format->column_count; column++) {
-            int64_t value = read_value(table, format->value_size_bytes);
-            table += format->value_size_bytes;
+            int64_t value = read_value(table);
+            table += WORD_SIZE_BYTES;
             output = write_literal(output, format->literals[column]);
             output = format->places[column]
                          ? write_number(output, value, format->places[column],
                                         format->divisors[column])
-                         : write_integers(output, (const char *)&value, 1, sizeof value) - 1;
+                         : write_integers(output, (const char *)&value, 1) - 1;
         }
         output = write_literal(output, format->literals[format->column_count]);
     }
@@ -174,14 +165,15 @@ invalid:
     return -1;
 }
 
-/* An "O&" converter for a table of native int32 or int64. "y*" would leave `itemsize` undefined. */
+/* An "O&" converter for a table of native int64. "y*" would leave `itemsize` undefined. */
 static int convert_table(PyObject *object, void *address) {
     Py_buffer *table = address;
     if (object != NULL) { /* NULL requests the cleanup after a later argument has failed. */
         if (PyObject_GetBuffer(object, table, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT) < 0) return 0;
         const char *type_code = table->format + strspn(table->format, "@=");
-        if (strlen(type_code) == 1 && strchr("ilq", *type_code)) return Py_CLEANUP_SUPPORTED;
-        PyErr_Format(PyExc_ValueError, "table has format '%s', expected native int32 or int64",
+        int is_signed = strlen(type_code) == 1 && strchr("lq", *type_code);
+        if (is_signed && table->itemsize == WORD_SIZE_BYTES) return Py_CLEANUP_SUPPORTED;
+        PyErr_Format(PyExc_ValueError, "table has format '%s', expected native int64",
                      table->format);
     }
     PyBuffer_Release(table);
@@ -193,20 +185,14 @@ static int convert_table(PyObject *object, void *address) {
 static int prepare_field(Field *field, Literal template, Literal places, Py_ssize_t object_count,
                          Py_ssize_t *max_size_bytes) {
     if (parse_format(template, places, &field->format) < 0) return -1;
-    int value_size_bytes = field->table.itemsize;
-    field->format.value_size_bytes = value_size_bytes;
-    Py_ssize_t unit_bytes = object_count * field->format.column_count * value_size_bytes;
+    Py_ssize_t unit_bytes = object_count * field->format.column_count * WORD_SIZE_BYTES;
     if (unit_bytes == 0 || field->table.len % unit_bytes) {
         PyErr_Format(PyExc_ValueError, "table has %zd bytes, expected a multiple of %zd",
                      field->table.len, unit_bytes);
         return -1;
     }
     field->row_count = field->table.len / unit_bytes;
-    Py_ssize_t max_row_size_bytes = field->format.max_row_size_bytes;
-    if (field->format.is_plain_integer && value_size_bytes == 4) {
-        max_row_size_bytes = sizeof "-2147483648";
-    }
-    double size_bytes = (double)field->row_count * max_row_size_bytes;
+    double size_bytes = (double)field->row_count * field->format.max_row_size_bytes;
     size_bytes = (size_bytes + field->name.size_bytes + sizeof ":[],") * object_count;
     if (size_bytes > INT32_MAX) {
         PyErr_NoMemory();

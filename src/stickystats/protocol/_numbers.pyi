@@ -1,7 +1,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-_Table = NDArray[np.integer]  # int32 or int64.
+_Table = NDArray[np.int64]
 
 def format_rows(table: _Table, template: bytes, places: bytes, /) -> bytes:
     """Return a JSON array with one copy of `template` per row of the C-contiguous `table`.

@@ -13,7 +13,6 @@ from itertools import chain
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 import zstandard
 
 from stickystats.protocol.compression import compress_fragments
@@ -25,7 +24,7 @@ from stickystats.protocol.parallel import (
     start_task,
 )
 from stickystats.protocol.results import (
-    AnyIntArray,
+    IntArray,
     ResultPlan,
     get_value_limit,
     plan_result,
@@ -44,8 +43,6 @@ DOCUMENT_FORMAT = 1
 POOLED_DOCUMENT_FORMAT = 2
 _MIN_STREAMED_VALUES = 200_000  # Of all sites. Their text fills one compression job.
 _MIN_THREADED_VALUES = 4096  # Per site.
-_WIDENED_BYTES = 640 << 10  # At a time: they stay in the cache, and each step takes the GIL.
-_VALUE_TYPE = np.dtype("<i8")
 
 
 class InvalidDocument(ValueError):
@@ -113,7 +110,7 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
         )
     plans = [plan_definition(item, len(job.snapshots)) for item in job.definitions]
     value_count = sum(plan.statistic.word_count for plan in plans)
-    opened = split_signed_values(job.roster, job.signed_values, value_count)
+    opened = split_signed_values(job.roster, job.signed_values, value_count, thread_count)
     with render_signed_document(release, plans, *opened, thread_count) as fragments:
         is_large = value_count * len(job.snapshots) >= _MIN_STREAMED_VALUES
         stored = compress_fragments(fragments, thread_count if is_large else 1)
@@ -154,7 +151,7 @@ def render_signed_document(
     release: Release,
     plans: Sequence[ResultPlan],
     signatures: Sequence[bytes],
-    matrix: AnyIntArray,
+    matrix: IntArray,
     thread_count: int = 1,
 ) -> Iterator[Iterator[bytes]]:
     """Yield the JSON in fragments, and verify the signatures of `matrix`'s rows.
@@ -173,9 +170,8 @@ def render_signed_document(
     get_results = start_task(verify_sites, is_background=site_thread_count > 1)
     statistics = [plan.statistic for plan in plans]
     if statistics[0].pooled:
-        words = matrix.astype(_VALUE_TYPE, copy=False)
-        totals = _unmask_totals(release.roster, statistics, words)
-        yield _render_pooled_document(release, signatures, plans, totals, words)
+        totals = _unmask_totals(release.roster, statistics, matrix)
+        yield _render_pooled_document(release, signatures, plans, totals, matrix)
     else:
         tables = _split_values(release.roster, statistics, matrix)
         yield _render_document(release, signatures, plans, tables, thread_count)
@@ -186,26 +182,17 @@ def render_signed_document(
     )
 
 
-def _get_signed_messages(release: Release, matrix: AnyIntArray, sites: slice) -> list[bytes]:
+def _get_signed_messages(release: Release, matrix: IntArray, sites: slice) -> list[bytes]:
     names, snapshots, as_of = release.roster.site_names, release.snapshots, release.as_of
-    get_message, rows = partial(get_signed_message, release.release_id), _widen_rows(matrix[sites])
+    get_message, rows = partial(get_signed_message, release.release_id), matrix[sites]
     return list(map(get_message, names[sites], snapshots[sites], as_of[sites], rows))
 
 
-def _widen_rows(matrix: AnyIntArray) -> Iterator[memoryview]:
-    row_size_bytes = matrix.shape[1] * _VALUE_TYPE.itemsize
-    step = max(_WIDENED_BYTES // row_size_bytes, 1)
-    for index in range(0, len(matrix), step):
-        values = matrix[index : index + step].astype(_VALUE_TYPE, copy=False).data.cast("B")
-        for start in range(0, len(values), row_size_bytes):
-            yield values[start : start + row_size_bytes]
-
-
 def _split_values(
-    roster: Roster, statistics: Sequence[Statistic], matrix: AnyIntArray
-) -> list[AnyIntArray]:
+    roster: Roster, statistics: Sequence[Statistic], matrix: IntArray
+) -> list[IntArray]:
     """Return one array of shape (sites, value_count) per statistic."""
-    max_magnitude = 2**31 if matrix.itemsize == 4 else max(-int(matrix.min()), int(matrix.max()))
+    max_magnitude = max(-int(matrix.min()), int(matrix.max()))
     tables, start = [], 0
     for statistic in statistics:
         table = matrix[:, start : start + statistic.value_count]
@@ -219,7 +206,7 @@ def _split_values(
 
 
 def _unmask_totals(
-    roster: Roster, statistics: Sequence[Statistic], words: AnyIntArray
+    roster: Roster, statistics: Sequence[Statistic], words: IntArray
 ) -> list[list[int]]:
     """Return each pooled statistic's totals. A wrong one cannot be attributed to a site."""
     results, start = [], 0
@@ -255,7 +242,7 @@ def _render_pooled_document(
     signatures: Sequence[bytes],
     plans: Sequence[ResultPlan],
     totals: Sequence[list[int]],
-    words: AnyIntArray,
+    words: IntArray,
 ) -> Iterator[bytes]:
     yield _render_header(POOLED_DOCUMENT_FORMAT, release, signatures)
     results = map(partial(render_pooled_result, site_count=len(words)), plans, totals)
@@ -269,7 +256,7 @@ def _render_document(
     release: Release,
     signatures: Sequence[bytes],
     plans: Sequence[ResultPlan],
-    tables: Sequence[AnyIntArray],
+    tables: Sequence[IntArray],
     thread_count: int,
 ) -> Iterator[bytes]:
     site_keys = tuple(map(msgspec.json.encode, release.roster.site_names))

@@ -11,7 +11,7 @@ MAX_THREAD_COUNT = 8
 # Decryption, hashing and verification take the GIL once per site. More threads would queue for it.
 MAX_SITE_THREAD_COUNT = 3
 # Large enough that a task outlasts a thread's wake-up, and small enough to balance the threads.
-VALUES_PER_TASK = 400_000
+VALUES_PER_TASK = 200_000
 
 # It starts threads on first use.
 _executor = ThreadPoolExecutor(MAX_THREAD_COUNT - 1)

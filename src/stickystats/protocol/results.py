@@ -22,7 +22,6 @@ from stickystats.query.description import get_axis_labels
 from stickystats.query.statistic import Measure, Statistic
 
 IntArray = NDArray[np.int64]
-AnyIntArray = NDArray[np.integer]
 
 # Estimates have this many more decimal places than their column, within 18 digits in all.
 EXTRA_PLACES = 6
@@ -124,7 +123,7 @@ def plan_result(definition: bytes, statistic: Statistic, site_count: int) -> Res
 
 
 def render_result(
-    plan: ResultPlan, site_keys: tuple[bytes, ...], values: AnyIntArray, thread_count: int = 1
+    plan: ResultPlan, site_keys: tuple[bytes, ...], values: IntArray, thread_count: int = 1
 ) -> Iterator[bytes]:
     """Yield the JSON object in fragments.
 
@@ -150,7 +149,7 @@ def render_result(
 
 
 def render_small_results(
-    plans: Sequence[ResultPlan], site_keys: tuple[bytes, ...], tables: Sequence[AnyIntArray]
+    plans: Sequence[ResultPlan], site_keys: tuple[bytes, ...], tables: Sequence[IntArray]
 ) -> list[bytes]:
     """Return the same JSON objects as `render_result`, from one batch per kind or variance."""
     indexes_by_kind: dict[str | int, list[int]] = {}
@@ -189,12 +188,12 @@ def decode_integers(encoded: msgspec.Raw) -> IntArray:
     return np.fromiter(msgspec.json.decode(flat, type=list[int]), np.int64)
 
 
-def _render_sites(batch: _Batch, site_keys: tuple[bytes, ...], values: AnyIntArray) -> list[bytes]:
+def _render_sites(batch: _Batch, site_keys: tuple[bytes, ...], values: IntArray) -> list[bytes]:
     if not batch.measures:
         tables = [np.ascontiguousarray(values[:, cells]) for cells in batch.slices]
         return [format_objects(site_keys, (b'"values"', table, b"%", b"\0")) for table in tables]
     width, sum_count = batch.spread_widths(), batch.statistics[0].values_per_cell
-    sums = np.ascontiguousarray(values, np.int64).reshape(len(values), -1, sum_count)
+    sums = np.ascontiguousarray(values).reshape(len(values), -1, sum_count)
     if batch.kind == "variance":
         quantizer = _Quantizer(batch, _get_variance_format)
         estimates = quantizer.quantize(intervals.get_variance_fractions(sums) * width**2)
@@ -212,10 +211,10 @@ def _render_sites(batch: _Batch, site_keys: tuple[bytes, ...], values: AnyIntArr
     ]
 
 
-def _render_pooled(batch: _Batch, values: AnyIntArray) -> list[bytes]:
+def _render_pooled(batch: _Batch, values: IntArray) -> list[bytes]:
     if batch.measures:
-        return _render_totals(batch, _pool_sums(values.astype(np.int64, copy=False)), len(values))
-    return _render_totals(batch, values.sum(axis=0, dtype=np.int64), len(values))
+        return _render_totals(batch, _pool_sums(values), len(values))
+    return _render_totals(batch, values.sum(axis=0), len(values))
 
 
 def _render_totals(batch: _Batch, totals: NDArray[Any], site_count: int) -> list[bytes]:

@@ -29,6 +29,7 @@ from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member, select_roster_keys
 from stickystats.protocol.packing import encode_reply_values, unpack_rows
+from stickystats.protocol.parallel import map_in_threads, split_sites
 from stickystats.protocol.roster import Member, Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -181,19 +182,23 @@ def combine_shares(replies: Iterable[Buffer], site_count: int) -> NDArray[np.uin
 
 
 def split_signed_values(
-    roster: Roster, signed_values: Buffer, value_count: int
-) -> tuple[list[bytes], NDArray[np.integer]]:
+    roster: Roster, signed_values: Buffer, value_count: int, thread_count: int = 1
+) -> tuple[list[bytes], NDArray[np.int64]]:
     """Return the sites' signatures, which the caller verifies, and one row of values per site."""
     rows = np.frombuffer(signed_values, np.uint8).reshape(len(roster.members), -1)
     signatures = [row.tobytes() for row in rows[:, :SIGNATURE_SIZE_BYTES]]
-    encoded = rows[:, SIGNATURE_SIZE_BYTES:].copy()
+    encoded = rows[:, SIGNATURE_SIZE_BYTES:]
     if encoded.shape[1] == 8 * value_count:
-        return signatures, encoded.view("<i8")
+        return signatures, encoded.copy().view("<i8")
     matrix = np.empty((len(rows), value_count), np.int64)
-    if (index := unpack_rows(encoded, matrix, len(rows))) < len(rows):
-        name = roster.members[index].name
-        reason = f"{encoded.shape[1]} bytes do not hold value_count={value_count} values"
-        raise InvalidReply(f"{name}: {reason}", [name])
+
+    def unpack_sites(sites: slice) -> None:
+        row_count = unpack_rows(encoded[sites].copy(), matrix[sites], sites.stop - sites.start)
+        if names := roster.site_names[sites][row_count:]:
+            reason = f"{encoded.shape[1]} bytes do not hold value_count={value_count} values"
+            raise InvalidReply(f"{names[0]}: {reason}", names[:1])
+
+    map_in_threads(unpack_sites, split_sites(*matrix.shape), thread_count)
     return signatures, matrix
 
 

@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
-import pickle
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
+
+import msgspec
 
 from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.protocol.batch import BatchJob, open_batch
@@ -18,7 +19,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 SIGNATURES_PER_JOB = 160  # About 12 ms of work: four releases at 40 sites.
-HEAVY_BATCH_BYTES = 1 << 20  # Of sealed replies, without their shares.
+HEAVY_BATCH_BYTES = 1 << 19  # Of sealed replies, without their shares.
 
 
 class Assembler:
@@ -48,7 +49,7 @@ class Assembler:
         elif encoded_parts := await self._run_job(partial(_split_batch, batch, parts), is_heavy):
             async with asyncio.TaskGroup() as tasks:
                 for part, encoded in zip(parts, encoded_parts, strict=True):
-                    tasks.create_task(assemble_part(part, partial(pickle.loads, encoded)))
+                    tasks.create_task(assemble_part(part, partial(_decode_jobs, encoded)))
         else:
             on_documents(batch.call_id, dict.fromkeys(indexes, b""))
 
@@ -70,7 +71,11 @@ class Assembler:
 def _split_batch(batch: BatchJob, parts: Sequence[range]) -> list[bytes]:
     """Each part is encoded here, so that the event loop passes it on without decoding a roster."""
     jobs = open_batch(batch)
-    return [pickle.dumps([jobs[index] for index in part]) for part in parts]
+    return [msgspec.msgpack.encode([jobs[index] for index in part]) for part in parts]
+
+
+def _decode_jobs(encoded: bytes) -> list[AssemblyJob]:
+    return msgspec.msgpack.decode(encoded, type=list[AssemblyJob])
 
 
 def _assemble_documents(
