@@ -4,12 +4,12 @@ import re
 import pytest
 from hypothesis import given
 
+from stickystats.query.codes import describe_code_error
 from stickystats.query.schema import (
     Column,
     InvalidSchema,
     check_schema_extension,
     decode_schema,
-    describe_code_error,
     encode_schema,
     is_valid_code,
     normalize_code,

@@ -99,7 +99,8 @@ EQUIVALENT_SPELLINGS = [
     [E11, f"{E11} AND has_code(diagnoses, 'E1*')", f"{E11} AND ({E11} OR smoker)"],
     ["has_code(medications, 'E11')"],
     ["has_code(diagnoses, 'E11*')"],
-    ["has_code(diagnoses, 'e11')"],
+    ["has_code(medications, 'insulin')"],
+    ["has_code(medications, 'Insulin')"],
     ["has_code(diagnoses, '*')", "has_code(diagnoses, 'E11', '*', 'A*')"],
     [
         "age BETWEEN 0 AND 64 OR NOT smoker",

@@ -265,10 +265,41 @@ def test_fractional_float_is_no_code(tmp_path):
     ],
 )
 def test_spellings_of_one_code_are_refused(tmp_path, codes, expected):
+    declaration = 'type = "codes", pattern = "[A-Za-z0-9.-]+"'
+    with pytest.raises(LoadError, match=expected):
+        load_column(tmp_path, declaration, codes)
+    loaded = load_column(tmp_path, declaration, codes, exact_spelling_columns=("x",))
+    assert loaded == [[code] for code in codes]
+
+
+@pytest.mark.parametrize(
+    ("codes", "expected"),
+    [
+        (["E119", "I10", "J449", "N184", "S72001A"], "ICD without the point"),
+        (["4019", "25000", "V5869", "E8889"], "ICD without the point"),
+        (["e11.9"], "export upper case"),
+        (["E10-E14"], "range of codes"),
+        (["I10.X"], "placeholder"),
+    ],
+)
+def test_spelling_that_queries_would_miss_needs_a_pattern(tmp_path, codes, expected):
     with pytest.raises(LoadError, match=expected):
         load_column(tmp_path, 'type = "codes"', codes)
-    loaded = load_column(tmp_path, 'type = "codes"', codes, exact_spelling_columns=("x",))
+    loaded = load_column(tmp_path, 'type = "codes", pattern = ".+"', codes)
     assert loaded == [[code] for code in codes]
+
+
+@pytest.mark.parametrize(
+    "codes",
+    [
+        ["A0425", "E0601", "G8686", "J1100", "Q9967", "99213"],
+        ["A10BA02", "B01AC", "C10AA05", "J01C", "N06AB06"],
+        ["E11", "I10", "J44", "N18", "S72"],
+        ["860", "6809", "29046"],
+    ],
+)
+def test_code_system_without_points_needs_no_pattern(tmp_path, codes):
+    assert load_column(tmp_path, 'type = "codes"', codes) == [[code] for code in codes]
 
 
 def test_int96_date_beyond_the_range_of_nanoseconds(tmp_path):

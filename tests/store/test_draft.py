@@ -86,6 +86,7 @@ def test_draft_accepts_the_rows_beyond_its_sample(tmp_path, monkeypatch):
         (["E11.9|I10", "E119", "e11.9"], (".", True)),
         (["E11.9", "E119", "e11.9"], (".", True)),
         (["401.9|250.00", "4019"], (".", False)),
+        (["4019|25000", "V5869|E8889"], (".", True)),
         (["25.00|250.0", "401.9"], ("", False)),
     ],
 )

@@ -1,20 +1,14 @@
 """The meaning of a comparison, under SQL's three-valued logic, as sets over a column's domain."""
 
 import operator
-import re
 from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple
 
 from stickystats.query import limits
+from stickystats.query.code_patterns import classify_patterns
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input, suggest_name
 from stickystats.query.predicate import Constant, Predicate, RangeSet, format_column_name
-from stickystats.query.schema import (
-    FLOAT_SPELLING,
-    Column,
-    describe_code_error,
-    normalize_code,
-    normalize_codes,
-)
+from stickystats.query.schema import Column, normalize_codes
 from stickystats.query.sets import (
     build_code_set,
     build_range_set,
@@ -39,8 +33,6 @@ _EXPECTED_LITERALS = {
     "boolean": "TRUE or FALSE",
     "category": "a value in single quotes",
 }
-_PATTERN_PART = re.compile(r"""[^\s,;|'"\[\]{}()^$]+""")
-_FOREIGN_WILDCARD = re.compile(r"(?:\.\*|[%?*_]+)\Z")  # Of SQL, shells and regular expressions.
 
 
 class Value(NamedTuple):
@@ -112,49 +104,8 @@ def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
         )
     normalized = normalize_codes(column, patterns)
     check_limit("a code pattern's length", max(map(len, normalized)), limits.MAX_CODE_LENGTH)
-    leaf = build_code_set(column.name, *_classify_patterns(column, patterns, normalized))
+    leaf = build_code_set(column.name, *classify_patterns(column, patterns, normalized))
     return Condition(leaf, complement_leaf(column, leaf))
-
-
-def _classify_patterns(
-    column: Column, patterns: Sequence[str], normalized: Sequence[str]
-) -> tuple[list[str], list[str]]:
-    """Return the exact codes and the prefixes."""
-    codes, prefixes = [], []
-    for pattern, text in zip(patterns, normalized, strict=True):
-        if not text:
-            raise InvalidRequest(
-                f"code pattern {quote_input(pattern)} is empty; use '*' to match any code"
-            )
-        if error := _describe_pattern_error(column, pattern):
-            raise InvalidRequest(
-                f"code {quote_input(pattern)} {error}, so it can match no code of column "
-                f"{column.name!r}; {_suggest_patterns(column, pattern)}"
-            )
-        if text[-1] == "*":
-            prefixes.append(text[:-1])
-        else:
-            codes.append(text)
-    return codes, prefixes
-
-
-def _describe_pattern_error(column: Column, pattern: str) -> str | None:
-    stem, star, rest = pattern.partition("*")
-    if rest and normalize_code(column, rest):
-        return "is invalid (* is allowed only once, at the end)"
-    if FLOAT_SPELLING.fullmatch(stem.strip()):
-        return "is written as a floating-point number"
-    return describe_code_error(column, stem, is_prefix=bool(star))
-
-
-def _suggest_patterns(column: Column, pattern: str) -> str:
-    """Return a message clause with the valid spelling that `pattern` most likely stands for."""
-    parts = [_FOREIGN_WILDCARD.sub("*", part) for part in _PATTERN_PART.findall(pattern)]
-    parts = [re.sub(r"\.0+$", "", it) if FLOAT_SPELLING.fullmatch(it) else it for it in parts]
-    if parts and not any(_describe_pattern_error(column, part) for part in parts):
-        arguments = ", ".join(map(quote_input, parts))
-        return f"write has_code({format_column_name(column.name)}, {arguments})"
-    return "give each code its own quotes, and append * to match a prefix"
 
 
 def _compare_column(column: Column, symbol: str, value: Value) -> Condition:

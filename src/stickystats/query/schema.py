@@ -34,22 +34,6 @@ _OPTIONAL_FIELDS = {
     "category": ("rare_value",),
     "codes": ("ignore_characters", "ignore_case", "pattern"),
 }
-# What a column without a `pattern` does not accept as one code. Names such as "insulin glargine"
-# and "saline 0.9%", and codes such as "8140/3", match none of these.
-_CODE_ERRORS = {
-    "looks like several codes": re.compile(
-        r"[,;|\t\r\n]|^(?=[\w.]*\d)[\w.]{3,}+\*?[\s/+&]++(?=[\w.]*\d)[\w.]{3}"
-    ),
-    "looks like a code followed by other text": re.compile(r"^[A-Za-z]\d\d[\w.]*+\s"),
-    "has quotes or brackets": re.compile(r"""^['"=\[{]|^[^\s"\[\]{}]*+["\[\]{}]"""),
-    "has a wildcard character": re.compile(
-        r"[*?]|^\^|^[^\s%]*+%|[^\d\s]%|^[A-Za-z]?\d[\d.]*+_[._]*+$"
-    ),
-    "has an invisible character": re.compile(r"[\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff]"),
-}
-_PLAIN_CODE = re.compile(r"[A-Za-z0-9.:-]*")
-# ICD-9 has 250.0, but no code with four digits before the point.
-FLOAT_SPELLING = re.compile(r"\d{4,}\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+")
 
 
 class InvalidSchema(ValueError):
@@ -135,24 +119,6 @@ def normalize_codes(column: Column, texts: Iterable[str]) -> list[str]:
 def is_valid_code(column: Column, code: str) -> bool:
     """Return whether the whole of a normalized code matches the column's pattern, if it has one."""
     return column.pattern is None or column._match_pattern(code.encode()) is not None
-
-
-def describe_code_error(column: Column, text: str, is_prefix: bool = False) -> str | None:
-    """Return why `text`, before normalization, is not one code of `column`, or None if it is.
-
-    This is the one rule for data and for queries. The result continues a sentence whose subject is
-    the code. A prefix is passed without its `*`.
-    """
-    text = text.strip()
-    if column.pattern is not None and is_valid_code(column, normalize_code(column, text)):
-        return None
-    if not _PLAIN_CODE.fullmatch(text):
-        for description, expression in _CODE_ERRORS.items():
-            if expression.search(text):
-                return description
-    if column.pattern is None or is_prefix:
-        return None
-    return f"does not match the pattern {column.pattern!r}"
 
 
 class _ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):

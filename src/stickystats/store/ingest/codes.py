@@ -2,15 +2,21 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from stickystats.query.codes import (
+    FLOAT_SPELLING,
+    LOWER_CASE_ERROR,
+    describe_code_error,
+    is_null_token,
+)
 from stickystats.query.limits import MAX_CODE_LENGTH
-from stickystats.query.schema import FLOAT_SPELLING, Column, describe_code_error, normalize_code
+from stickystats.query.schema import Column, normalize_code
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import (
     convert_float_identifiers,
@@ -32,13 +38,14 @@ from stickystats.store.ingest.values import Conventions
 CODE_SEPARATOR = "|"
 
 _OPTIONAL_PUNCTUATION = ".- "
+_UNDOTTED_ICD_CODE = re.compile(r"[A-Z]\d[\dA-Z](?:[\dX][\dA-Z]{0,3})?|\d{3,5}")
+_MIN_ICD_10_CHAPTER_COUNT = 5
 
 
 class CodeParser:
     def __init__(self, column: Column, conventions: Conventions) -> None:
         self._column = column
         self._null_tokens = conventions.null_tokens
-        self._pattern_words = re.split(r"[|()]", (column.pattern or "").lower())
 
     def is_null(self, text: str) -> bool:
         return self._null_tokens.is_null(
@@ -54,7 +61,7 @@ class CodeParser:
         if not code:
             return None
         # Loaded as a code, NaN would match the prefix N*.
-        if text.lower() in spelling.COMMON_NULL_TOKENS and text.lower() not in self._pattern_words:
+        if is_null_token(self._column, text):
             raise InvalidValue("is not a code unless it is an alternative of the column's pattern")
         if FLOAT_SPELLING.fullmatch(text):
             raise AmbiguousValue(
@@ -63,7 +70,12 @@ class CodeParser:
             )
         if error := describe_code_error(self._column, text):
             # Such a field holds real codes, which `--invalid null` must not drop.
-            if cause := describe_code_error(Column("", "codes"), text):
+            if error == LOWER_CASE_ERROR:
+                raise AmbiguousValue(
+                    error,
+                    "; export upper case, or declare ignore_case = true or a pattern",
+                )
+            if cause := describe_code_error(Column(self._column.name, "codes"), text):
                 raise AmbiguousValue(
                     cause,
                     f"; write plain codes separated by {CODE_SEPARATOR!r}, or if it is one code, "
@@ -153,11 +165,29 @@ def format_normalization(ignored: str, ignore_case: bool) -> list[str]:
     ] * ignore_case
 
 
-def find_spelling_problems(vocabulary: Iterable[str], name: str) -> list[Problem]:
-    """Report codes with several spellings: a query would find only one of them."""
-    pairs = find_spelling_variants(vocabulary)
+def is_undotted_icd(vocabulary: Collection[str]) -> bool:
+    """Return whether most of `vocabulary` looks like ICD-9 or ICD-10 without the point."""
+    codes = list(filter(_UNDOTTED_ICD_CODE.fullmatch, vocabulary))
+    letters = {code[0] for code in codes if code[0].isalpha()}
+    return (
+        2 * sum(len(code) > 3 for code in codes) > len(vocabulary)
+        and len(set(map(len, codes))) > 1  # Every HCPCS code has five characters.
+        and (len(letters) >= _MIN_ICD_10_CHAPTER_COUNT or letters == {"E", "V"})
+    )
+
+
+def find_spelling_problems(vocabulary: Collection[str], column: Column) -> list[Problem]:
+    """Report codes with several spellings, or with one that analysts cannot know."""
+    name, pairs = column.name, find_spelling_variants(vocabulary)
     if not pairs:
-        return []
+        if column.pattern or "." in column.ignore_characters or not is_undotted_icd(vocabulary):
+            return []
+        description = (
+            "the codes look like ICD without the point, so a query for 'E11.9' would find nobody; "
+            'declare pattern = "[0-9A-Z]+" in the schema, or for a new dataset ignore_characters = '
+            f'".", or if they are not ICD, pass --exact-spelling {name!r}'
+        )
+        return [Problem(name, "looks like ICD without the point", description)]
     description = (
         f"the codes {' and '.join(map(quote_value, pairs[0]))} differ only in spelling; declare "
         f"{' and '.join(format_normalization(*get_normalization(pairs)))} in the schema, or export "

@@ -12,9 +12,9 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
+from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import Column
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
-from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import encode_dictionary, is_numeric_type
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, ParseError
@@ -97,7 +97,7 @@ def describe_value_error(text: str, error: ParseError, column: Column | None = N
         description += f" (nearest: {', '.join(map(repr, nearest))})"
     if column and not column.nullable and column.type != "codes":
         return f"{description}, and the column is not nullable"
-    if text.lower() in spelling.COMMON_NULL_TOKENS:
+    if text.lower() in COMMON_NULL_TOKENS:
         return f"{description}; if it marks a missing value, pass --null {text!r}"
     return f"{description}; pass --invalid null to load invalid values as null"
 

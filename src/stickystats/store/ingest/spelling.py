@@ -13,24 +13,6 @@ BOOLEANS = {
     **dict.fromkeys(("true", "t", "yes", "y", "1", "1.0", "checked"), True),
     **dict.fromkeys(("false", "f", "no", "n", "0", "0.0", "unchecked"), False),
 }
-COMMON_NULL_TOKENS = frozenset(
-    (
-        "na",
-        "n/a",
-        "#n/a",
-        "<na>",
-        "nan",
-        "nat",
-        "null",
-        "(null)",
-        "none",
-        "\\n",
-        "-",
-        "--",
-        ".",
-        "?",
-    )
-)
 DECIMAL_SEPARATORS: tuple[DecimalSeparator, ...] = (".", ",")
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2009\u2019"

@@ -196,7 +196,7 @@ def _find_spelling_problems(table: NormalizedTable, options: LoadOptions) -> Ite
         yield from keys.find_spelling_problems(key_arrays, table.schema.key, options.threads)
     for name, vocabulary in table.vocabularies.items():
         if name.lower() not in exact_names:
-            yield from codes.find_spelling_problems(vocabulary, name)
+            yield from codes.find_spelling_problems(vocabulary, table.schema.get_column(name))
 
 
 def _iterate_tasks(

@@ -42,9 +42,9 @@ def quote_string(text: str) -> str:
 
 def declare_codes(vocabulary: Collection[str]) -> str:
     ignored, ignore_case = codes.get_normalization(codes.find_spelling_variants(vocabulary))
-    # Hospitals and analysts write ICD-10 both with and without the point.
+    # Hospitals and analysts write ICD both with and without the point.
     is_icd_10 = 2 * sum(map(bool, map(_ICD_10_CODE.fullmatch, vocabulary))) > len(vocabulary)
-    if is_icd_10:
+    if is_icd_10 or codes.is_undotted_icd(vocabulary):
         ignored, ignore_case = "".join(sorted({".", *ignored})), True
     dotted = {code.upper() for code in vocabulary if "." in code}
     if len({code.replace(".", "") for code in dotted}) < len(dotted):

@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
@@ -212,9 +213,7 @@ def _find_null_tokens(profiles: dict[str, _Profile]) -> list[str]:
     """Return the usual null tokens that appear among codes, numbers, dates or booleans."""
     tokens: set[str] = set()
     for profile in profiles.values():
-        candidates = {
-            text for text in profile.counts if text.lower() in spelling.COMMON_NULL_TOKENS
-        }
+        candidates = {text for text in profile.counts if text.lower() in COMMON_NULL_TOKENS}
         if profile.exclusion or candidates <= tokens:
             continue
         others = profile.counts.keys() - candidates - {""}

@@ -1,0 +1,114 @@
+"""The arguments of `has_code`: which can match a code, and what to write instead of the others."""
+
+import re
+from collections.abc import Sequence
+
+from stickystats.query.codes import (
+    CODE_RANGE,
+    FLOAT_SPELLING,
+    PLACEHOLDER_CODE,
+    RANGE_SEPARATOR,
+    describe_code_error,
+    describe_notation,
+    is_null_token,
+)
+from stickystats.query.errors import InvalidRequest, quote_input
+from stickystats.query.predicate import format_column_name
+from stickystats.query.schema import Column, normalize_code
+
+_MAX_SUGGESTED_PATTERNS = 20
+# Such as E11.9, A10B* and 201826: only the column's pattern can make one invalid.
+_PLAIN_PATTERN = re.compile(r"([A-Z][0-9]{2}[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?|[0-9]++)(\*?)")
+_PATTERN_PART = re.compile(r"""[^\s,;|'"\[\]{}()^$]+""")
+_FOREIGN_WILDCARD = re.compile(r"(?:\.\*|[%?*_]+)\Z")  # Of SQL, shells and regular expressions.
+
+
+def classify_patterns(
+    column: Column, patterns: Sequence[str], normalized: Sequence[str]
+) -> tuple[list[str], list[str]]:
+    """Return the exact codes and the prefixes. Raises InvalidRequest."""
+    codes, prefixes = [], []
+    for pattern, text in zip(patterns, normalized, strict=True):
+        if not text:
+            raise InvalidRequest(
+                f"code pattern {quote_input(pattern)} is empty; use '*' to match any code"
+            )
+        if error := _describe_pattern_error(column, pattern):
+            raise InvalidRequest(
+                f"code {quote_input(pattern)} {error}, so it can match no code of column "
+                f"{column.name!r}{_describe_exception(column, pattern.strip(), text)}; "
+                + _suggest_patterns(column, pattern.strip())
+            )
+        if text[-1] == "*":
+            prefixes.append(text[:-1])
+        else:
+            codes.append(text)
+    return codes, prefixes
+
+
+def _describe_pattern_error(column: Column, pattern: str) -> str | None:
+    if match := _PLAIN_PATTERN.fullmatch(pattern):
+        return column.pattern and describe_code_error(column, match[1], is_prefix=bool(match[2]))
+    stem, star, rest = pattern.partition("*")
+    if rest and normalize_code(column, rest):
+        return "is invalid (* is allowed only once, at the end)"
+    stem = stem.strip()
+    if FLOAT_SPELLING.fullmatch(stem):
+        return "is written as a floating-point number"
+    if not star and is_null_token(column, stem):
+        return "marks a missing value"
+    error = describe_code_error(column, stem, is_prefix=bool(star))
+    if error or normalize_code(column, stem) == stem:
+        return error
+    # Normalization would turn E11.x into the valid code E11X.
+    return describe_notation(stem, is_prefix=bool(star))
+
+
+def _describe_exception(column: Column, pattern: str, normalized: str) -> str:
+    """Return a message clause that says how to query `pattern` if it is a real code."""
+    if not _describe_pattern_error(column, normalized):
+        return f" (if it is one code, write {quote_input(normalized)})"
+    if column.pattern is None and describe_code_error(column, pattern.partition("*")[0]):
+        return " (if it is one code, the schema must declare a pattern that allows it)"
+    return ""
+
+
+def _suggest_patterns(column: Column, pattern: str) -> str:
+    """Return a message clause with the valid spelling that `pattern` most likely stands for."""
+    name = format_column_name(column.name)
+    if is_null_token(column, pattern):
+        return f"remove it, or for rows without codes, write NOT has_code({name}, '*')"
+    code_range = CODE_RANGE.fullmatch(pattern.removesuffix("*"))
+    parts = _expand_range(code_range[0]) if code_range else _PATTERN_PART.findall(pattern)
+    spellings = [_find_valid_spelling(column, part) for part in parts]
+    if not spellings or None in spellings:
+        return "give each code its own quotes, and append * to match a prefix"
+    arguments = list(map(quote_input, spellings))
+    if len(arguments) > _MAX_SUGGESTED_PATTERNS:
+        arguments[2:-1] = ["..."]
+    return f"write has_code({name}, {', '.join(arguments)})"
+
+
+def _expand_range(text: str) -> list[str]:
+    """Return the prefixes of a CODE_RANGE, or none unless its ends differ only in final digits."""
+    first, last = (code.rstrip(".xX") for code in RANGE_SEPARATOR.split(text, maxsplit=1))
+    if len(last) == 2:
+        last = first[0] + last  # E10-14 ends at E14.
+    stem = re.sub(r"\d{1,3}\Z", "", first)
+    low, high = first.removeprefix(stem), last.removeprefix(stem)
+    if len(low) != len(high) or not high.isdecimal():
+        return []
+    return [f"{stem}{number:0{len(low)}}*" for number in range(int(low), int(high) + 1)]
+
+
+def _find_valid_spelling(column: Column, pattern: str) -> str | None:
+    if match := PLACEHOLDER_CODE.fullmatch(pattern.removesuffix("*")):
+        pattern = match[1] + "*"
+    elif FLOAT_SPELLING.fullmatch(pattern):
+        pattern = re.sub(r"\.0+$", "", pattern)
+    pattern = _FOREIGN_WILDCARD.sub("*", pattern)
+    spellings = [pattern]
+    if column.pattern is not None:
+        spellings += [pattern.replace(".", ""), re.sub(r"^\w{3}(?=\w)", r"\g<0>.", pattern)]
+    candidates = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
+    return next((text for text in candidates if not _describe_pattern_error(column, text)), None)
