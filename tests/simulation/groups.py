@@ -43,6 +43,7 @@ class SiteGroup(Group):
         services = self.services[node] = SiteServices(node, handle)
 
         def start_job(job):
+            world.counters["follower scanned"] += job.is_delegated
             services.begin_job(job)
             delay_ms = world.profile.scan_ms * world.random.random()
             node.call_later(delay_ms, self._run_draw_job, node, job)

@@ -5,7 +5,9 @@ import traceback
 from collections import Counter
 from contextlib import nullcontext
 from typing import NamedTuple
+from unittest.mock import patch
 
+from stickystats.site.commit import delegation
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.simulation import Simulation
 
@@ -26,7 +28,10 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
     with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
         for seed in seeds:
             try:
-                counters.update(Simulation(seed, preset).run())
+                # No workload reaches the production rate, so some seeds delegate all or some calls.
+                rate_per_s = (delegation.LOCAL_STATISTICS_PER_S, 2, 0)[seed % 3]
+                with patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s):
+                    counters.update(Simulation(seed, preset).run())
             except Exception as error:
                 command = f"python -m tests.simulation --first {seed} --count 1 --preset {preset}"
                 command += f" --plant {bug_name}" if bug_name else ""

@@ -51,6 +51,7 @@ EXPECTED_COVERAGE = {
     "draw shared",
     "elected leader rolled back",
     "files set aside",
+    "follower scanned",
     "message duplicated",
     "partial opening tried",
     "process failure: OSError",

@@ -39,7 +39,7 @@ class Leader:
         self.votes.append("no" if self.dataset.drifted_hosts else "yes")
 
     def run_jobs(self, job_count=1):
-        jobs = [Mock(entry=Mock(dataset="people")) for _ in range(job_count)]
+        jobs = [Mock(entry=Mock(dataset="people"), is_delegated=False) for _ in range(job_count)]
         for job in jobs:
             self.confirmation.begin_job(job)
         self.confirmation.flush()

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 TRIM_INTERVAL_S = 10.0
+# With Python's 700, every open request outlives several collections, which took 9% of a busy loop.
+YOUNG_GENERATION_SIZE = 10_000
 MMAP_THRESHOLD_BYTES = 32 << 20  # The largest that glibc accepts.
 TRIM_THRESHOLD_BYTES = 48 << 20
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
@@ -26,6 +28,10 @@ def use_single_arena() -> None:
     """Call before any thread starts. `trim_heap` leaves up to 64 MB in each thread's own arena."""
     if _mallopt is not None:
         _mallopt(_M_ARENA_MAX, 1)
+
+
+def enlarge_young_generation() -> None:
+    gc.set_threshold(YOUNG_GENERATION_SIZE)
 
 
 def release_memory() -> None:

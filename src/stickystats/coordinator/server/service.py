@@ -1,7 +1,6 @@
 """One coordinator replica as a process: consensus host, transport, workers and HTTP API."""
 
 import asyncio
-import gc
 import logging
 import os
 from collections.abc import Coroutine, Sequence
@@ -32,7 +31,11 @@ from stickystats.coordinator.state.commands import SUBMIT_METHOD, Admit, Command
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
-from stickystats.runtime.memory import retain_freed_memory, trim_heap_periodically
+from stickystats.runtime.memory import (
+    enlarge_young_generation,
+    retain_freed_memory,
+    trim_heap_periodically,
+)
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Lifecycle, OperationsServer
@@ -41,8 +44,6 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 0.5
 ORIGIN_SIZE_BYTES = 16
-# With Python's 700, every open request outlives several collections, which took 9% of a busy loop.
-YOUNG_GENERATION_SIZE = 10_000
 
 _decode_command = msgspec.msgpack.Decoder(Command).decode
 
@@ -74,7 +75,7 @@ class CoordinatorService:
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
         """Serve until cancelled. The first exception of any task ends the replica."""
         retain_freed_memory()
-        gc.set_threshold(YOUNG_GENERATION_SIZE)
+        enlarge_young_generation()
         index = CatalogueIndex(self._backend, self._pool, self._config.data_directory)
         router = Router(self._backend, self._transport, self._pool, index)
         origins = ReplicaOrigins(self._config, self._transport)

@@ -98,6 +98,8 @@ class DriftConfirmation:
         self._job_batches: dict[DrawJob, _Batch] = {}
 
     def begin_job(self, job: DrawJob) -> None:
+        if job.is_delegated:  # The leader confirms its result, in a job of its own.
+            return
         self._update_leadership()
         if (batch := self._open_batches.get(job.entry.dataset)) is None:
             batch = self._open_batches[job.entry.dataset] = _Batch()
@@ -105,6 +107,8 @@ class DriftConfirmation:
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         """Pass the result of a scan to the participant, once its batch is confirmed."""
+        if job.is_delegated:
+            return self._replica.finish_job(job, values)
         self._update_leadership()
         if (batch := self._job_batches.pop(job, None)) is not None:
             batch.finished_jobs.append((job, values))

@@ -8,8 +8,6 @@ call until it is answered, and passes it to a new leader, which resumes without 
 from collections.abc import Callable
 from random import Random
 
-import msgspec
-
 from stickystats.consensus.interface import Group, Peer
 from stickystats.protocol.messages import COORDINATOR_GROUP, Call, Failure, Message, Reply, encode
 from stickystats.protocol.recent_calls import RecentCalls
@@ -29,8 +27,7 @@ class LeaderAnnouncement(Message, frozen=True, tag=3):
     pass
 
 
-_GroupMessage = ForwardedCall | ForwardedReplies | LeaderAnnouncement
-_decode_message = msgspec.msgpack.Decoder(_GroupMessage).decode
+ForwardingMessage = ForwardedCall | ForwardedReplies | LeaderAnnouncement
 
 
 class Forwarder:
@@ -67,27 +64,24 @@ class Forwarder:
         if self._group.leader_name is not None:
             self.send_message(self._group.leader_name, forwarded)
 
-    def receive_from_replica(self, name: str, payload: bytes) -> None:
-        self._handle_message(name, _decode_message(payload))
-
     def announce_leadership(self) -> None:
         assert self._group.leader_name is not None
         for name in (*self._group.peer_names, self._group.leader_name):
             self.send_message(name, LeaderAnnouncement())
 
-    def send_message(self, name: str, message: _GroupMessage) -> None:
+    def send_message(self, name: str, message: ForwardingMessage) -> None:
         """`name` is any replica of the site, this one included."""
         if name in self._group.peer_names:
             self._group.send_to_replica(name, encode(message))
         else:
-            self._handle_message(name, message)
+            self.receive_message(name, message)
 
     def take_output(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         self._unanswered.remove_expired(now_ms)
         output, self._output = self._output, []
         return output
 
-    def _handle_message(self, sender: str, message: _GroupMessage) -> None:
+    def receive_message(self, sender: str, message: ForwardingMessage) -> None:
         if isinstance(message, ForwardedCall):
             self._on_call(sender, message)
         elif isinstance(message, ForwardedReplies):

@@ -6,7 +6,12 @@ from typing import Literal
 from msgspec.structs import replace
 
 from stickystats.protocol.masks import Masker
-from stickystats.protocol.packing import MAX_ROW_COUNT, get_packed_size, pack_values
+from stickystats.protocol.packing import (
+    MAX_ROW_COUNT,
+    MIN_PACKED_VALUES,
+    get_packed_size,
+    pack_values,
+)
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import Statistic
@@ -31,17 +36,23 @@ class DrawJob:
     statistics: list[Statistic]
     schema: Schema  # The one that `statistics` were validated against.
     masker: Masker | None = None  # Required if `statistics` are pooled.
+    is_delegated: bool = False  # It runs on a follower, for the leader.
 
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
-        fields = {}
-        for key, statistic, values in zip(self.draw_ids, self.statistics, draw_values, strict=True):
-            packed = pack_values(values, get_packed_size([statistic], MAX_ROW_COUNT))
-            fields[key] = (packed, statistic.value_count) if packed else (values, 0)
+        new_draws = dict(
+            zip(self.draw_ids, zip(self.statistics, draw_values, strict=True), strict=True)
+        )
         draws = []
         for draw in self.entry.draws:
-            new_values, count = fields.get(draw.draw_id, (None, 0))
-            draws.append(replace(draw, values=new_values, packed_value_count=count))
+            if draw.draw_id in new_draws:
+                statistic, values = new_draws[draw.draw_id]
+                draw = replace(draw, values=values)
+                if len(values) >= 8 * MIN_PACKED_VALUES and (
+                    packed := pack_values(values, get_packed_size([statistic], MAX_ROW_COUNT))
+                ):
+                    draw = replace(draw, values=packed, packed_value_count=statistic.value_count)
+            draws.append(draw)
         return replace(self.entry, draws=tuple(draws))
 
     def mask_draw(self, draw_id: bytes, statistic: Statistic, values: bytes) -> bytes:

@@ -1,25 +1,37 @@
 """A site replica without I/O: the replicated machine and the volatile logic around it.
 
-A call passes from `forwarding`, on any replica, to `responder`, on the leader.
+A call passes from `forwarding`, on any replica, to `responder`, on the leader. A busy leader passes
+prepares to its followers through `delegation`.
 """
 
 import math
 from collections.abc import Callable
 from random import Random
 
+import msgspec
+
 from stickystats.consensus.interface import Group, Peer
 from stickystats.protocol import messages
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import encode_state
-from stickystats.site.commit.forwarding import ForwardedCall, Forwarder
+from stickystats.site.commit.delegation import (
+    DelegatedPrepare,
+    Delegator,
+    Drafter,
+    Drafts,
+)
+from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, ForwardingMessage
 from stickystats.site.commit.jobs import DrawJob, DrawValues
+from stickystats.site.commit.planning import PreparePlanner
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
+
+_decode_message = msgspec.msgpack.Decoder(ForwardingMessage | DelegatedPrepare | Drafts).decode
 
 
 class LeadershipLost(Exception):
@@ -53,6 +65,7 @@ class Participant:
         self._random = random or Random()
         self._forwarder = Forwarder(group, self._receive_call, fault_rate, self._random)
         self._sealer = ReplySealer(site_name, keys, lambda key: self.machine.get_roster(key))
+        self._drafter = Drafter(group, start_job)
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = 0.0
         self._coordinators: dict[Peer, None] = {}
@@ -66,6 +79,7 @@ class Participant:
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
+        self._planner = PreparePlanner(self.machine, self._sealer)
 
     def serialize(self) -> bytes:
         return encode_state(self.machine.state)
@@ -104,19 +118,22 @@ class Participant:
             self.reporter.request_offers()
 
     def tick(self, now_ms: float) -> None:
-        self._now_ms = now_ms
+        self._now_ms = self._drafter.now_ms = now_ms
         if self._responder is not None:
             self._responder.now_ms = now_ms
 
     def get_deadline_ms(self) -> float:
-        return math.inf if self.reporter is None else max(self._now_ms, self.reporter.deadline_ms)
+        if self.reporter is None or self._responder is None:
+            return math.inf
+        deadline_ms = min(self.reporter.deadline_ms, self._responder.delegator.get_deadline_ms())
+        return max(self._now_ms, deadline_ms)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
+        if self._responder is not None:
+            self._responder.flush()
         output = self._forwarder.take_output(self._now_ms)
         output += [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()
-        if self._responder is not None:
-            self._responder.flush()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
@@ -143,7 +160,13 @@ class Participant:
             self._responder.abort_closed_attempts(message.floors)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
-        self._forwarder.receive_from_replica(name, payload)
+        message = _decode_message(payload)
+        if isinstance(message, DelegatedPrepare):
+            self._drafter.start_call(self._planner, name, message)
+        elif not isinstance(message, Drafts):
+            self._forwarder.receive_message(name, message)
+        elif self._responder is not None:
+            self._responder.delegator.receive_drafts(message)
 
     def submit(
         self,
@@ -171,11 +194,15 @@ class Participant:
         return lambda: self._history_callbacks.pop(query.query_id, None)
 
     def is_job_needed(self, job: DrawJob) -> bool:
+        if job.is_delegated:
+            return self._drafter.is_job_needed(job)
         responder = self._responder  # Read once, because worker threads call this.
         return responder is not None and responder.is_job_needed(job)
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
-        if self._responder is not None and self._responder.is_job_needed(job):
+        if job.is_delegated:
+            self._drafter.finish_job(job, values)
+        elif self._responder is not None and self._responder.is_job_needed(job):
             self._responder.finish_job(job, values)
 
     def _create_responder(self, leader_nonce: bytes) -> Responder:
@@ -183,6 +210,8 @@ class Participant:
             self.machine,
             self._sealer,
             ReplySender(self._forwarder, leader_nonce),
+            self._planner,
+            Delegator(self._group, leader_nonce),
             self._propose,
             self._start_job,
             self._get_time_ms,

@@ -7,15 +7,17 @@ deposed leader can repeat old answers but never make up new ones.
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from stickystats.protocol import messages
-from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal, ReleaseRequest
+from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
+from stickystats.site.commit.delegation import Delegator
 from stickystats.site.commit.jobs import DrawJob, DrawValues
+from stickystats.site.commit.planning import Draft, PreparePlanner
 from stickystats.site.commit.replies import ReplySender, Route
-from stickystats.site.commit.requests import RequestValidator, get_validator
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import (
     AbortAttempt,
@@ -41,6 +43,7 @@ class _PendingCall:
     # In the order of the call. A job stands for its entry until the draws are computed.
     steps: list[AnyAttemptEntry | DrawJob | None] = field(default_factory=list)
     job_count: int = 0
+    is_proposed: bool = False
 
 
 class Responder:
@@ -51,13 +54,16 @@ class Responder:
         machine: SiteMachine,
         sealer: ReplySealer,
         sender: ReplySender,
+        planner: PreparePlanner,
+        delegator: Delegator,
         propose: Callable[[AttemptBatch], None],
         start_job: Callable[[DrawJob], None],
         get_time_ms: Callable[[], int],
         now_ms: float,
     ) -> None:
         self._machine = machine
-        self._validator = RequestValidator(machine.name, machine.get_roster)
+        self._planner = planner
+        self.delegator = delegator
         self._sealer = sealer
         self._sender = sender
         self._propose = propose
@@ -84,7 +90,7 @@ class Responder:
             except messages.DECODE_ERRORS as error:
                 return messages.log_decode_error(route.caller, call.body, error)
             self._attempt_count += len(body.attempts[1:])
-            self._start_call(_PendingCall(call.call_id, body, routes))
+            self._start_call(_PendingCall(call.call_id, body, routes), call.body)
 
     def abort_closed_attempts(self, floors: dict[str, int]) -> None:
         """End the attempts that no call will end, after a drop or a rollback on either side."""
@@ -107,15 +113,16 @@ class Responder:
 
     def on_applied(self, entry: AttemptBatch) -> None:
         pending = self._calls.get(entry.call_id)
-        # While jobs run, the entry is a deposed leader's, and this leader's own follows.
-        if pending is not None and not pending.job_count:
+        # Otherwise the entry is a deposed leader's, and this leader's own follows.
+        if pending is not None and pending.is_proposed:
             self._finish_call(pending)
 
     def flush(self) -> None:
+        self.delegator.cancel_late_delegations(self.now_ms)
         self._attempt_count = self._sealed_bytes = 0
         self._sender.remove_expired(self.now_ms)
 
-    def _start_call(self, pending: _PendingCall) -> None:
+    def _start_call(self, pending: _PendingCall, encoded_body: bytes = b"") -> None:
         body = pending.body
         if (dataset := self._machine.state.datasets.get(body.dataset)) is None:
             return self._finish_call(pending)
@@ -124,12 +131,19 @@ class Responder:
         if limits.is_overloaded(dataset, body, pending.load, other_loads):
             return
         self._calls[pending.call_id] = pending
+        time_ms = self._get_time_ms()
         if isinstance(body, Prepare):
-            pending.steps += [self._plan_prepare(dataset, body, item) for item in body.requests]
-        elif isinstance(body, Commit):
-            pending.steps += _plan_commit(dataset, body, self._get_time_ms())
+            callback = partial(self._start_jobs, pending, body)
+            self.delegator.delegate_call(body, encoded_body, time_ms, self.now_ms, callback)
+            return
+        if isinstance(body, Commit):
+            pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            pending.steps += _plan_abort(dataset, body, self._get_time_ms())
+            pending.steps += _plan_abort(dataset, body, time_ms)
+        self._log_call(pending)
+
+    def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
+        pending.steps += self._planner.plan_call(body, self._get_time_ms(), drafts)
         for index, step in enumerate(pending.steps):
             if isinstance(step, DrawJob):
                 self._jobs[step] = (pending, index)
@@ -140,6 +154,7 @@ class Responder:
 
     def _log_call(self, pending: _PendingCall) -> None:
         if entries := tuple(step for step in pending.steps if isinstance(step, AnyAttemptEntry)):
+            pending.is_proposed = True
             self._propose(AttemptBatch(self._get_time_ms(), pending.call_id, entries))
         else:
             self._finish_call(pending)
@@ -168,38 +183,6 @@ class Responder:
         self._sealed_bytes += messages.MAX_SEALED_BYTES if sealed is None else len(sealed)
         return messages.NotPrepared() if sealed is None else messages.Committed(sealed)
 
-    def _plan_prepare(
-        self, dataset: Dataset, call: Prepare, request: ReleaseRequest
-    ) -> PrepareAttempt | DrawJob | None:
-        """Return the entry that records the vote, or the job that it waits for, if it needs one."""
-        if request.attempt in dataset.attempts or _is_closed(dataset, request.attempt):
-            return None
-        ledger = self._machine.ledger
-        entry, statistics = self._validator.create_entry(
-            dataset, call, request, self._get_time_ms()
-        )
-        if entry.refusal is None and self._machine.networks.should_record(request.network_snapshot):
-            entry = replace(entry, network_snapshot=request.network_snapshot)
-        if entry.refusal is None and ledger.inherits_vote(dataset, entry):
-            return entry
-        # Checked again when the entry is applied. Here it only saves a scan.
-        saved, added_cost = ledger.read_request(entry)
-        refusal = entry.refusal or ledger.check_request(dataset, entry, added_cost)
-        if refusal is not None:
-            return replace(entry, refusal=refusal)
-        missing = {
-            draw.draw_id: statistic
-            for draw, statistic in zip(entry.draws, statistics, strict=True)
-            if (record := saved[draw.draw_id][1]) is None or not record.values_key
-        }
-        fingerprint = dataset.snapshots[entry.snapshot].fingerprint
-        if missing and not fingerprint:
-            return replace(entry, refusal=STORE_LOST_REFUSAL)
-        draws = (list(missing), list(missing.values()))
-        schema = get_validator(dataset, entry.snapshot).schema
-        masker = self._sealer.get_masker(entry.roster_id) if statistics[0].pooled else None
-        return DrawJob(entry, fingerprint, *draws, schema, masker)
-
     def _complete_entry(self, job: DrawJob, values: DrawValues) -> PrepareAttempt | None:
         """Return `None` to postpone the vote. The coordinator then asks again, in another batch."""
         entry = job.entry
@@ -210,14 +193,10 @@ class Responder:
         return job.add_values(values)
 
 
-def _is_closed(dataset: Dataset, number: int) -> bool:
-    return number < dataset.floor or dataset.is_closed_by_restore(number)
-
-
 def _get_states(dataset: Dataset, call: Commit) -> set[str]:
     attempts = dataset.attempts
     return {
-        attempts[number].state if number in attempts and not _is_closed(dataset, number) else "none"
+        attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
         for number in call.attempts
     }
 
@@ -248,7 +227,7 @@ def _get_votes(dataset: Dataset | None, call: Prepare) -> messages.Votes:
     refusals, postponed, void_predecessors = {}, [], []
     for request in call.requests:
         attempt = dataset.attempts.get(number := request.attempt)
-        if _is_closed(dataset, number):
+        if dataset.is_closed(number):
             refusals[number] = CLOSED_REFUSAL
         elif attempt is None:
             postponed.append(number)

@@ -10,7 +10,7 @@ from stickystats.protocol.keys import SiteKeys, decode_site_keys
 from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
-from stickystats.runtime.memory import trim_heap_periodically
+from stickystats.runtime.memory import enlarge_young_generation, trim_heap_periodically
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 async def run_site(config: NodeConfig, lifecycle: Lifecycle) -> None:
     """Run one site replica until cancelled. An exception in any of its tasks ends it."""
+    enlarge_young_generation()
     transport = Transport(config)
     cleanup = ExitStack()
     try:

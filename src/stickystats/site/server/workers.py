@@ -77,6 +77,9 @@ class DrawWorkers:
         )
 
     def start_job(self, job: DrawJob, is_after_repair: bool = False) -> None:
+        if not job.statistics:
+            asyncio.get_running_loop().call_soon(self._finish_job, job, [])
+            return
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)
         task = _Task(job, key, is_after_repair)
         self._scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
@@ -124,8 +127,8 @@ class DrawWorkers:
         """`tasks` share one verification of the store. True values end here."""
         first = tasks[0]
         jobs = [task.job for task in tasks if self._replica.is_job_needed(task.job)]
-        noisy_values: dict[DrawJob, list[bytes]] = {job: [] for job in jobs}
-        if jobs := [job for job in jobs if job.statistics]:
+        noisy_values: dict[DrawJob, list[bytes]] = {}
+        if jobs:
             with self._stores.acquire(first.key) as store:
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
             for job, true_values in zip(jobs, outputs, strict=True):

@@ -70,6 +70,9 @@ class Dataset(msgspec.Struct):
     # an offer marks only the keys that differ from that roster's.
     has_unconfirmed_roster: bool = False
 
+    def is_closed(self, number: int) -> bool:
+        return number < self.floor or self.is_closed_by_restore(number)
+
     def is_closed_by_restore(self, number: int) -> bool:
         """Return whether `number` is in a closed range, and has no outcome at this site."""
         index = bisect_left(self.closed_ranges, (number + 1,))

@@ -1,0 +1,130 @@
+"""A prepare that a follower drafts has the outcome that the leader alone would give it."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.site.commit import delegation
+from stickystats.site.state.commands import SetBudget, UpdatePolicy
+from tests.simulation.attempt_calls import Commit, Vote, join_calls
+from tests.simulation.direct import HonestSite, create_prepare
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_publish_command
+
+SITE = "site-a"
+PREPARES = [create_prepare(number, [query]) for number, query in enumerate(PROBE_QUERIES)]
+
+
+class Replica(HonestSite):
+    """Has a log of its own, so that a test can make the replicas' states differ."""
+
+    peer_names = ("first", "second")
+
+    def __init__(self):
+        self.outbox, self.slow_names, self.job_sizes = [], set(), []
+        super().__init__(SITE, "10")
+        finish_job = self.application.finish_job
+
+        def record_job(job, values):
+            self.job_sizes.append(len(job.statistics))
+            finish_job(job, values)
+
+        self.application.finish_job = record_job
+
+    def is_replica_slow(self, name):
+        return name in self.slow_names
+
+    def send_to_replica(self, name, payload):
+        self.outbox.append((name, payload))
+
+
+@pytest.fixture
+def leader(monkeypatch):
+    monkeypatch.setattr(delegation, "LOCAL_STATISTICS_PER_S", 0)
+    return Replica()
+
+
+@pytest.fixture
+def follower():
+    return Replica()
+
+
+def request_drafts(leader, follower, call):
+    assert leader.send_calls(call) == []
+    follower.application.receive_from_replica("leader", leader.outbox.pop()[1])
+    follower.flush()
+    return follower.outbox.pop()[1]
+
+
+def deliver_drafts(leader, drafts):
+    leader.application.receive_from_replica("first", drafts)
+    return leader.send_calls()
+
+
+def delegate_call(leader, follower, call):
+    return deliver_drafts(leader, request_drafts(leader, follower, call))
+
+
+def test_drafts_give_the_same_log_and_reply_after_one_drift_check(leader, follower):
+    reference, call = HonestSite(SITE, "10"), join_calls(*PREPARES[:3])
+    assert delegate_call(leader, follower, call) == reference.send_calls(call)
+    assert leader.send_calls(Commit(DATASET, 1)) == reference.send_calls(Commit(DATASET, 1))
+    assert leader.log == reference.log
+    assert (leader.job_sizes, follower.job_sizes) == ([0], [1, 1, 1])
+
+
+@pytest.mark.parametrize(
+    ("command", "code"),
+    [
+        (UpdatePolicy(DATASET, is_paused=True), "site_policy"),
+        (SetBudget(DATASET, "epsilon", "0.01"), "budget_exceeded"),
+    ],
+)
+def test_only_the_state_of_the_leader_decides_a_vote(leader, follower, command, code):
+    follower.submit(command)
+    assert delegate_call(leader, follower, PREPARES[0]) == [Vote(0, None)]
+    [vote] = delegate_call(follower, leader, PREPARES[1])
+    assert vote.refusal.code == code
+    assert follower.get_account() == ("0", "0")
+
+
+def test_leader_scans_a_draw_that_only_the_follower_has_saved(leader, follower):
+    assert delegate_call(leader, Replica(), PREPARES[0]) == [Vote(0, None)]
+    assert delegate_call(follower, Replica(), PREPARES[1]) == [Vote(1, None)]
+    assert delegate_call(leader, follower, replace(PREPARES[1], attempt=2)) == [Vote(2, None)]
+    assert leader.job_sizes == [0, 1]
+
+
+@pytest.mark.parametrize("fingerprint", [None, b"other rows"])
+def test_leader_scans_a_snapshot_that_the_follower_has_not_bound_alike(
+    leader, follower, fingerprint
+):
+    leader.submit(command := create_publish_command(SITE, "s1"))
+    if fingerprint:
+        follower.submit(replace(command, fingerprint=fingerprint.ljust(32)))
+    call = create_prepare(1, PROBE_QUERIES[:1], snapshots=("s1", "s0", "s0"))
+    assert delegate_call(leader, follower, call) == [Vote(1, None)]
+    assert leader.job_sizes == [1]
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_leader_takes_a_call_back_and_ignores_its_late_drafts(leader, follower, is_slow):
+    drafts = request_drafts(leader, follower, PREPARES[0])
+    if is_slow:
+        leader.slow_names.add("first")
+    else:
+        leader.now_ms += delegation.TIMEOUT_MS
+    assert leader.send_calls() == [Vote(0, None)]
+    entry_count = len(leader.log)
+    assert deliver_drafts(leader, drafts) == []
+    assert len(leader.log) == entry_count
+
+
+def test_only_calls_above_the_local_rate_go_to_followers_that_are_not_slow(monkeypatch):
+    monkeypatch.setattr(delegation, "LOCAL_STATISTICS_PER_S", 1 / delegation.LOCAL_BURST_S)
+    leader = Replica()
+    leader.outbox.clear()
+    assert leader.send_calls(*PREPARES[:3]) == [Vote(0, None)]
+    leader.flush(elapsed_ms=1000)
+    assert leader.send_calls(PREPARES[3]) == [Vote(3, None)]
+    leader.slow_names.add("first")
+    assert leader.send_calls(PREPARES[4]) == [Vote(1, None)]
+    assert [name for name, _ in leader.outbox] == ["first", "second", "second"]
