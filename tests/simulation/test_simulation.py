@@ -97,6 +97,7 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, 
     monkeypatch.setattr(followers, "SITES_PER_SLICE", sites_per_slice)
     monkeypatch.setattr(batching, "INTERVAL_MS_PER_SITE", 100)
     monkeypatch.setattr(batching, "MAX_BATCH_ATTEMPTS", 3)
+    monkeypatch.setattr(links, "LOCAL_ROUND_TRIP_MS", 0)
     monkeypatch.setattr(links, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_COLLECTOR_BYTES", 150)

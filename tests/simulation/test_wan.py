@@ -13,6 +13,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.messages import Commit, Committed, Prepare, Votes
 from stickystats.site.commit import replies
 from stickystats.site.commit.forwarding import Forwarder
+from tests.simulation import wan
 from tests.simulation.direct import COORDINATOR_PEER, DirectGroup
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES
 from tests.simulation.groups import SiteGroup
@@ -57,6 +58,14 @@ def test_release_takes_two_round_trips_and_three_copies_of_each_message(world):
     assert 2 * ROUND_TRIP_MS < wait_ms < HEALTHY_WAIT_MS
     assert {world.counts[name, call] for name in world.sites for call in (Prepare, Commit)} == {3}
     assert world.counts["coordinator", Votes] == world.counts["coordinator", Committed] == 9
+
+
+@pytest.mark.parametrize(("round_trip_ms", "copy_count"), [(2, 1), (20, 2)])
+def test_closer_sites_get_fewer_copies(monkeypatch, round_trip_ms, copy_count):
+    monkeypatch.setattr(wan, "ROUND_TRIP_MS", round_trip_ms)
+    world = WanSimulation()
+    world.time_releases()
+    assert {world.counts[name, Prepare] for name in world.sites} == {copy_count}
 
 
 @pytest.mark.parametrize("lost_type", ROUND_TYPES)

@@ -26,6 +26,8 @@ STATUS_GROUP_OFFSET_MS = 100
 ACKNOWLEDGEMENT_INTERVAL_MS = 5000
 ALIGNED_STATUS_DELAYS_MS = range(750, 1010)  # A status arrives a round trip after its due time.
 MAX_STATUS_GAP_MS = 1500
+# Below this round trip, a call has no second copy: that costs the site more than a rare resend.
+LOCAL_ROUND_TRIP_MS = 15.0
 # A lost packet blocks its connection for over a round trip, so on a long path two connections are
 # often blocked together. At low load, a site at this round trip or more gets a third copy.
 DISTANT_ROUND_TRIP_MS = 50.0
@@ -74,6 +76,8 @@ class Link:
 
     def get_copy_count(self, is_busy: bool) -> int:
         """Return the number of replicas that get the first transmission of a call."""
+        if self.min_round_trip_ms < LOCAL_ROUND_TRIP_MS:
+            return 1
         return 2 if is_busy or self.min_round_trip_ms < DISTANT_ROUND_TRIP_MS else 3
 
     def address_call(self, call: Call, copy_count: int) -> list[tuple[Peer, bytes]]:
