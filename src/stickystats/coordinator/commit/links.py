@@ -80,16 +80,6 @@ class Link:
             return 1
         return 2 if is_busy or self.min_round_trip_ms < DISTANT_ROUND_TRIP_MS else 3
 
-    def address_call(self, call: Call, copy_count: int) -> list[tuple[Peer, bytes]]:
-        """Return the copies for the leader and the least recently used followers."""
-        peers = [peer for peer in self.replicas if peer != self.peer]
-        if self.peer is not None:
-            peers = [self.peer, *peers][: copy_count if len(call.body) <= MAX_COPIED_BYTES else 1]
-        for peer in peers[1:]:
-            self.replicas[peer] = self.replicas.pop(peer)
-        payload = encode(call)
-        return [(peer, payload) for peer in peers]
-
     def record_round_trip(self, sample_ms: float) -> None:
         self.min_round_trip_ms = min(self.min_round_trip_ms, sample_ms)
         self.round_trip_ms += (sample_ms - self.round_trip_ms) / (8 if self.round_trip_ms else 1)
@@ -144,3 +134,26 @@ class Link:
 
 
 Links = tuple[Link, ...]
+
+
+class CallOutbox:
+    """Orders the calls to sites' leaders before the copies, which are rarely needed."""
+
+    def __init__(self) -> None:
+        self._calls: list[tuple[Peer, bytes]] = []
+        self._copies: list[tuple[Peer, bytes]] = []
+
+    def add_call(self, link: Link, call: Call, copy_count: int) -> None:
+        """Address `call` to the site's leader, and to its least recently used followers."""
+        peers = [peer for peer in link.replicas if peer != link.peer]
+        if link.peer is not None:
+            peers = [link.peer, *peers][: copy_count if len(call.body) <= MAX_COPIED_BYTES else 1]
+        payload = encode(call)
+        self._calls += [(peer, payload) for peer in peers[:1]]
+        for peer in peers[1:]:
+            link.replicas[peer] = link.replicas.pop(peer)
+            self._copies.append((peer, payload))
+
+    def take_messages(self) -> list[tuple[Peer, bytes]]:
+        output, self._calls, self._copies = self._calls + self._copies, [], []
+        return output

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.followers import Followers
-from stickystats.coordinator.commit.links import Link, Links
+from stickystats.coordinator.commit.links import CallOutbox, Link, Links
 from stickystats.coordinator.commit.slices import SiteCall, SliceCall
 from stickystats.protocol import messages
 from stickystats.protocol.messages import CallBody, Position
@@ -72,7 +72,7 @@ class Caller:
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
-        self._output: list[tuple[Peer, bytes]] = []
+        self._outbox = CallOutbox()
         self.rounds: dict[bytes, Round] = {}  # By call id.
         self.deadline_ms = math.inf
         self.call_count = self.resend_count = 0
@@ -98,7 +98,7 @@ class Caller:
         if link.peer is not None:
             position, encoded = self._get_position(link), messages.encode_body(body)
             call = messages.Call(position, next(self._call_ids), 1, encoded)
-            self._output.append((link.peer, messages.encode(call)))
+            self._outbox.add_call(link, call, 1)
 
     def accepts_relayed_reply(self, link: Link, reply: messages.Reply) -> bool:
         """Return whether the reply is from a leader that has led the site since before the call.
@@ -169,8 +169,7 @@ class Caller:
             for call_round in self.rounds.values():
                 self._transmit_if_due(call_round, now_ms)
                 self.deadline_ms = min(self.deadline_ms, call_round.deadline_ms)
-        output, self._output = self._output, []
-        return output
+        return self._outbox.take_messages()
 
     def _transmit_if_due(self, call_round: Round, now_ms: float) -> None:
         links = restarted = [
@@ -221,4 +220,4 @@ class Caller:
     def _send_call(self, call_round: Round, link: Link, copy_count: int) -> None:
         fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
         call = messages.Call(self._get_position(link), *fields)
-        self._output += link.address_call(call, copy_count)
+        self._outbox.add_call(link, call, copy_count)

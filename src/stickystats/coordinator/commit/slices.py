@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group, Peer
-from stickystats.coordinator.commit.links import Link
+from stickystats.coordinator.commit.links import CallOutbox, Link
 from stickystats.protocol.messages import Call, Committed, Failure, Message, Position, Reply, encode
 from stickystats.protocol.recent_calls import RecentCalls
 
@@ -43,7 +43,7 @@ class SliceCaller:
         self._group = group
         self._get_link = get_link
         self._slices: RecentCalls[_Slice] = RecentCalls()
-        self._output: list[tuple[Peer, bytes]] = []
+        self._outbox = CallOutbox()
         self._reports: dict[str, list[tuple[str, Reply]]] = {}  # By leader.
         self.deadline_ms = math.inf
 
@@ -54,9 +54,8 @@ class SliceCaller:
         self._slices.put_item(call.call_id, _Slice(leader, sites, set()), 0, now_ms)
         for site, position, copy_count in call.site_calls:
             site_call = Call(position, call.call_id, call.transmission, call.body)
-            copies = self._get_link(site).address_call(site_call, copy_count)
-            self._output += copies
-            if not copies:
+            self._outbox.add_call(link := self._get_link(site), site_call, copy_count)
+            if not link.replicas:
                 self.add_reply(site, Reply(None, call.call_id, Failure()), now_ms)
 
     def add_reply(self, site: str, reply: Reply, now_ms: float) -> bool:
@@ -85,5 +84,4 @@ class SliceCaller:
             for leader, replies in self._reports.items():
                 self._group.send_to_replica(leader, encode(SliceReplies(replies)))
             self._reports, self.deadline_ms = {}, math.inf
-        output, self._output = self._output, []
-        return output
+        return self._outbox.take_messages()
