@@ -7,9 +7,14 @@ from contextlib import nullcontext
 from typing import NamedTuple
 from unittest.mock import patch
 
+from stickystats.coordinator.commit import followers, links
 from stickystats.site.commit import delegation
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.simulation import Simulation
+
+# With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
+SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
+COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 
 
 class Failure(NamedTuple):
@@ -30,7 +35,11 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
             try:
                 # No workload reaches the production rate, so some seeds delegate all or some calls.
                 rate_per_s = (delegation.LOCAL_STATISTICS_PER_S, 2, 0)[seed % 3]
-                with patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s):
+                with (
+                    patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
+                    patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
+                    patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
+                ):
                     counters.update(Simulation(seed, preset).run())
             except Exception as error:
                 command = f"python -m tests.simulation --first {seed} --count 1 --preset {preset}"

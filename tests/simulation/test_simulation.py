@@ -43,7 +43,6 @@ EXPECTED_COVERAGE = {
     "boot from checkpoint",
     "boot interrupted",
     "boot trusted",
-    "charge repaired",
     "conflicting calls",
     "coordinator rolled back",
     "crash at send",
@@ -89,6 +88,10 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
+
+
+def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator():
+    assert run_passing_seeds(range(60), "coordinator_restores")["charge repaired"]
 
 
 @pytest.mark.parametrize("sites_per_slice", [1, followers.SITES_PER_SLICE])
