@@ -113,3 +113,9 @@ def test_light_attempt_passes_the_blocked_heavy_ones_of_its_analyst():
     heavy = [queue.add("ana", HEAVY) for _ in range(3)]
     light = queue.add("ana")
     assert queue.start_all() == [heavy[0], light]
+
+
+def test_thousand_sites_have_room_for_three_seconds_of_light_attempts():
+    queue = Queue(1000)
+    requests = [queue.add("ana", 150) for _ in range(300)]
+    assert queue.start_all() == requests

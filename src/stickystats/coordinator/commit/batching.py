@@ -88,7 +88,7 @@ def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[
     """Yield batches within the size limits. A release that exceeds one is a batch by itself."""
     batch: list[Attempt] = []
     size_bytes = value_count = 0
-    for attempt in attempts:
+    for attempt in sorted(attempts, key=lambda item: item.request.value_count > MAX_BATCH_VALUES):
         request_bytes = attempt.request.size_bytes + network_bytes
         if batch and (
             len(batch) == MAX_BATCH_ATTEMPTS

@@ -17,6 +17,8 @@ MAX_ACTIVE_ATTEMPTS = 1024
 MAX_ACTIVE_HEAVY_ATTEMPTS = MAX_ACTIVE_ATTEMPTS // 4
 # For light and for heavy attempts, each. It is checked before a start, so any attempt can start.
 MAX_ACTIVE_BYTES = 128 * 2**20
+# A larger network has longer rounds, and spreads light attempts over several followers.
+MAX_COUNTED_LIGHT_SITES = 256
 # An analyst may have one heavy attempt active, or this many while no other analyst is present.
 SOLE_ANALYST_HEAVY_ATTEMPTS = 4
 ANALYST_PRESENCE_MS = 60_000.0
@@ -98,6 +100,8 @@ class Scheduler:
         self._queues.move_to_end(self._queued[request.attempt][1])
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
+        if not is_heavy(request):
+            site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
         size_bytes = site_count * (request.size_bytes + reply_bytes)
         self._active_bytes[request.attempt] = size_bytes
         self._update_usage(request, 1, size_bytes)
