@@ -5,7 +5,7 @@ Event tables are not built. The costs below are estimates.
 ## What one row per person can express
 
 `examples/omop/phenotypes.py` counts the definitions of OHDSI's PhenotypeLibrary that translate to a
-filter. The library could be read only one file at a time, so **the script has not been run on it**.
+filter. This section is the estimate for 0.4.0, which [a larger sample](phenotype-count.md) supersedes.
 The counts below are model-labelled, by applying the script's rules to a sample: the first 60 ids of
 `random.Random(19).sample(range(1, 1451), 100)`, of which 44 exist. The files are from various commits,
 and no vocabulary was available to check the limit of 2,000 codes.
