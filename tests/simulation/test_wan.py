@@ -200,6 +200,16 @@ def test_round_of_a_follower_that_pauses_moves_to_another_replica(delegating_wor
     assert paused != world.api_nodes
 
 
+def test_collector_keeps_its_replies_while_one_site_is_late(delegating_world):
+    world, late_site = delegating_world, next(iter(delegating_world.sites.values()))
+    end_ms = world.scheduler.now_ms + 6000
+    world.is_lost = lambda _, recipient, content: (
+        type(content) is Commit and recipient.group is late_site and world.scheduler.now_ms < end_ms
+    )
+    world.time_releases()
+    assert min(world.counts[name, Commit] for name in world.sites) == 2
+
+
 def test_order_that_lacks_a_sealed_reply_goes_to_another_replica(delegating_world):
     world = delegating_world
     leader = world.coordinator.get_leader()

@@ -13,8 +13,8 @@ Item = TypeVar("Item")
 class RecentCalls(Generic[Item]):
     """Items by call id. Losing one costs a resend, and never a wrong answer."""
 
-    def __init__(self, max_bytes: int = MAX_RETAINED_BYTES) -> None:
-        self._max_bytes = max_bytes
+    def __init__(self, retention_ms: float = RETENTION_MS) -> None:
+        self._retention_ms = retention_ms
         self._items: OrderedDict[bytes, tuple[Item, int, float]] = OrderedDict()
         self._size_bytes = 0
 
@@ -24,7 +24,7 @@ class RecentCalls(Generic[Item]):
     def put_item(self, call_id: bytes, item: Item, size_bytes: int, now_ms: float) -> None:
         self.pop_item(call_id)
         size_bytes += ITEM_OVERHEAD_BYTES
-        self._items[call_id] = (item, size_bytes, now_ms + RETENTION_MS)
+        self._items[call_id] = (item, size_bytes, now_ms + self._retention_ms)
         self._size_bytes += size_bytes
         self.remove_expired(now_ms)
 
@@ -42,6 +42,6 @@ class RecentCalls(Generic[Item]):
     def remove_expired(self, now_ms: float) -> None:
         while self._items:
             call_id, (_, _, expiry_ms) = next(iter(self._items.items()))
-            if expiry_ms > now_ms and self._size_bytes <= self._max_bytes:
+            if expiry_ms > now_ms and self._size_bytes <= MAX_RETAINED_BYTES:
                 return
             self.pop_item(call_id)

@@ -1,7 +1,7 @@
 """Decides which coordinator replica turns a batch's sealed replies into documents.
 
 At low load the leader does. Otherwise its commit call names the followers that collect the sealed
-replies, a slice of the sites each, and it orders the documents once every site has answered.
+replies, a slice of the sites each. It orders the documents when it starts that call.
 In a large network most of a reply is shares, so each collector passes the first one only its
 ciphertexts and the XOR of its shares. A follower holds nothing durable: if it fails or becomes
 slow, the leader repeats the commit call and names others.
@@ -16,6 +16,7 @@ from stickystats.consensus.interface import Group
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.rounds import Round
+from stickystats.coordinator.commit.slices import ROUND_RETENTION_MS
 from stickystats.coordinator.state.archive import Archive
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
@@ -23,9 +24,8 @@ from stickystats.protocol.messages import Message, Position, encode, get_collect
 from stickystats.protocol.recent_calls import RecentCalls
 from stickystats.protocol.seal import SHARE_SIZE_BYTES, combine_shares
 
-REPLY_TIMEOUT_MS = 1000.0  # From the order, or the latest sealed reply, to the next one.
+REPLY_TIMEOUT_MS = 1000.0  # From the end of the round, or the latest sealed reply, to the next one.
 ORDER_TIMEOUT_MS = 5000.0
-MAX_EARLY_SLICE_BYTES = 64 * 2**20  # Per follower, of slices that arrive before their order.
 ORDER_BYTES_PER_MS = 4000  # Of sealed replies. It extends the timeout of a large order.
 
 
@@ -39,6 +39,7 @@ class Order(Message, frozen=True, tag=1):
     call_id: bytes
     releases: list[OrderedRelease]  # In the order of the commit call.
     collectors: tuple[str, ...]
+    is_due: bool  # Every site has answered the leader. Only the assembler gets this second order.
 
 
 class Slice(Message, frozen=True, tag=4):
@@ -54,6 +55,7 @@ class Documents(Message, frozen=True, tag=2):
 
 class OrderFailure(Message, frozen=True, tag=3):
     call_id: bytes
+    collector: str  # The one that failed.
 
 
 def create_batch_job(
@@ -75,6 +77,16 @@ def create_batch_job(
     return BatchJob(order.call_id, jobs, replies, combined_shares)
 
 
+def _create_order(commit_round: Round) -> Order:
+    releases = [
+        OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
+        for request in (attempt.request for attempt in commit_round.attempts)
+    ]
+    return Order(
+        commit_round.call_id, releases, commit_round.followers, not commit_round.unanswered
+    )
+
+
 @dataclass(slots=True)
 class Assembly:
     """A batch whose documents the leader is waiting for."""
@@ -84,6 +96,7 @@ class Assembly:
     positions: dict[str, Position]  # Of the sites, after their commits.
     deadline_ms: float
     arrival_ms: float  # Of the replies. Receiving them can itself make a follower look slow.
+    is_expired: bool  # The round took so long that its collectors may have dropped the replies.
     is_opened: bool = False
     has_failed: bool = False
 
@@ -107,36 +120,36 @@ class Assemblies:
                 counts[assembly.collectors[0]] += len(assembly.attempts)
         return counts
 
+    def start_collection(self, commit_round: Round) -> None:
+        for name in commit_round.followers:
+            self._followers.send_message(name, _create_order(commit_round))
+
     def start_assembly(
-        self,
-        commit_round: Round,
-        collectors: tuple[str, ...],
-        positions: dict[str, Position],
-        now_ms: float,
+        self, commit_round: Round, positions: dict[str, Position], now_ms: float
     ) -> None:
-        call_id, attempts, links = commit_round.call_id, commit_round.attempts, commit_round.links
-        releases = [
-            OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
-            for request in (attempt.request for attempt in attempts)
-        ]
-        order, deadline_ms = Order(call_id, releases, collectors), math.inf
-        if collectors:
+        """Every site has answered."""
+        order, links, deadline_ms = _create_order(commit_round), commit_round.links, math.inf
+        if order.collectors:
             size_bytes = len(links) * commit_round.reply_bytes
             deadline_ms = now_ms + ORDER_TIMEOUT_MS + size_bytes / ORDER_BYTES_PER_MS
-            for name in collectors:
-                self._followers.send_message(name, order)
+            self._followers.send_message(order.collectors[0], order)
         else:
             replies = [commit_round.sealed_replies[link] for link in links]
             self._start_job(create_batch_job(self._archive, order, replies))
-        arrival_ms = now_ms + commit_round.get_transfer_ms(len(links))
-        self.pending[call_id] = Assembly(
-            collectors, dict(enumerate(attempts)), positions, deadline_ms, arrival_ms
+        self.pending[order.call_id] = Assembly(
+            order.collectors,
+            dict(enumerate(commit_round.attempts)),
+            positions,
+            deadline_ms,
+            arrival_ms=now_ms + commit_round.get_transfer_ms(len(links)),
+            is_expired=now_ms >= commit_round.sent_ms + ROUND_RETENTION_MS,
         )
 
-    def fail_order(self, call_id: bytes, name: str, now_ms: float) -> None:
-        if call_id in self.pending:
-            self.pending[call_id].has_failed = True
-            self._followers.record_failure(name, now_ms)
+    def fail_order(self, call_id: bytes, collector: str, now_ms: float) -> None:
+        if assembly := self.pending.get(call_id):
+            assembly.has_failed = True
+            if not assembly.is_expired:
+                self._followers.record_failure(collector, now_ms)
 
     def take_abandoned(self, now_ms: float) -> Iterable[Assembly]:
         """Remove the assemblies of failed followers. Raft's heartbeats pace this check."""
@@ -158,12 +171,12 @@ class _Collection:
     site_count: int  # Of the roster.
     ciphertexts: dict[str, bytes]  # By site, in roster order.
     missing_sites: set[str]
-    shares: list[bytes]  # Each starts with the shares of one site or of one slice.
+    shares: list[bytes]  # Each is of one site or of one slice.
     deadline_ms: float
 
 
 class ReplyCollector:
-    """A follower's side: it keeps sealed replies until the leader orders their documents."""
+    """A follower's side: it collects the sealed replies that an order names."""
 
     def __init__(
         self,
@@ -176,9 +189,8 @@ class ReplyCollector:
         self._start_job = start_job
         # By site, so that no site can displace the replies of another.
         self._early_replies: dict[str, RecentCalls[bytes]] = defaultdict(RecentCalls)
-        self._early_slices: dict[str, RecentCalls[Slice]] = defaultdict(
-            lambda: RecentCalls(MAX_EARLY_SLICE_BYTES)
-        )
+        self._early_slices: dict[str, RecentCalls[Slice]] = defaultdict(RecentCalls)
+        self._finished_calls: RecentCalls[None] = RecentCalls(ROUND_RETENTION_MS)
         self._collections: dict[bytes, _Collection] = {}  # By call id.
 
     def add_reply(self, site: str, call_id: bytes, sealed: bytes, now_ms: float) -> None:
@@ -186,8 +198,8 @@ class ReplyCollector:
         if collection is None:
             self._early_replies[site].put_item(call_id, sealed, len(sealed), now_ms)
         elif site in collection.missing_sites:
-            ciphertext = sealed[collection.site_count * SHARE_SIZE_BYTES :]
-            self._extend_collection(collection, sealed, {site: ciphertext}, now_ms)
+            offset = collection.site_count * SHARE_SIZE_BYTES
+            self._extend_collection(collection, sealed[:offset], {site: sealed[offset:]}, now_ms)
 
     def add_slice(self, sender: str, message: Slice, now_ms: float) -> None:
         collection, ciphertexts = self._collections.get(message.call_id), message.ciphertexts
@@ -198,10 +210,15 @@ class ReplyCollector:
             self._extend_collection(collection, message.combined_shares, ciphertexts, now_ms)
 
     def add_order(self, order: Order, now_ms: float) -> None:
+        deadline_ms = now_ms + (REPLY_TIMEOUT_MS if order.is_due else ROUND_RETENTION_MS)
+        if (collection := self._collections.get(order.call_id)) and order.is_due:
+            collection.order, collection.deadline_ms = order, deadline_ms
+        if collection or order.call_id in self._finished_calls:
+            return
         archive = self._get_archive()
         network_ids = [release.network_snapshot_id for release in order.releases]
         if not all(map(archive.find_network, network_ids)):  # This replica is behind.
-            return self.send_to_leader(OrderFailure(order.call_id))
+            return self._report_failure(order, order.collectors[0])
         sites = archive.get_network(network_ids[0]).record.sites
         site_count, peer_names = len(sites), self._group.peer_names
         if order.collectors[0] in peer_names:  # Another follower assembles.
@@ -211,7 +228,7 @@ class ReplyCollector:
             if not sites:
                 return
         self._collections[order.call_id] = _Collection(
-            order, site_count, dict.fromkeys(sites, b""), set(sites), [], now_ms + REPLY_TIMEOUT_MS
+            order, site_count, dict.fromkeys(sites, b""), set(sites), [], deadline_ms
         )
         for site in sites:
             if sealed := self._early_replies[site].pop_item(order.call_id):
@@ -229,11 +246,16 @@ class ReplyCollector:
         for call_id, collection in list(self._collections.items()):
             if now_ms >= collection.deadline_ms:
                 del self._collections[call_id]
-                self.send_to_leader(OrderFailure(call_id))
+                order, site = collection.order, min(collection.missing_sites)
+                self._report_failure(order, get_collector(order.collectors, site))
 
     def send_to_leader(self, message: Documents | OrderFailure) -> None:
         if (name := self._group.leader_name) and name in self._group.peer_names:
             self._group.send_to_replica(name, encode(message))
+
+    def _report_failure(self, order: Order, collector: str) -> None:
+        if order.is_due:
+            self.send_to_leader(OrderFailure(order.call_id, collector))
 
     def _extend_collection(
         self, collection: _Collection, shares: bytes, ciphertexts: dict[str, bytes], now_ms: float
@@ -241,7 +263,7 @@ class ReplyCollector:
         collection.shares.append(shares)
         collection.ciphertexts |= ciphertexts
         collection.missing_sites.difference_update(ciphertexts)
-        collection.deadline_ms = now_ms + REPLY_TIMEOUT_MS
+        collection.deadline_ms = max(collection.deadline_ms, now_ms + REPLY_TIMEOUT_MS)
         if not collection.missing_sites:
             self._finish_collection(self._collections.pop(collection.order.call_id))
 

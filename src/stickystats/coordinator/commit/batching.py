@@ -32,8 +32,8 @@ MAX_BATCH_VALUES = MAX_CELLS // 2  # Per site.
 class BatchInterval:
     """Derives the interval from the time that the two rounds of light batches take.
 
-    It sees no scan's own duration: a site holds its vote until a deadline that follows from public
-    sizes. The analysts of a batch observe the same times, so the interval reveals nothing more.
+    Sites keep these times independent of which rows match (P9), since the coordinator and the
+    batch's analysts observe them. So the interval reveals nothing either.
     """
 
     def __init__(self) -> None:

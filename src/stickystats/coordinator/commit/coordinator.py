@@ -223,7 +223,7 @@ class Coordinator:
         elif (driver := self.driver) is None:
             return
         elif isinstance(message, assembly.OrderFailure):
-            driver.assemblies.fail_order(message.call_id, name, self._now_ms)
+            driver.assemblies.fail_order(message.call_id, message.collector, self._now_ms)
         elif isinstance(message, assembly.Documents):
             driver.followers.record_progress(name, self._now_ms)
             driver.finish_assembly(message.call_id, message.documents)

@@ -125,6 +125,8 @@ class Driver:
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """`documents` are by index in the batch. An empty one has failed."""
+        if commit_round := self.caller.rounds.get(call_id):
+            commit_round.early_documents |= documents
         if (assembly := self.assemblies.pending.get(call_id)) is None:
             return
         assembly.is_opened = True
@@ -271,9 +273,9 @@ class Driver:
             value_count = sum(attempt.request.value_count for attempt in batch)
             reply_bytes = get_reply_size(len(links), value_count, len(batch))
             names = self._select_collectors(links, reply_bytes)
-            self.caller.start_round(
-                self._calls.create_commit(batch, names), batch, links, names, reply_bytes
-            )
+            commit = self._calls.create_commit(batch, names)
+            commit_round = self.caller.start_round(commit, batch, links, names, reply_bytes)
+            self.assemblies.start_collection(commit_round)
         elif phase in ("aborting", "resolving"):
             names = self._select_followers(links)
             self.caller.start_round(self._calls.create_abort(batch, links), batch, links, names)
@@ -300,9 +302,10 @@ class Driver:
                 duration_ms = self.now_ms - batch[0].started_ms
                 self._interval.record_duration(duration_ms, len(self._active) == 1)
             self._advance_batch(batch, "committed")
-            return self.assemblies.start_assembly(
-                call_round, body.collectors, _get_positions(links), self.now_ms
-            )
+            self.assemblies.start_assembly(call_round, _get_positions(links), self.now_ms)
+            if call_round.early_documents:
+                self.finish_assembly(call_round.call_id, call_round.early_documents)
+            return
         parts: dict[Event, list[Attempt]] = defaultdict(list)
         for attempt in batch:
             if isinstance(body, messages.Prepare):

@@ -51,6 +51,8 @@ class Round:
     failed_links: set[Link] = field(default_factory=set)  # Since the last timeout.
     restarted_links: dict[Link, None] = field(default_factory=dict)  # Since the last flush.
     sealed_replies: dict[Link, bytes] = field(default_factory=dict)
+    # By index. An assembler can finish before the leader has every answer.
+    early_documents: dict[int, bytes] = field(default_factory=dict)
 
     def get_follower(self, link: Link) -> str:
         return messages.get_collector(self.followers, link.name)
@@ -84,7 +86,7 @@ class Caller:
         links: Links,
         followers: tuple[str, ...],
         reply_bytes: int = 0,
-    ) -> None:
+    ) -> Round:
         call_id, encoded = next(self._call_ids), messages.encode_body(body)
         self.rounds[call_id] = Round(
             call_id, body, encoded, reply_bytes, attempts, links, dict.fromkeys(links), followers
@@ -92,6 +94,7 @@ class Caller:
         self.deadline_ms = -math.inf
         for attempt in attempts:
             attempt.call_id = call_id
+        return self.rounds[call_id]
 
     def send_once(self, body: CallBody, link: Link) -> None:
         """Send a call that belongs to no round."""

@@ -16,6 +16,7 @@ from stickystats.protocol.messages import Call, Committed, Failure, Message, Pos
 from stickystats.protocol.recent_calls import RecentCalls
 
 REPORT_DELAY_MS = 15.0  # The last reply of a slice, and an error, are reported at once.
+ROUND_RETENTION_MS = 30_000.0  # A follower is not told when the leader abandons a round.
 
 SiteCall = tuple[str, Position | None, int]  # The site, its position and the number of copies.
 
@@ -42,7 +43,7 @@ class SliceCaller:
     def __init__(self, group: Group, get_link: Callable[[str], Link]) -> None:
         self._group = group
         self._get_link = get_link
-        self._slices: RecentCalls[_Slice] = RecentCalls()
+        self._slices: RecentCalls[_Slice] = RecentCalls(ROUND_RETENTION_MS)
         self._outbox = CallOutbox()
         self._reports: dict[str, list[tuple[str, Reply]]] = {}  # By leader.
         self.deadline_ms = math.inf
