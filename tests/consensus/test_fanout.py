@@ -45,6 +45,17 @@ def test_paused_follower_delays_one_commit_by_the_fanout_timeout():
     assert measure_commit_ms(cluster, b"z") < 5
 
 
+@pytest.mark.parametrize("slow_name", "abc")
+def test_commits_do_not_wait_for_a_slightly_slower_disk(slow_name):
+    cluster = start_after_heartbeat()
+    cluster.nodes[slow_name].sync_ms = (7, 8)  # Too fast for a timeout, or a change of leader.
+    durations_ms = []
+    for number in range(60):
+        durations_ms.append(measure_commit_ms(cluster, b"%d" % number))
+        cluster.run_for(35)
+    assert max(durations_ms[30:]) < 5
+
+
 def test_closed_connection_ends_the_deferral_at_once():
     cluster = start_after_heartbeat()
     cluster.commit(b"x")

@@ -224,6 +224,8 @@ class Leader:
                 and (name not in deferred_names or self._is_update_due(progress))
             ):
                 self._replicate(name, progress, is_commit_due)
+        if not settings.broadcasts_commit:
+            self._fanout.record_progress()
         if (
             self.successor is not None
             and not self._is_successor_notified
