@@ -2,7 +2,7 @@
  *
  * The output is little-endian 64-bit words: the minimum; the low bits of each value's offset from
  * it; and the offsets' high bits in unary, each ended by a 1. The loops run the same instructions
- * for all values that fit, so their time does not depend on a draw. */
+ * for all values, so their time does not depend on a draw. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
@@ -41,7 +41,9 @@ static int plan_layout(Py_ssize_t value_bytes, Py_ssize_t packed_bytes, Layout *
     return 1;
 }
 
-/* `packed` is zeroed. Returns whether the values fit. */
+/* `packed` is zeroed, and stays so if the values do not fit. Returns whether they do.
+ * An overflow takes the same work: a coordinator could otherwise time the replies of several sizes,
+ * and so estimate the sum of one site's values before the other sites have committed. */
 static int encode_values(const uint8_t *values, uint8_t *packed, Layout layout) {
     int64_t minimum = INT64_MAX;
     for (size_t index = 0; index < layout.value_count; index++) {
@@ -53,9 +55,11 @@ static int encode_values(const uint8_t *values, uint8_t *packed, Layout layout) 
         uint64_t offset = load_word(values + WORD_BYTES * index) - minimum;
         unary_bit_count += offset >> layout.low_bit_count;
     }
-    if (unary_bit_count > 8 * layout.unary_size_bytes) return 0;
-    store_word(packed, minimum);
-    uint64_t mask = ((uint64_t)1 << layout.low_bit_count) - 1, word = 0;
+    /* `volatile` keeps the compiler from specializing the loops for each outcome. */
+    volatile uint64_t outcome = -(uint64_t)(unary_bit_count <= 8 * layout.unary_size_bytes);
+    uint64_t fit_mask = outcome, word = 0;
+    uint64_t mask = (((uint64_t)1 << layout.low_bit_count) - 1) & fit_mask;
+    store_word(packed, minimum & fit_mask);
     for (size_t index = 0, bit = 0; index < layout.value_count; index++) {
         word |= ((load_word(values + WORD_BYTES * index) - minimum) & mask) << bit % 8;
         store_word(packed + WORD_BYTES + bit / 8, word);
@@ -64,11 +68,12 @@ static int encode_values(const uint8_t *values, uint8_t *packed, Layout layout) 
     }
     for (size_t index = 0, bit = SIZE_MAX; index < layout.value_count; index++) {
         size_t previous_bit = bit;
-        bit += 1 + ((load_word(values + WORD_BYTES * index) - minimum) >> layout.low_bit_count);
+        uint64_t offset = (load_word(values + WORD_BYTES * index) - minimum) & fit_mask;
+        bit += 1 + (offset >> layout.low_bit_count);
         word = (word & -(uint64_t)(bit / 64 == previous_bit / 64)) | (uint64_t)1 << bit % 64;
-        store_word(packed + layout.unary_offset + bit / 64 * WORD_BYTES, word);
+        store_word(packed + layout.unary_offset + bit / 64 * WORD_BYTES, word & fit_mask);
     }
-    return 1;
+    return fit_mask & 1;
 }
 
 /* `ends` has 8 more elements than there are values. Returns whether `packed` is well formed. */
