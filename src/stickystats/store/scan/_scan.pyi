@@ -3,7 +3,6 @@ from mmap import mmap
 import numpy as np
 import numpy.typing as npt
 
-LINE_BYTES: int
 SORT_KEY_BITS: int
 MAX_SORT_COLUMNS: int
 NO_WINDOW: int
@@ -34,6 +33,7 @@ def scan_rows(
     mapping: mmap,
     zones_offset: int,
     chunk_count: int,
+    scanned_chunk_count: int,
     window_offset: int,
     register_count: int,
     instructions: list[tuple[object, ...]],

@@ -129,6 +129,7 @@ class Store:
         row_count, window_offset = self.manifest.row_count, sample_window_offset()
         operands = (
             file.layout.zones_offset,
+            count_chunks(row_count),
             count_chunks(row_count, window_offset),
             window_offset if program.uses_zones else _scan.NO_WINDOW,
             program.register_count,

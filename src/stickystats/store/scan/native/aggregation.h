@@ -10,14 +10,15 @@ INLINE void intersect_chunks(const Chunk *first, const Chunk *second, Chunk *out
 
 /* Sets output[0] to the rows of `mask` whose measure is not null. The next chunks are the bit
  * planes of the clamped measure minus `lower`, and 0 for the other rows. */
-static void clamp_measure(const Block *block, const Aggregation *aggregation, size_t chunk,
+static void clamp_measure(Block *block, const Aggregation *aggregation, size_t chunk,
                           const Chunk *mask, Chunk *output) {
     static const Chunk no_rows;
     const Axis *axis = &aggregation->measure;
-    Span span = get_span(block, axis, chunk, true);
+    Span span = get_span(axis, block->index, chunk);
+    const Chunk *planes = get_planes(axis, block->index, chunk);
     Chunk terms[CLAMP_SIDE_COUNT + 1];
     const Chunk *sides[CLAMP_SIDE_COUNT] = {&no_rows, &no_rows, &no_rows};
-    split_intervals(axis, span, terms);
+    split_intervals(axis, planes, span, terms);
     for (size_t interval = span.first_interval; interval <= span.last_interval; interval++)
         if (axis->cells[interval] != NO_CELL)
             sides[axis->cells[interval]] = &terms[axis->term_indexes[interval]];
@@ -34,7 +35,7 @@ static void clamp_measure(const Block *block, const Aggregation *aggregation, si
             carries[index] = (Vector){0};
         }
         FOR_EACH(plane, bit_count) { /* A ripple-carry addition of -lower. */
-            const Chunk *input = plane < plane_count ? span.planes + plane : &no_rows;
+            const Chunk *input = plane < plane_count ? planes + plane : &no_rows;
             Vector *bits = get_vectors(input) + first, sums[CLAMP_VECTORS];
             if (-lower >> plane & 1) {
                 FOR_EACH(index, CLAMP_VECTORS) {
@@ -56,28 +57,31 @@ static void clamp_measure(const Block *block, const Aggregation *aggregation, si
 
 /* Counts `mask` with each combination of terms. Counters are in row-major order of the factors,
  * and `index` is the position of `mask` among the earlier factors' combinations. */
-static void count_terms(const Factor *factor, size_t factor_count, const Chunk *mask,
+static void count_terms(Block *block, const Factor *factor, size_t factor_count, const Chunk *mask,
                         Counter *counters, size_t index) {
     const Chunk *terms = factor->terms;
     size_t term = factor->first_term, stop = factor->stop_term;
     index *= factor->term_count;
     if (factor_count == 1) {
-        for (; term < stop; term++) count_intersection(counters + index + term, mask, terms + term);
+        for (; term < stop; term++) {
+            prefetch_queued_chunk(block);
+            count_intersection(counters + index + term, mask, terms + term);
+        }
         return;
     }
     for (Chunk rows; term < stop; term++) {
         intersect_chunks(mask, terms + term, &rows);
-        count_terms(factor + 1, factor_count - 1, &rows, counters, index + term);
+        count_terms(block, factor + 1, factor_count - 1, &rows, counters, index + term);
     }
 }
 
-static void count_chunk(const Block *block, Aggregation *aggregation, size_t chunk,
+static void count_chunk(Block *block, Aggregation *aggregation, size_t chunk,
                         const Chunk *mask) {
     Factor *factors = aggregation->factors;
     FOR_EACH(index, aggregation->axis_count) {
         const Axis *axis = &aggregation->axes[index];
-        Span span = get_span(block, axis, chunk, false);
-        split_intervals(axis, span, factors[index].terms);
+        Span span = get_span(axis, block->index, chunk);
+        split_intervals(axis, get_planes(axis, block->index, chunk), span, factors[index].terms);
         factors[index].first_term = axis->term_indexes[span.first_interval];
         factors[index].stop_term = axis->term_indexes[span.last_interval + 1];
     }
@@ -89,23 +93,23 @@ static void count_chunk(const Block *block, Aggregation *aggregation, size_t chu
             FOR_EACH(low, high) intersect_chunks(bits + high, bits + low, bits + pair_index++);
     }
     if (aggregation->factor_count == 0) count_intersection(aggregation->counters, mask, mask);
-    else count_terms(factors, aggregation->factor_count, mask, aggregation->counters, 0);
+    else count_terms(block, factors, aggregation->factor_count, mask, aggregation->counters, 0);
 }
 
 /* A row that is not selected adds 0 to its own cell, so the addresses do not depend on `mask`. */
-static void tally_chunk(const Block *block, const Aggregation *aggregation, size_t chunk,
+static void tally_chunk(Block *block, const Aggregation *aggregation, size_t chunk,
                         const Chunk *mask) {
     uint16_t cells[CHUNK_ROWS] = {0}, cell_count = (uint16_t)aggregation->cell_count;
-    _Alignas(LINE_BYTES) uint8_t flags[CHUNK_ROWS];
+    _Alignas(LINE_BYTES) uint16_t flags[CHUNK_ROWS];
     uint64_t *output = aggregation->output;
     FOR_EACH(index, aggregation->axis_count) {
         const Axis *axis = &aggregation->axes[index];
-        add_cells(axis, get_span(block, axis, chunk, true).planes, cells);
+        add_cells(axis, get_planes(axis, block->index, chunk), cells);
     }
     FOR_EACH(row, CHUNK_ROWS) cells[row] = MIN(cells[row], cell_count);
     size_t values_per_cell = aggregation->values_per_cell;
     if (values_per_cell == 1) {
-        decode_bytes(mask, 1, flags);
+        decode_flags(mask, flags);
 #pragma GCC unroll 8
         FOR_EACH(row, CHUNK_ROWS) output[cells[row]] += flags[row];
         return;
@@ -113,7 +117,7 @@ static void tally_chunk(const Block *block, const Aggregation *aggregation, size
     Chunk terms[1 + MAX_MEASURE_PLANES];
     uint32_t values[CHUNK_ROWS];
     clamp_measure(block, aggregation, chunk, mask, terms);
-    decode_bytes(terms, 1, flags);
+    decode_flags(terms, flags);
     DECODE_PLANES(terms + 1, get_bit_length(aggregation->width), values);
     FOR_EACH(row, CHUNK_ROWS) {
         uint64_t *sums = output + cells[row] * values_per_cell, value = values[row];
@@ -121,6 +125,51 @@ static void tally_chunk(const Block *block, const Aggregation *aggregation, size
         sums[1] += value;
         if (values_per_cell > 2) sums[2] += value * value;
     }
+}
+
+/* As tally_chunk, but a row's index is the axes' bits, with the last axis lowest. */
+static void tally_ordinals(Block *block, const Aggregation *aggregation, size_t chunk,
+                           const Chunk *mask) {
+    const Chunk *planes[MAX_INDEX_PLANES];
+    size_t plane_count = 0;
+    for (size_t index = aggregation->axis_count; index--;) {
+        const Axis *axis = &aggregation->axes[index];
+        for (size_t plane = axis->first_plane; plane < axis->plane_count; plane++)
+            planes[plane_count++] = get_planes(axis, block->index, chunk) + plane;
+    }
+    _Alignas(LINE_BYTES) uint16_t low_bits[CHUNK_ROWS], high_bits[CHUNK_ROWS] = {0};
+    transpose_planes(planes, MIN(plane_count, LANE_BITS), low_bits);
+    for (size_t plane = plane_count; plane-- > LANE_BITS;) {
+        FOR_EACH(index, CHUNK_VECTORS) {
+            LaneVector rows = (LaneVector)get_vectors(planes[plane])[index];
+            LaneVector *lanes = (LaneVector *)high_bits + index * LANE_BITS;
+            FOR_EACH(bit, LANE_BITS) lanes[bit] += lanes[bit] + (rows >> bit & 1);
+        }
+    }
+    uint32_t indexes[CHUNK_ROWS], *tallies = aggregation->tallies;
+    FOR_EACH(row, CHUNK_ROWS) indexes[row] = (uint32_t)high_bits[row] << LANE_BITS | low_bits[row];
+    uint16_t *flags = low_bits;
+    decode_flags(mask, flags);
+    for (size_t first = 0; first < CHUNK_ROWS; first += 128) {
+        prefetch_queued_chunk(block);
+#pragma GCC unroll 8
+        FOR_EACH(row, 128) tallies[indexes[first + row]] += flags[first + row];
+    }
+}
+
+/* Adds tallies to their cells, from axis `axis_index` on, and returns the one after the last. */
+static const uint32_t *add_tallies(const Aggregation *aggregation, size_t axis_index, size_t cell,
+                                   const uint32_t *tally) {
+    const Axis *axis = &aggregation->axes[axis_index];
+    FOR_EACH(interval, axis->interval_count) {
+        size_t length = (axis->starts[interval + 1] - axis->starts[interval]) >> axis->first_plane;
+        size_t next_cell = MIN(cell + axis->cells[interval], aggregation->cell_count);
+        if (axis_index + 1 < MIN(aggregation->axis_count, MAX_AXES))
+            FOR_EACH(index, length)
+                tally = add_tallies(aggregation, axis_index + 1, next_cell, tally);
+        else FOR_EACH(index, length) aggregation->output[next_cell] += *tally++;
+    }
+    return tally;
 }
 
 /* Adds counters to the output in the order of count_terms, and returns the one after the last. */
@@ -144,6 +193,7 @@ static const Counter *add_totals(const Aggregation *aggregation, size_t factor_i
 /* Converts the sums of 1, a and a * a to the values of a Statistic, where b is width - a. */
 static void finish_aggregation(const Aggregation *aggregation) {
     if (aggregation->counters) add_totals(aggregation, 0, 0, 1, aggregation->counters);
+    if (aggregation->tallies) add_tallies(aggregation, 0, 0, aggregation->tallies);
     if (aggregation->values_per_cell == 1) return;
     FOR_EACH(cell, aggregation->cell_count) {
         uint64_t *sums = aggregation->output + cell * aggregation->values_per_cell;

@@ -76,16 +76,17 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *kernel_name;
     Py_buffer mapping, output, next_block;
-    Py_ssize_t zones_offset, chunk_count, register_count;
+    Py_ssize_t zones_offset, chunk_count, scanned_chunk_count, register_count;
     short window_offset;
     PyObject *instructions, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "sy*nnhnOw*w*", &kernel_name, &mapping, &zones_offset,
-                          &chunk_count, &window_offset, &register_count, &instructions, &output,
-                          &next_block))
+    if (!PyArg_ParseTuple(arguments, "sy*nnnhnOw*w*", &kernel_name, &mapping, &zones_offset,
+                          &chunk_count, &scanned_chunk_count, &window_offset, &register_count,
+                          &instructions, &output, &next_block))
         return NULL;
     Parser parser = {.program = {.mapping = mapping.buf,
                                  .mapping_size_bytes = (size_t)mapping.len,
                                  .chunk_count = (size_t)chunk_count,
+                                 .scanned_chunk_count = (size_t)scanned_chunk_count,
                                  .window_offset = window_offset,
                                  .next_block = next_block.buf},
                      .zones_offset = (size_t)zones_offset,
@@ -149,8 +150,7 @@ PyMODINIT_FUNC PyInit__scan(void) {
                    EXPORT(ASSIGN_CASE) || EXPORT(AGGREGATE) || EXPORT(ALL_ROWS_REGISTER) ||
                    EXPORT(NO_ROWS_REGISTER) || EXPORT(FIRST_FREE_REGISTER) || EXPORT(CLAMP_BELOW) ||
                    EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE) || EXPORT(STRIPE_BLOCKS) ||
-                   EXPORT(LINE_BYTES) || EXPORT(SORT_KEY_BITS) || EXPORT(MAX_SORT_COLUMNS) ||
-                   EXPORT(NO_WINDOW)))
+                   EXPORT(SORT_KEY_BITS) || EXPORT(MAX_SORT_COLUMNS) || EXPORT(NO_WINDOW)))
         Py_CLEAR(module);
     return module;
 }

@@ -93,7 +93,8 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         .term_indexes = ALLOCATE(uint32_t, count + 1),
     };
     PyObject *sort_key = get_item(parser, fields, 2);
-    if (sort_key != Py_None) {
+    if (sort_key != Py_None && !is_decoded && parser->program.window_offset != NO_WINDOW) {
+        axis->spans = ALLOCATE(Span, STRIPE_CHUNKS);
         axis->sort_column = get_integer(parser, sort_key, 0, MAX_SORT_COLUMNS - 1);
         axis->key_mask = (unsigned)get_integer(parser, sort_key, 1, (1 << SORT_KEY_BITS) - 1);
         REQUIRE((size_t)__builtin_popcount(axis->key_mask) <= plane_count);
@@ -109,7 +110,7 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         axis->term_indexes[index + 1] = axis->term_indexes[index] + (cell != NO_CELL);
     }
     axis->starts[count] = ordinal_count;
-    axis->first_plane = is_decoded ? 0 : (size_t)__builtin_ctzll(start_bits);
+    axis->first_plane = MIN((size_t)__builtin_ctzll(start_bits), plane_count - 1);
     if (!is_decoded || plane_count > MAX_TABLE_PLANES) return;
     axis->table = ALLOCATE(uint16_t, ordinal_count);
     for (size_t index = 0; index < count; index++)
@@ -136,7 +137,7 @@ static void parse_keys(Parser *parser, PyObject *keys, Lookup *lookup) {
 /* (code_count, text_offsets_offset, block_offsets_offset, is_negated, shared_rows, keys) */
 static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     size_t chunk_count = parser->program.chunk_count;
-    size_t block_count = (chunk_count + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS;
+    size_t stripe_count = (chunk_count + STRIPE_CHUNKS - 1) / STRIPE_CHUNKS;
     size_t code_count = get_integer(parser, fields, 0, INT32_MAX);
     PyObject *keys = get_item(parser, fields, 5);
     size_t key_count = get_length(parser, keys);
@@ -145,13 +146,14 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     *lookup = (Lookup){
         .code_count = code_count,
         .text_offsets = parse_array(parser, fields, 1, 8 * (code_count + 2)),
-        .block_offsets = parse_array(parser, fields, 2, 8 * block_count),
+        .stripe_offsets = parse_array(parser, fields, 2, 8 * stripe_count),
         .is_negated = get_integer(parser, fields, 3, 1),
         .shared_rows = get_register(parser, fields, 4),
         .key_count = key_count,
         .keys = ALLOCATE(Key, key_count),
         .ids = ALLOCATE(uint32_t, key_count),
-        .positions = ALLOCATE(Position, STRIPE_BLOCKS * key_count),
+        .positions = ALLOCATE(uint32_t, STRIPE_BLOCKS * key_count),
+        .bitmap_ranges = ALLOCATE(Bitmaps, key_count / 2),
     };
     parse_keys(parser, keys, lookup);
     return lookup;
@@ -201,6 +203,15 @@ static void create_counters(Parser *parser, Aggregation *aggregation) {
     memset(aggregation->counters, 0, counter_count * sizeof(Counter));
 }
 
+static void create_tallies(Parser *parser, Aggregation *aggregation) {
+    size_t plane_count = 0;
+    for (size_t index = 0; index < aggregation->axis_count; index++)
+        plane_count += aggregation->axes[index].plane_count - aggregation->axes[index].first_plane;
+    if (plane_count == 0 || plane_count > MAX_INDEX_PLANES) return;
+    aggregation->tallies = ALLOCATE(uint32_t, (size_t)1 << plane_count);
+    memset(aggregation->tallies, 0, sizeof(uint32_t) << plane_count);
+}
+
 /* (output_offset, cell_count, values_per_cell, axes), then for a measure (axis, lower, width) */
 static Aggregation *parse_aggregation(Parser *parser, PyObject *fields, bool is_decoded) {
     size_t offset = get_integer(parser, fields, 0, parser->output_length);
@@ -231,6 +242,7 @@ static Aggregation *parse_aggregation(Parser *parser, PyObject *fields, bool is_
         REQUIRE(aggregation->width > 0 && measure->interval_count <= CLAMP_SIDE_COUNT + 1);
     }
     if (!is_decoded) create_counters(parser, aggregation);
+    else if (aggregation->values_per_cell == 1) create_tallies(parser, aggregation);
     return aggregation;
 }
 
@@ -267,13 +279,14 @@ bool parse_program(Parser *parser, PyObject *instructions) {
     if (setjmp(parser->on_error)) return false;
     Program *program = &parser->program;
     REQUIRE(program->chunk_count <= UINT32_MAX / CHUNK_ROWS);
+    REQUIRE(program->scanned_chunk_count <= program->chunk_count);
     program->zones = get_array(parser, parser->zones_offset, sizeof(Zone) * program->chunk_count);
     REQUIRE(program->mapping_size_bytes >= CHUNK_BYTES);
     REQUIRE(parser->register_count - FIRST_FREE_REGISTER <= MAX_REGISTERS);
     program->registers = ALLOCATE(Register, parser->register_count);
     memset(&program->registers[NO_ROWS_REGISTER], 0, sizeof(Register));
     for (size_t index = 0; index < parser->register_count; index++)
-        program->registers[index].live_chunks = 0;
+        memset(program->registers[index].live_chunks, 0, sizeof program->registers->live_chunks);
     program->instruction_count = get_length(parser, instructions);
     program->instructions = ALLOCATE(Instruction, program->instruction_count);
     for (size_t index = 0; index < program->instruction_count; index++)

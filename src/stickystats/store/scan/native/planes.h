@@ -1,53 +1,5 @@
 /* Evaluating an axis on one chunk: by comparing bit planes, or by decoding each row's ordinal. */
 
-typedef struct {
-    const Program *program;
-    size_t index;
-    size_t stripe_length; /* In blocks. */
-    const Zone *zones;
-    uint16_t unknown_key_bits[BLOCK_CHUNKS];
-} Block;
-
-/* An axis in one chunk. */
-typedef struct {
-    const Chunk *planes;
-    size_t plane_count;     /* The higher planes are constant in the chunk's zone. */
-    uint64_t first_ordinal; /* Of the zone. */
-    size_t first_interval, last_interval; /* Those that overlap the chunk's zone. */
-} Span;
-
-INLINE void prefetch_planes(const Axis *axis, Span span) {
-    size_t count = axis->plane_count, distance = count < 4 ? 4 : count < 8 ? 2 : 1;
-    for (size_t plane = axis->first_plane; plane < span.plane_count; plane++)
-        prefetch_chunk(span.planes, distance * count + plane);
-}
-
-INLINE size_t find_interval(const Axis *axis, uint64_t ordinal) {
-    size_t first = 0;
-    for (size_t length = axis->interval_count; length > 1; length -= length / 2)
-        first += length / 2 & expand_flag(axis->starts[first + length / 2] <= ordinal);
-    return first;
-}
-
-/* If the planes will be read, this prefetches those of a later chunk. */
-INLINE Span get_span(const Block *block, const Axis *axis, size_t chunk, bool is_always_read) {
-    Span span = {axis->planes + block->index * axis->block_stride + chunk * axis->plane_count,
-                 axis->plane_count, 0, 0, axis->interval_count - 1};
-    if (axis->key_mask) {
-        size_t unknown_count = __builtin_popcount(axis->key_mask & block->unknown_key_bits[chunk]);
-        size_t known_count = __builtin_popcount(axis->key_mask) - unknown_count;
-        uint64_t high_bits = block->zones[chunk].high_bits[axis->sort_column] >> unknown_count;
-        span.plane_count -= known_count;
-        span.first_ordinal = (high_bits & ((1u << known_count) - 1)) << span.plane_count;
-        uint64_t last_ordinal = span.first_ordinal + (UINT64_C(1) << span.plane_count) - 1;
-        span.first_interval = find_interval(axis, span.first_ordinal);
-        span.last_interval = find_interval(axis, last_ordinal);
-    }
-    if (is_always_read || span.first_interval < span.last_interval)
-        prefetch_planes(axis, span);
-    return span;
-}
-
 /* Sets `rows` to those with an ordinal of at least `bound` > 0, from vector `first` of a chunk. */
 INLINE void compare_strip(const Chunk *planes, size_t plane_count, uint64_t bound, size_t first,
                           Vector rows[STRIP_VECTORS]) {
@@ -65,7 +17,7 @@ INLINE void compare_strip(const Chunk *planes, size_t plane_count, uint64_t boun
 }
 
 /* Writes the rows of each of the span's intervals that has a cell to its term. */
-static void split_intervals(const Axis *axis, Span span, Chunk *terms) {
+static void split_intervals(const Axis *axis, const Chunk *planes, Span span, Chunk *terms) {
     for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
         Vector remainder[STRIP_VECTORS], rows[STRIP_VECTORS];
         FOR_EACH(index, STRIP_VECTORS) remainder[index] = ~(Vector){0};
@@ -76,7 +28,7 @@ static void split_intervals(const Axis *axis, Span span, Chunk *terms) {
                 FOR_EACH(index, STRIP_VECTORS) term[index] = remainder[index];
                 break;
             }
-            compare_strip(span.planes, span.plane_count, axis->starts[interval + 1], first, rows);
+            compare_strip(planes, span.plane_count, axis->starts[interval + 1], first, rows);
             FOR_EACH(index, STRIP_VECTORS) {
                 term[index] = remainder[index] ^ rows[index];
                 remainder[index] = rows[index];
@@ -85,31 +37,50 @@ static void split_intervals(const Axis *axis, Span span, Chunk *terms) {
     }
 }
 
-/* Transposes the first 8 of `plane_count` planes to one byte per row. */
-static void decode_bytes(const Chunk *planes, size_t plane_count, uint8_t bytes[CHUNK_ROWS]) {
-    for (size_t row = 0; row < CHUNK_ROWS; row += STRIP_VECTORS * VECTOR_BYTES) {
-        ByteVector values[STRIP_VECTORS] = {0};
-        for (size_t plane = MIN(plane_count, 8); plane--;) {
-            const uint8_t *bits = planes[plane].bytes + row / 8;
-            FOR_EACH(index, STRIP_VECTORS)
-                values[index] += values[index] - expand_bits(bits + index * VECTOR_WORDS);
+#define LANE_BITS 16
+
+/* Transposes up to LANE_BITS planes to one integer per row. The rows are permuted: those of vector
+ * v of a plane become LANE_BITS vectors, of which vector b has bit b of each of v's lanes. */
+static void transpose_planes(const Chunk *const *planes, size_t plane_count, uint16_t *values) {
+    static const Chunk no_rows;
+    static const uint16_t masks[] = {0x5555, 0x3333, 0x0F0F, 0x00FF};
+    const LaneVector *inputs[LANE_BITS];
+    FOR_EACH(bit, LANE_BITS)
+        inputs[bit] = (const LaneVector *)(bit < plane_count ? planes[bit] : &no_rows);
+    FOR_EACH(index, CHUNK_VECTORS) {
+        LaneVector lanes[LANE_BITS];
+        FOR_EACH(bit, LANE_BITS) lanes[bit] = inputs[bit][index];
+#pragma GCC unroll 64
+        FOR_EACH(step, 4 * LANE_BITS) {
+            size_t level = step / LANE_BITS, low = step % LANE_BITS, distance = (size_t)1 << level;
+            if (low & distance) continue;
+            LaneVector changes = (lanes[low] >> distance ^ lanes[low | distance]) & masks[level];
+            lanes[low | distance] ^= changes;
+            lanes[low] ^= changes << distance;
         }
-        FOR_EACH(index, STRIP_VECTORS) ((ByteVector *)(bytes + row))[index] = values[index];
+        FOR_EACH(bit, LANE_BITS) ((LaneVector *)values)[index * LANE_BITS + bit] = lanes[bit];
     }
 }
 
 /* Sets the CHUNK_ROWS integers of `values`, whose type has at least plane_count > 0 bits. */
 #define DECODE_PLANES(planes, plane_count, values)                                            \
-    do {                                                                                      \
-        _Alignas(LINE_BYTES) uint8_t bytes[CHUNK_ROWS];                                       \
-        size_t low_plane = ((plane_count) - 1) / 8 * 8;                                       \
-        decode_bytes((planes) + low_plane, (plane_count) - low_plane, bytes);                 \
-        FOR_EACH(row, CHUNK_ROWS) (values)[row] = bytes[row];                                 \
-        while (low_plane) {                                                                   \
-            decode_bytes((planes) + (low_plane -= 8), 8, bytes);                              \
-            FOR_EACH(row, CHUNK_ROWS) (values)[row] = (values)[row] << 8 | bytes[row];        \
-        }                                                                                     \
-    } while (0)
+    for (size_t low = 0; low < (plane_count); low += LANE_BITS) {                             \
+        _Alignas(LINE_BYTES) uint16_t lanes[CHUNK_ROWS];                                      \
+        const Chunk *pointers[LANE_BITS];                                                     \
+        size_t count = MIN((plane_count) - low, LANE_BITS);                                   \
+        FOR_EACH(bit, count) pointers[bit] = (planes) + low + bit;                            \
+        transpose_planes(pointers, count, lanes);                                             \
+        if (low == 0) FOR_EACH(row, CHUNK_ROWS) (values)[row] = lanes[row];                   \
+        else FOR_EACH(row, CHUNK_ROWS) (values)[row] |= (uint64_t)lanes[row] << low;          \
+    }
+
+/* Sets one integer per row to 0 or 1, in the order of transpose_planes. */
+INLINE void decode_flags(const Chunk *rows, uint16_t *flags) {
+    FOR_EACH(index, CHUNK_VECTORS) {
+        LaneVector lanes = (LaneVector)get_vectors(rows)[index];
+        FOR_EACH(bit, LANE_BITS) ((LaneVector *)flags)[index * LANE_BITS + bit] = lanes >> bit & 1;
+    }
+}
 
 /* Adds each row's cell to `cells`. The addresses that a row reads depend on that row alone. */
 static void add_cells(const Axis *axis, const Chunk *planes, uint16_t *restrict cells) {

@@ -25,8 +25,8 @@
 #define CHUNK_ROWS (8 * CHUNK_BYTES)
 #define BLOCK_CHUNKS 16
 #define BLOCK_ROWS (BLOCK_CHUNKS * CHUNK_ROWS)
-#define BLOCK_BYTES (BLOCK_CHUNKS * CHUNK_BYTES)
 #define STRIPE_BLOCKS 8 /* What a thread claims at a time. */
+#define STRIPE_CHUNKS (STRIPE_BLOCKS * BLOCK_CHUNKS)
 
 #define SORT_KEY_BITS 16
 #define MAX_SORT_COLUMNS 3
@@ -37,6 +37,7 @@
 #define MAX_CASE_PLANES 9
 #define MAX_MEASURE_PLANES 32
 #define MAX_TABLE_PLANES 16
+#define MAX_INDEX_PLANES 18
 /* The cell of a row that is not counted. A sum of MAX_AXES cells fits a uint16_t. */
 #define NO_CELL (UINT16_MAX / MAX_AXES)
 #define POSTING_GROUP_LENGTH 16
@@ -68,9 +69,16 @@ typedef struct {
 /* A set of rows of the current block. */
 typedef struct {
     Chunk chunks[BLOCK_CHUNKS];
-    /* A bit per chunk whose zone the request does not exclude. Other chunks are undefined. */
-    unsigned live_chunks;
+    /* Per block of the stripe, a bit for each chunk whose zone the request does not exclude. Other
+     * chunks are undefined. It is valid only while the stripe is planned. */
+    uint16_t live_chunks[STRIPE_BLOCKS];
 } Register;
+
+/* An axis in one chunk's zone. */
+typedef struct {
+    uint32_t first_interval, last_interval; /* Those that overlap the zone. */
+    uint32_t plane_count;                   /* The higher planes are constant in the zone. */
+} Span;
 
 /* A column of bit planes, and a step function from its ordinals to cells. */
 typedef struct {
@@ -79,6 +87,7 @@ typedef struct {
     size_t plane_count;
     unsigned key_mask;  /* The bits of the sort key that are this column's high bits. */
     size_t sort_column; /* Its index in a Zone. */
+    Span *spans;        /* Per chunk of the stripe, or NULL if zones do not apply. */
     size_t first_plane; /* No lower plane decides a row's interval. */
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
@@ -119,6 +128,8 @@ typedef struct {
     size_t factor_count;
     Factor factors[MAX_AXES + 1];
     Counter *counters;
+    /* A decoded count on few planes has one tally per combination of those planes' bits. */
+    uint32_t *tallies;
 } Aggregation;
 
 typedef struct {
@@ -126,23 +137,26 @@ typedef struct {
     size_t size_bytes;
 } Key;
 
-/* The offsets of a block's first postings and first bitmap from some id on. */
+/* Consecutive bitmaps of the current stripe. */
 typedef struct {
-    uint64_t postings, bitmaps;
-} Position;
+    const Chunk *first, *stop;
+} Bitmaps;
 
 /* The union of `shared_rows`, and of the rows of the codes between each pair of keys. */
 typedef struct {
     size_t code_count;
     const uint64_t *text_offsets;
-    const uint64_t *block_offsets;
+    const uint64_t *stripe_offsets;
     bool is_negated;
     const Register *shared_rows;
     size_t key_count;
     Key *keys;
-    uint32_t *ids;       /* Per key, the number of codes below it. */
-    Position *positions; /* [block of the stripe][key] */
-    size_t located_stop; /* The block at which `positions` must be computed again. */
+    uint32_t *ids; /* Per key, the number of codes below it. */
+    /* In the current stripe: */
+    const uint16_t *postings;
+    uint32_t *positions; /* [block][key]: the index in `postings` of that id's first one. */
+    size_t bitmap_range_count;
+    Bitmaps *bitmap_ranges;
 } Lookup;
 
 typedef enum { SELECT_VALUES, SELECT_CODES, SELECT_REGISTER, ASSIGN_CASE, AGGREGATE } Opcode;
@@ -158,6 +172,7 @@ typedef struct {
     bool can_prune;        /* If so, `scope` is `source`, and `destination` may lose live chunks. */
     bool is_union;
     bool is_decoded; /* Whether cells are computed row by row, and not by comparing planes. */
+    uint16_t live_chunks[STRIPE_BLOCKS]; /* Per block of the stripe, the chunks to compute. */
     union {
         Axis *axis;
         Lookup *lookup;
@@ -175,7 +190,7 @@ typedef struct {
     size_t mapping_size_bytes;
     const Zone *zones; /* Per chunk. */
     int16_t window_offset;
-    size_t chunk_count;   /* Includes the padding rows. */
+    size_t chunk_count, scanned_chunk_count; /* The last chunk can be all padding. */
     uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;
     Instruction *instructions;

@@ -10,28 +10,26 @@ INLINE void store_strip(const Instruction *instruction, size_t chunk, size_t fir
     else FOR_EACH(index, STRIP_VECTORS) destination[index] = source[index] & rows[index];
 }
 
-static void select_rows(const Instruction *instruction, const Chunk *rows) {
-    FOR_EACH_BIT(chunk, instruction->scope->live_chunks)
+static void select_rows(const Instruction *instruction, unsigned chunks, const Chunk *rows) {
+    FOR_EACH_BIT(chunk, chunks)
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS)
             store_strip(instruction, chunk, first, get_vectors(rows + chunk) + first);
 }
 
 /* The axis's intervals alternate between cell 0 and NO_CELL. */
-static void select_compared_values(const Block *block, const Instruction *instruction) {
+static void select_compared_values(Block *block, const Instruction *instruction, unsigned chunks) {
     const Axis axis = *instruction->axis;
-    FOR_EACH_BIT(chunk, instruction->scope->live_chunks) {
-        Span span = get_span(block, &axis, chunk, false);
+    FOR_EACH_BIT(chunk, chunks) {
+        Span span = get_span(&axis, block->index, chunk);
+        const Chunk *planes = get_planes(&axis, block->index, chunk);
         bool is_first_selected = axis.cells[span.first_interval] == 0;
-        if (span.first_interval == span.last_interval && instruction->can_prune) {
-            instruction->destination->live_chunks ^= !is_first_selected << chunk;
-            if (!is_first_selected || instruction->source == instruction->destination) continue;
-        }
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
             Vector matches[STRIP_VECTORS], rows[STRIP_VECTORS];
             FOR_EACH(index, STRIP_VECTORS)
                 matches[index] = (Vector){0} - (uint64_t)is_first_selected;
             for (size_t interval = span.first_interval; interval++ < span.last_interval;) {
-                compare_strip(span.planes, span.plane_count, axis.starts[interval], first, rows);
+                prefetch_queued_chunk(block);
+                compare_strip(planes, span.plane_count, axis.starts[interval], first, rows);
                 FOR_EACH(index, STRIP_VECTORS) matches[index] ^= rows[index];
             }
             store_strip(instruction, chunk, first, matches);
@@ -39,30 +37,39 @@ static void select_compared_values(const Block *block, const Instruction *instru
     }
 }
 
-static void select_decoded_values(const Block *block, const Instruction *instruction) {
+static void select_decoded_values(Block *block, const Instruction *instruction, unsigned chunks) {
     Chunk matches[BLOCK_CHUNKS];
-    FOR_EACH_BIT(chunk, instruction->scope->live_chunks) {
-        uint16_t cells[CHUNK_ROWS] = {0};
-        uint64_t flags[CHUNK_BYTES];
-        add_cells(instruction->axis, get_span(block, instruction->axis, chunk, true).planes, cells);
-        FOR_EACH(row, CHUNK_ROWS) ((uint8_t *)flags)[row] = cells[row] == 0;
-        /* The product gathers the low bits of eight bytes in its top byte. */
-        FOR_EACH(index, CHUNK_BYTES)
-            matches[chunk].bytes[index] = flags[index] * 0x0102040810204080 >> 56;
+    FOR_EACH_BIT(chunk, chunks) {
+        _Alignas(LINE_BYTES) uint16_t cells[CHUNK_ROWS] = {0};
+        add_cells(instruction->axis, get_planes(instruction->axis, block->index, chunk), cells);
+        FOR_EACH(index, CHUNK_VECTORS) {
+            LaneVector rows = {0}, *lanes = (LaneVector *)cells + index * LANE_BITS;
+            FOR_EACH(bit, LANE_BITS) rows |= (LaneVector)(lanes[bit] == 0) & (uint16_t)(1 << bit);
+            get_vectors(matches + chunk)[index] = (Vector)rows;
+        }
     }
-    select_rows(instruction, matches);
+    select_rows(instruction, chunks, matches);
 }
 
-static void select_codes(const Block *block, const Instruction *instruction) {
+static void select_codes(Block *block, const Instruction *instruction, unsigned chunks) {
     const Lookup lookup = *instruction->lookup;
+    size_t first_chunk = block->index % STRIPE_BLOCKS * BLOCK_CHUNKS;
     Chunk posted_rows[BLOCK_CHUNKS];
     memset(posted_rows, 0, sizeof posted_rows);
-    set_code_rows(block, &lookup, posted_rows);
-    FOR_EACH_BIT(chunk, instruction->scope->live_chunks) {
+    set_postings(block, &lookup, posted_rows);
+    FOR_EACH_BIT(chunk, chunks) {
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
             Vector rows[STRIP_VECTORS], *posted = get_vectors(posted_rows + chunk) + first;
             const Vector *shared = get_vectors(lookup.shared_rows->chunks + chunk) + first;
             FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index] | shared[index];
+            FOR_EACH(range, lookup.bitmap_range_count) {
+                Bitmaps bitmaps = lookup.bitmap_ranges[range];
+                for (; bitmaps.first < bitmaps.stop; bitmaps.first += block->stripe_chunk_count) {
+                    const Vector *bits = get_vectors(bitmaps.first + first_chunk + chunk) + first;
+                    prefetch_queued_chunk(block);
+                    FOR_EACH(index, STRIP_VECTORS) rows[index] |= bits[index];
+                }
+            }
             FOR_EACH(index, STRIP_VECTORS) rows[index] ^= -(uint64_t)lookup.is_negated;
             store_strip(instruction, chunk, first, rows);
         }
@@ -70,9 +77,9 @@ static void select_codes(const Block *block, const Instruction *instruction) {
 }
 
 /* Sets the ordinal in the case planes to `case_index`, for the rows of the source register. */
-static void assign_case(const Instruction *instruction) {
+static void assign_case(const Instruction *instruction, unsigned chunks) {
     size_t case_index = instruction->case_index;
-    FOR_EACH_BIT(chunk, instruction->scope->live_chunks) {
+    FOR_EACH_BIT(chunk, chunks) {
         const Vector *rows = get_vectors(instruction->source->chunks + chunk);
         size_t plane_count = instruction->case_plane_count;
         Vector *bits = get_vectors(instruction->case_planes + chunk * plane_count);

@@ -14,18 +14,13 @@
 
 typedef uint64_t Vector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 typedef int16_t ShortVector __attribute__((vector_size(VECTOR_BYTES), may_alias));
-typedef uint8_t ByteVector __attribute__((vector_size(VECTOR_BYTES), may_alias));
+typedef uint16_t LaneVector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 
 INLINE Vector *get_vectors(const void *memory) { return (Vector *)memory; }
 
 /* The address need not be valid. */
 INLINE void prefetch_line(const void *base, size_t offset) {
     __builtin_prefetch((const void *)((uintptr_t)base + offset));
-}
-
-INLINE void prefetch_chunk(const Chunk *base, size_t index) {
-    FOR_EACH(line, CHUNK_BYTES / LINE_BYTES)
-        prefetch_line(base, index * CHUNK_BYTES + line * LINE_BYTES);
 }
 
 /* Returns the number of set bits in each word. */
@@ -85,23 +80,4 @@ INLINE uint64_t get_total(const Counter *counter) {
     uint64_t total = 0;
     FOR_EACH(word, VECTOR_WORDS) total += totals[word];
     return total;
-}
-
-/* Returns a byte of all ones or 0 for each of the VECTOR_BYTES bits at `bits`. */
-INLINE ByteVector expand_bits(const uint8_t *bits) {
-    uint64_t word = 0;
-    memcpy(&word, bits, VECTOR_WORDS);
-#if VECTOR_BYTES == 64
-    return (ByteVector)_mm512_movm_epi8(word);
-#else
-    const uint64_t ones = 0x0101010101010101;
-#if VECTOR_BYTES == 32
-    Vector order = {0, ones, 2 * ones, 3 * ones};
-    Vector copies = (Vector)_mm256_shuffle_epi8(_mm256_set1_epi32((int)word), (__m256i)order);
-#else
-    Vector copies = {(word & 0xFF) * ones, (word >> 8) * ones};
-#endif
-    Vector selectors = (Vector){0} + 0x8040201008040201;
-    return (ByteVector)((ByteVector)(copies & selectors) == (ByteVector)selectors);
-#endif
 }

@@ -1,0 +1,152 @@
+/* Planning a stripe: the chunks that each instruction computes, and the planes that it reads. Only
+ * this file reads the zones. It reads no row, so no decision depends on which rows match. */
+
+#define PREFETCH_QUEUE_LENGTH 512
+
+typedef struct {
+    const Program *program;
+    size_t index;
+    size_t stripe_chunk_count;
+    /* Chunks that the next block reads. Loops that need no memory bandwidth prefetch them. */
+    size_t queued_count, prefetched_count;
+    const Chunk *queue[PREFETCH_QUEUE_LENGTH];
+} Block;
+
+INLINE void queue_chunk(Block *block, const Chunk *chunk) {
+    if (block->queued_count < PREFETCH_QUEUE_LENGTH) block->queue[block->queued_count++] = chunk;
+}
+
+INLINE void prefetch_queued_chunk(Block *block) {
+    if (block->prefetched_count == block->queued_count) return;
+    const Chunk *chunk = block->queue[block->prefetched_count++];
+    FOR_EACH(line, CHUNK_BYTES / LINE_BYTES) __builtin_prefetch(chunk->bytes + line * LINE_BYTES, 0, 2);
+}
+
+INLINE const Chunk *get_planes(const Axis *axis, size_t block_index, size_t chunk) {
+    return axis->planes + block_index * axis->block_stride + chunk * axis->plane_count;
+}
+
+INLINE Span get_span(const Axis *axis, size_t block_index, size_t chunk) {
+    if (!axis->spans) return (Span){0, axis->interval_count - 1, axis->plane_count};
+    return axis->spans[block_index % STRIPE_BLOCKS * BLOCK_CHUNKS + chunk];
+}
+
+typedef struct {
+    const Zone *zones;
+    uint16_t unknown_key_bits[STRIPE_CHUNKS];
+} StripeZones;
+
+/* Returns the key bits that the chunk's window does not share. No branch depends on its counts. */
+INLINE uint16_t get_unknown_key_bits(const Zone *zone, int16_t window_offset) {
+    int16_t length = 0, stop_offset = (int16_t)(2 * CHUNK_ROWS - window_offset);
+#pragma GCC unroll 1 /* The unrolled loop would not be vectorized. */
+    FOR_EACH(bit, SORT_KEY_BITS)
+        length +=
+            (zone->rows_before[bit] >= window_offset) & (zone->rows_after[bit] >= stop_offset);
+    return ((1 << SORT_KEY_BITS) - 1) >> length;
+}
+
+INLINE uint32_t find_interval(const Axis *axis, uint64_t ordinal) {
+    size_t first = 0;
+    for (size_t length = axis->interval_count; length > 1; length -= length / 2)
+        first += length / 2 & expand_flag(axis->starts[first + length / 2] <= ordinal);
+    return (uint32_t)first;
+}
+
+static void find_spans(const StripeZones *stripe, const uint16_t *live_chunks, const Axis axis) {
+    for (size_t block = 0; axis.spans && block < STRIPE_BLOCKS; block++) {
+        FOR_EACH_BIT(bit, live_chunks[block]) {
+            size_t chunk = block * BLOCK_CHUNKS + bit;
+            int unknown_count = __builtin_popcount(axis.key_mask & stripe->unknown_key_bits[chunk]);
+            int known_count = __builtin_popcount(axis.key_mask) - unknown_count;
+            uint32_t plane_count = axis.plane_count - known_count;
+            uint64_t high_bits = stripe->zones[chunk].high_bits[axis.sort_column] >> unknown_count;
+            high_bits &= (1u << known_count) - 1;
+            axis.spans[chunk] = (Span){find_interval(&axis, high_bits << plane_count),
+                                       find_interval(&axis, ((high_bits + 1) << plane_count) - 1),
+                                       plane_count};
+        }
+    }
+}
+
+/* An intersection excludes the chunks whose zone is outside its values, and need not compute in
+ * place those whose zone is inside them. */
+static void prune_chunks(Instruction *instruction) {
+    const Axis *axis = instruction->axis;
+    FOR_EACH(block, STRIPE_BLOCKS) {
+        unsigned constant_chunks = 0, unselected_chunks = 0;
+        FOR_EACH_BIT(chunk, instruction->live_chunks[block]) {
+            Span span = get_span(axis, block, chunk);
+            constant_chunks |= (span.first_interval == span.last_interval) << chunk;
+            unselected_chunks |= (axis->cells[span.first_interval] != 0) << chunk;
+        }
+        unsigned excluded_chunks = constant_chunks & unselected_chunks;
+        bool is_in_place = instruction->source == instruction->destination;
+        instruction->destination->live_chunks[block] &= ~excluded_chunks;
+        instruction->live_chunks[block] &= ~(is_in_place ? constant_chunks : excluded_chunks);
+    }
+}
+
+/* `block` is the stripe's first. */
+static void plan_stripe(const Block *block) {
+    const Program *program = block->program;
+    StripeZones stripe = {.zones = program->zones + block->index * BLOCK_CHUNKS};
+    uint16_t *all_chunks = program->registers[ALL_ROWS_REGISTER].live_chunks;
+    FOR_EACH(index, STRIPE_BLOCKS) all_chunks[index] = 0;
+    size_t remaining_count = program->scanned_chunk_count - block->index * BLOCK_CHUNKS;
+    FOR_EACH(chunk, MIN(remaining_count, STRIPE_CHUNKS)) {
+        all_chunks[chunk / BLOCK_CHUNKS] |= 1 << chunk % BLOCK_CHUNKS;
+        stripe.unknown_key_bits[chunk] =
+            get_unknown_key_bits(&stripe.zones[chunk], program->window_offset);
+    }
+    FOR_EACH(index, program->instruction_count) {
+        Instruction *instruction = &program->instructions[index];
+        uint16_t *live_chunks = instruction->live_chunks;
+        memcpy(live_chunks, instruction->scope->live_chunks, sizeof instruction->live_chunks);
+        memcpy(instruction->destination->live_chunks, live_chunks, sizeof instruction->live_chunks);
+        if (instruction->opcode == SELECT_VALUES && instruction->axis->spans) {
+            find_spans(&stripe, live_chunks, *instruction->axis);
+            if (instruction->can_prune) prune_chunks(instruction);
+        } else if (instruction->opcode == AGGREGATE) {
+            const Aggregation *aggregation = instruction->aggregation;
+            FOR_EACH(axis, aggregation->axis_count)
+                find_spans(&stripe, live_chunks, aggregation->axes[axis]);
+            find_spans(&stripe, live_chunks, aggregation->measure);
+        }
+    }
+}
+
+static void queue_planes(Block *block, const Axis *axis, unsigned chunks, bool is_whole) {
+    if (axis->block_stride == 0) return;
+    FOR_EACH_BIT(chunk, chunks) {
+        Span span = get_span(axis, block->index + 1, chunk);
+        size_t stop = is_whole ? axis->plane_count : span.first_interval < span.last_interval ? span.plane_count : 0;
+        for (size_t plane = axis->first_plane; plane < stop; plane++)
+            queue_chunk(block, get_planes(axis, block->index + 1, chunk) + plane);
+    }
+}
+
+static void queue_next_block(Block *block) {
+    size_t next_block = block->index % STRIPE_BLOCKS + 1;
+    block->queued_count = block->prefetched_count = 0;
+    FOR_EACH(index, block->program->instruction_count) {
+        if (next_block == STRIPE_BLOCKS || block->queued_count == PREFETCH_QUEUE_LENGTH) return;
+        const Instruction *instruction = &block->program->instructions[index];
+        unsigned chunks = instruction->live_chunks[next_block];
+        if (instruction->opcode == SELECT_VALUES) {
+            queue_planes(block, instruction->axis, chunks, false);
+        } else if (instruction->opcode == AGGREGATE) {
+            const Aggregation *aggregation = instruction->aggregation;
+            FOR_EACH(axis, aggregation->axis_count)
+                queue_planes(block, &aggregation->axes[axis], chunks, false);
+            queue_planes(block, &aggregation->measure, chunks, true);
+        } else if (instruction->opcode == SELECT_CODES) {
+            FOR_EACH(range, instruction->lookup->bitmap_range_count) {
+                Bitmaps bitmaps = instruction->lookup->bitmap_ranges[range];
+                for (; bitmaps.first < bitmaps.stop; bitmaps.first += block->stripe_chunk_count)
+                    FOR_EACH_BIT(chunk, chunks)
+                        queue_chunk(block, bitmaps.first + next_block * BLOCK_CHUNKS + chunk);
+            }
+        }
+    }
+}
