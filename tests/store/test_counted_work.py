@@ -169,5 +169,5 @@ def test_row_with_too_many_codes_in_all_columns_is_refused(tmp_path):
     )
     codes = [f"C{index}" for index in range(MAX_ROW_CODES)]
     columns = {"id": [1, 2], "x": [codes[1:], codes[1:]], "y": [codes[:1], codes[:2]]}
-    with pytest.raises(LoadError, match=r"row 2, column 'x': the row has 50,001 .* is 50,000"):
+    with pytest.raises(LoadError, match=r"row 2, column 'x': the row has 100,001 .* is 100,000"):
         build_store(schema, [write_parquet(tmp_path, columns)], tmp_path / "store")

@@ -162,7 +162,7 @@ def get_sizes(store):
 
 def run_program(kernel_name, mapping, sizes, program):
     output = np.zeros(program.output_length, np.int64)
-    operands = (*sizes, CHUNK_ROWS, program.register_count, program.instructions)
+    operands = (*sizes, sizes[1], CHUNK_ROWS, program.register_count, program.instructions)
     return _scan.scan_rows(kernel_name, mapping, *operands, output, bytearray(8))
 
 

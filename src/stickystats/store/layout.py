@@ -4,8 +4,7 @@ A scan's duration reveals the layout, so no count of rows makes a choice for the
 Bit widths and the sort key come from the schema. The patient key is not stored.
 
 A bitmap has one bit per row, in chunks of CHUNK_ROWS rows. A block has BLOCK_ROWS rows, so a row's
-position in it fits a uint16. A stripe has STRIPE_BLOCKS blocks.
-Every offset is in bytes from the start of the file.
+position in it fits a uint16. Every offset is in bytes from the start of the file.
 """
 
 import os
@@ -28,20 +27,19 @@ AnyLayout = TypeVar("AnyLayout", bound=msgspec.Struct)
 class CodesColumn(msgspec.Struct, frozen=True):
     """A code's id is its position among the codes that occur, so a prefix is a range of ids.
 
-    In each stripe, a code that occurs has either postings or a bitmap. A stripe has these arrays.
-    Positions in them count from the start of the first.
+    In each block, a code that occurs has either postings or a bitmap. A block has four consecutive
+    arrays. Positions in them count from the start of the first.
     - uint32[code_count // 32 + 1][4]: a bit for each id that has postings, and the position, in
       uint32s, of the first such id's entry in the next array. Then a bit for each id that has a
-      bitmap, and the position, in chunks, of the first such bitmap.
-    - uint32[ids with postings + 1][STRIPE_BLOCKS]: the position, in uint16s, of the id's first
-      posting in each block.
-    - The bitmaps, each with all of the stripe's chunks.
-    - Per block, uint16[posting]: a row of the block.
+      bitmap, and the position, in cache lines, of the first such bitmap.
+    - uint32[ids with postings + 1]: the position, in uint16s, of the id's first posting.
+    - uint16[posting]: a row of the block.
+    - Bitmaps of BLOCK_ROWS bits, from the next cache line.
     """
 
     code_count: int
     text_offsets_offset: int  # uint64[code_count + 2]: of the UTF-8 codes, then twice of their end.
-    stripe_offsets_offset: int  # uint64[stripe]
+    block_offsets_offset: int  # uint64[block]
 
 
 class Layout(msgspec.Struct, frozen=True):

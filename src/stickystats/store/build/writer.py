@@ -133,7 +133,7 @@ class _Writer:
             return np.diff(starts), ids[starts[0] : starts[-1]]
 
         self._process_runs(scatter_ids)
-        return write_index(output, codes, read_block, self._row_count)
+        return write_index(output, codes, read_block)
 
     def _replace_keys(self) -> Array:
         """Replace each row's sort key by its position. Return the number of rows with each key."""

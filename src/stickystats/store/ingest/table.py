@@ -27,7 +27,7 @@ from stickystats.store.options import LoadError, LoadOptions, Progress, Progress
 from stickystats.store.parallel import map_in_order
 
 MAX_ROWS = 1_000_000_000
-MAX_ROW_CODES = 50_000  # In all columns together. Each adds to the duration of a scan.
+MAX_ROW_CODES = 100_000  # In all columns together. Each adds to the duration of a scan.
 MIN_PUBLIC_COUNT = 10  # A value in fewer rows is rare.
 # A schema's column names cannot contain "#".
 KEY_COLUMN = "#key"

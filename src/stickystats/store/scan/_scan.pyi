@@ -3,6 +3,7 @@ from mmap import mmap
 import numpy as np
 import numpy.typing as npt
 
+LINE_BYTES: int
 SORT_KEY_BITS: int
 MAX_SORT_COLUMNS: int
 NO_WINDOW: int

@@ -54,7 +54,7 @@ static void run_instruction(Block *block, const Instruction *instruction) {
 static bool run_stripe(const Program *program, size_t first_block) {
     Block block = {.program = program, .index = first_block};
     size_t stop_chunk = MIN(first_block * BLOCK_CHUNKS + STRIPE_CHUNKS, program->scanned_chunk_count);
-    block.stripe_chunk_count = MIN(program->chunk_count - first_block * BLOCK_CHUNKS, STRIPE_CHUNKS);
+    block.stripe_length = (stop_chunk + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS - first_block;
     plan_stripe(&block);
     FOR_EACH(index, program->instruction_count) {
         const Instruction *instruction = &program->instructions[index];

@@ -150,7 +150,8 @@ PyMODINIT_FUNC PyInit__scan(void) {
                    EXPORT(ASSIGN_CASE) || EXPORT(AGGREGATE) || EXPORT(ALL_ROWS_REGISTER) ||
                    EXPORT(NO_ROWS_REGISTER) || EXPORT(FIRST_FREE_REGISTER) || EXPORT(CLAMP_BELOW) ||
                    EXPORT(CLAMP_INSIDE) || EXPORT(CLAMP_ABOVE) || EXPORT(STRIPE_BLOCKS) ||
-                   EXPORT(SORT_KEY_BITS) || EXPORT(MAX_SORT_COLUMNS) || EXPORT(NO_WINDOW)))
+                   EXPORT(SORT_KEY_BITS) || EXPORT(MAX_SORT_COLUMNS) || EXPORT(NO_WINDOW) ||
+                   EXPORT(LINE_BYTES)))
         Py_CLEAR(module);
     return module;
 }

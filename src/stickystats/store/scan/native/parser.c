@@ -137,7 +137,7 @@ static void parse_keys(Parser *parser, PyObject *keys, Lookup *lookup) {
 /* (code_count, text_offsets_offset, block_offsets_offset, is_negated, shared_rows, keys) */
 static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     size_t chunk_count = parser->program.chunk_count;
-    size_t stripe_count = (chunk_count + STRIPE_CHUNKS - 1) / STRIPE_CHUNKS;
+    size_t block_count = (chunk_count + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS;
     size_t code_count = get_integer(parser, fields, 0, INT32_MAX);
     PyObject *keys = get_item(parser, fields, 5);
     size_t key_count = get_length(parser, keys);
@@ -146,14 +146,14 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     *lookup = (Lookup){
         .code_count = code_count,
         .text_offsets = parse_array(parser, fields, 1, 8 * (code_count + 2)),
-        .stripe_offsets = parse_array(parser, fields, 2, 8 * stripe_count),
+        .block_offsets = parse_array(parser, fields, 2, 8 * block_count),
         .is_negated = get_integer(parser, fields, 3, 1),
         .shared_rows = get_register(parser, fields, 4),
         .key_count = key_count,
         .keys = ALLOCATE(Key, key_count),
         .ids = ALLOCATE(uint32_t, key_count),
-        .positions = ALLOCATE(uint32_t, STRIPE_BLOCKS * key_count),
-        .bitmap_ranges = ALLOCATE(Bitmaps, key_count / 2),
+        .positions = ALLOCATE(uint64_t, STRIPE_BLOCKS * key_count),
+        .bitmap_ranges = ALLOCATE(Bitmaps, STRIPE_BLOCKS * key_count / 2),
     };
     parse_keys(parser, keys, lookup);
     return lookup;

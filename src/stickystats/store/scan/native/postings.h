@@ -10,40 +10,48 @@
 /* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store is
  * damaged. */
 static bool locate_codes(const Block *block, Lookup *lookup) {
+    const uint8_t *mapping = block->program->mapping;
     size_t limit = block->program->mapping_size_bytes - 2 * POSTING_GROUP_LENGTH;
-    uint64_t offset = lookup->stripe_offsets[block->index / STRIPE_BLOCKS];
-    if (offset % LINE_BYTES || offset > limit || lookup->code_count / 2 > limit - offset)
-        return false;
-    const uint32_t *stripe = (const uint32_t *)(block->program->mapping + offset);
-    size_t key_count = lookup->key_count, size_bytes = limit - offset, range_count = 0;
-    uint32_t *positions = lookup->positions;
+    size_t key_count = lookup->key_count;
+    const uint64_t *block_offsets = lookup->block_offsets + block->index;
+    const uint32_t *ids = lookup->ids;
     /* Two passes, so that each has independent loads whose cache misses overlap. */
-    for (size_t key = 0; key < key_count; key += 2) {
-        uint64_t chunks[2];
-        FOR_EACH(side, 2) {
-            uint32_t id = lookup->ids[key + side], lower_ids = (UINT32_C(1) << id % 32) - 1;
-            const uint32_t *entry = stripe + id / 32 * 4;
-            uint32_t position = entry[1] + STRIPE_BLOCKS * __builtin_popcount(entry[0] & lower_ids);
-            chunks[side] =
-                entry[3] + block->stripe_chunk_count * __builtin_popcount(entry[2] & lower_ids);
-            if (position > size_bytes / 4 || chunks[side] > size_bytes / CHUNK_BYTES) return false;
-            prefetch_line(stripe + (positions[key + side] = position), 0);
+    FOR_EACH(index, block->stripe_length) {
+        uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
+        if (offset % LINE_BYTES || offset > limit || lookup->code_count / 2 > limit - offset)
+            return false;
+        Bitmaps *ranges = lookup->bitmap_ranges + index * key_count / 2;
+        size_t range_count = 0;
+        for (size_t key = 0; key < key_count; key += 2) {
+            uint64_t bitmaps[2];
+            FOR_EACH(side, 2) {
+                uint32_t id = ids[key + side], lower_ids = (UINT32_C(1) << id % 32) - 1;
+                const uint32_t *entry = (const uint32_t *)(mapping + offset) + id / 32 * 4;
+                uint64_t list_count = __builtin_popcount(entry[0] & lower_ids);
+                uint64_t bitmap_count = __builtin_popcount(entry[2] & lower_ids);
+                bitmaps[side] = offset + LINE_BYTES * (uint64_t)entry[3] +
+                                BLOCK_CHUNKS * CHUNK_BYTES * bitmap_count;
+                positions[key + side] = offset + 4 * (entry[1] + list_count);
+                prefetch_line(mapping, positions[key + side]);
+            }
+            if (bitmaps[1] > limit || bitmaps[0] > bitmaps[1] ||
+                (bitmaps[1] - bitmaps[0]) % (BLOCK_CHUNKS * CHUNK_BYTES))
+                return false;
+            ranges[range_count] = (Bitmaps){(const Chunk *)(mapping + bitmaps[0]),
+                                            (const Chunk *)(mapping + bitmaps[1])};
+            range_count += bitmaps[0] < bitmaps[1];
         }
-        if ((uint32_t)(chunks[1] - chunks[0]) % (uint32_t)block->stripe_chunk_count) return false;
-        const Chunk *bitmaps = (const Chunk *)stripe;
-        lookup->bitmap_ranges[range_count] = (Bitmaps){bitmaps + chunks[0], bitmaps + chunks[1]};
-        range_count += chunks[0] < chunks[1];
+        lookup->bitmap_range_counts[index] = range_count;
     }
-    for (size_t key = 0; key < key_count; key += 2) {
-        const uint32_t *starts = stripe + positions[key], *stops = stripe + positions[key + 1];
-        FOR_EACH(index, STRIPE_BLOCKS) {
-            uint32_t *range = positions + index * key_count + key;
-            range[0] = starts[index], range[1] = stops[index];
-            if (range[0] > range[1] || range[1] > size_bytes / 2) return false;
+    FOR_EACH(index, block->stripe_length) {
+        uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
+        for (uint64_t *range = positions; range < positions + key_count; range += 2) {
+            if (range[1] > limit || range[0] > range[1]) return false;
+            FOR_EACH(side, 2)
+                range[side] = offset + 2 * (uint64_t)*(const uint32_t *)(mapping + range[side]);
+            if (range[1] > limit || range[0] > range[1]) return false;
         }
     }
-    lookup->postings = (const uint16_t *)stripe;
-    lookup->bitmap_range_count = range_count;
     return true;
 }
 
@@ -77,24 +85,24 @@ INLINE void set_groups(Block *block, const uint16_t *postings, size_t count, siz
 /* The postings that do not fill a group are concatenated by fixed-size copies, since a loop per
  * range would mispredict. So an empty range reads the same page as a range with one posting. */
 static void set_postings(Block *block, const Lookup *lookup, Chunk *output) {
+    const uint8_t *mapping = block->program->mapping;
     uint16_t buffer[POSTING_BUFFER_LENGTH + POSTING_GROUP_LENGTH];
     size_t buffered_count = 0, key_count = lookup->key_count;
     size_t first_key = block->index % STRIPE_BLOCKS * key_count;
-    size_t last_key = STRIPE_BLOCKS * key_count - 2;
+    size_t last_key = block->stripe_length * key_count - 2;
     /* A short list prefetches each range of the next block, and a long one later ranges. */
     bool is_short = key_count <= 2 * PREFETCH_RANGES;
     for (size_t key = first_key; key < first_key + key_count; key += 2) {
-        const uint32_t *range = lookup->positions + key;
-        const uint32_t *later_range =
+        const uint64_t *range = lookup->positions + key;
+        const uint64_t *later_range =
             lookup->positions + MIN(key + MIN(key_count, 2 * PREFETCH_RANGES), last_key);
-        size_t later_offset = 2 * (size_t)later_range[0];
-        size_t last_offset = 2 * ((size_t)later_range[1] + POSTING_GROUP_LENGTH) - 1;
         FOR_EACH(line, PREFETCH_POSTING_LINES)
-            prefetch_line(lookup->postings, MIN(later_offset + line * LINE_BYTES, last_offset));
-        size_t distance_bytes = is_short ? later_offset - 2 * (size_t)range[0] + LINE_BYTES
+            prefetch_line(mapping, MIN(later_range[0] + line * LINE_BYTES,
+                                       later_range[1] + 2 * POSTING_GROUP_LENGTH - 1));
+        size_t distance_bytes = is_short ? later_range[0] - range[0] + LINE_BYTES
                                          : PREFETCH_POSTING_LINES * LINE_BYTES;
-        const uint16_t *postings = lookup->postings + range[0];
-        size_t count = range[1] - range[0], single_count = count % POSTING_GROUP_LENGTH;
+        const uint16_t *postings = (const uint16_t *)(mapping + range[0]);
+        size_t count = (range[1] - range[0]) / 2, single_count = count % POSTING_GROUP_LENGTH;
         set_groups(block, postings, count - single_count, distance_bytes, output);
         memcpy(buffer + buffered_count, postings + count - single_count, 2 * POSTING_GROUP_LENGTH);
         buffered_count += single_count;

@@ -137,7 +137,7 @@ typedef struct {
     size_t size_bytes;
 } Key;
 
-/* Consecutive bitmaps of the current stripe. */
+/* Consecutive bitmaps of one block. */
 typedef struct {
     const Chunk *first, *stop;
 } Bitmaps;
@@ -146,17 +146,16 @@ typedef struct {
 typedef struct {
     size_t code_count;
     const uint64_t *text_offsets;
-    const uint64_t *stripe_offsets;
+    const uint64_t *block_offsets;
     bool is_negated;
     const Register *shared_rows;
     size_t key_count;
     Key *keys;
     uint32_t *ids; /* Per key, the number of codes below it. */
-    /* In the current stripe: */
-    const uint16_t *postings;
-    uint32_t *positions; /* [block][key]: the index in `postings` of that id's first one. */
-    size_t bitmap_range_count;
-    Bitmaps *bitmap_ranges;
+    /* Per block of the current stripe: */
+    uint64_t *positions;    /* [key]: the offset of that id's postings. */
+    Bitmaps *bitmap_ranges; /* [pair of keys]: the first bitmap_range_counts are not empty. */
+    size_t bitmap_range_counts[STRIPE_BLOCKS];
 } Lookup;
 
 typedef enum { SELECT_VALUES, SELECT_CODES, SELECT_REGISTER, ASSIGN_CASE, AGGREGATE } Opcode;

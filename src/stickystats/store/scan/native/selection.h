@@ -53,7 +53,6 @@ static void select_decoded_values(Block *block, const Instruction *instruction, 
 
 static void select_codes(Block *block, const Instruction *instruction, unsigned chunks) {
     const Lookup lookup = *instruction->lookup;
-    size_t first_chunk = block->index % STRIPE_BLOCKS * BLOCK_CHUNKS;
     Chunk posted_rows[BLOCK_CHUNKS];
     memset(posted_rows, 0, sizeof posted_rows);
     set_postings(block, &lookup, posted_rows);
@@ -62,13 +61,10 @@ static void select_codes(Block *block, const Instruction *instruction, unsigned 
             Vector rows[STRIP_VECTORS], *posted = get_vectors(posted_rows + chunk) + first;
             const Vector *shared = get_vectors(lookup.shared_rows->chunks + chunk) + first;
             FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index] | shared[index];
-            FOR_EACH(range, lookup.bitmap_range_count) {
-                Bitmaps bitmaps = lookup.bitmap_ranges[range];
-                for (; bitmaps.first < bitmaps.stop; bitmaps.first += block->stripe_chunk_count) {
-                    const Vector *bits = get_vectors(bitmaps.first + first_chunk + chunk) + first;
-                    prefetch_queued_chunk(block);
-                    FOR_EACH(index, STRIP_VECTORS) rows[index] |= bits[index];
-                }
+            FOR_EACH_BITMAP(bitmap, &lookup, block->index % STRIPE_BLOCKS) {
+                const Vector *bits = get_vectors(bitmap + chunk) + first;
+                prefetch_queued_chunk(block);
+                FOR_EACH(index, STRIP_VECTORS) rows[index] |= bits[index];
             }
             FOR_EACH(index, STRIP_VECTORS) rows[index] ^= -(uint64_t)lookup.is_negated;
             store_strip(instruction, chunk, first, rows);

@@ -3,10 +3,16 @@
 
 #define PREFETCH_QUEUE_LENGTH 512
 
+#define FOR_EACH_BITMAP(bitmap, lookup, block_index)                                           \
+    for (const Bitmaps *range = (lookup)->bitmap_ranges + (block_index) * (lookup)->key_count / 2, \
+                       *stop = range + (lookup)->bitmap_range_counts[block_index];             \
+         range < stop; range++)                                                                \
+        for (const Chunk *bitmap = range->first; bitmap < range->stop; bitmap += BLOCK_CHUNKS)
+
 typedef struct {
     const Program *program;
     size_t index;
-    size_t stripe_chunk_count;
+    size_t stripe_length; /* In blocks. */
     /* Chunks that the next block reads. Loops that need no memory bandwidth prefetch them. */
     size_t queued_count, prefetched_count;
     const Chunk *queue[PREFETCH_QUEUE_LENGTH];
@@ -19,7 +25,7 @@ INLINE void queue_chunk(Block *block, const Chunk *chunk) {
 INLINE void prefetch_queued_chunk(Block *block) {
     if (block->prefetched_count == block->queued_count) return;
     const Chunk *chunk = block->queue[block->prefetched_count++];
-    FOR_EACH(line, CHUNK_BYTES / LINE_BYTES) __builtin_prefetch(chunk->bytes + line * LINE_BYTES, 0, 2);
+    FOR_EACH(line, CHUNK_BYTES / LINE_BYTES) prefetch_line(chunk, line * LINE_BYTES);
 }
 
 INLINE const Chunk *get_planes(const Axis *axis, size_t block_index, size_t chunk) {
@@ -141,12 +147,8 @@ static void queue_next_block(Block *block) {
                 queue_planes(block, &aggregation->axes[axis], chunks, false);
             queue_planes(block, &aggregation->measure, chunks, true);
         } else if (instruction->opcode == SELECT_CODES) {
-            FOR_EACH(range, instruction->lookup->bitmap_range_count) {
-                Bitmaps bitmaps = instruction->lookup->bitmap_ranges[range];
-                for (; bitmaps.first < bitmaps.stop; bitmaps.first += block->stripe_chunk_count)
-                    FOR_EACH_BIT(chunk, chunks)
-                        queue_chunk(block, bitmaps.first + next_block * BLOCK_CHUNKS + chunk);
-            }
+            FOR_EACH_BITMAP(bitmap, instruction->lookup, next_block)
+                FOR_EACH_BIT(chunk, chunks) queue_chunk(block, bitmap + chunk);
         }
     }
 }
