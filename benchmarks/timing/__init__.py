@@ -25,17 +25,18 @@ from benchmarks.timing.cluster import Cluster, Trial
 from benchmarks.timing.probes import DATASETS, TARGET, Probe, create_probes, write_rows
 
 Z_SCORE = 3.89
-# Each build of a store draws its own noise, so a pair of builds is one sample.
+# Each build of a store draws its own row order, so a pair of builds is one sample.
 BUILD_PAIR_COUNT = 20
 MAX_CLUSTER_PAIR_COUNT = 2500  # More pairs are divided among networks, which can run at once.
 _WARMUP_PAIR_COUNT = 1
 _request_numbers = count(1)
 
 
-def create_body(dataset: str, statistics: list[dict], rho_prefix: str) -> dict:
+def create_body(dataset: str, statistics: list[dict], probe: Probe) -> dict:
     """A new rho of the same length makes each request a first-time release."""
-    rho = f"{rho_prefix}{next(_request_numbers):07}1"
-    return {"dataset": dataset, "statistics": [fields | {"rho": rho} for fields in statistics]}
+    rho = f"{probe.rho_prefix}{next(_request_numbers):07}1"
+    body = {"dataset": dataset, "statistics": [fields | {"rho": rho} for fields in statistics]}
+    return body if probe.output == "sites" else body | {"output": probe.output}
 
 
 def get_noise_magnitude(trial: Trial) -> int:
@@ -49,7 +50,7 @@ def time_pairs(cluster: Cluster, probe: Probe, datasets: list[str], pair_count: 
         trials = {}
         for side in random.sample(range(2), 2):
             bodies = [
-                create_body(datasets[side], statistics, probe.rho_prefix)
+                create_body(datasets[side], statistics, probe)
                 for statistics in (probe[side], probe.concurrent)
             ]
             trials[side] = cluster.run_trial(*bodies)
@@ -63,8 +64,8 @@ def time_pairs(cluster: Cluster, probe: Probe, datasets: list[str], pair_count: 
 def time_builds(cluster: Cluster, probe: Probe, directory: Path, pair_count: int) -> np.ndarray:
     """As `time_pairs`, with the medians of each pair of builds."""
     sources = [directory / "with.parquet", directory / "without.parquet"]
-    write_rows(sources[0], TARGET | probe.target_fields, probe.codes_per_row)
-    write_rows(sources[1], None, probe.codes_per_row)
+    write_rows(sources[0], TARGET | probe.target_fields, probe.codes_per_row, probe.row_count)
+    write_rows(sources[1], None, probe.codes_per_row, probe.row_count)
     medians = []
     for index in range(BUILD_PAIR_COUNT):
         datasets = random.sample(DATASETS, 2)
@@ -79,7 +80,7 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
     probe, pair_count = task
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="timing-")))
-        cluster = Cluster(cleanup, directory, arguments.python)
+        cluster = Cluster(cleanup, directory, arguments.python, probe.output)
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
         write_rows(source := directory / "rows.parquet", TARGET, probe.codes_per_row)

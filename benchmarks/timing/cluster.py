@@ -1,4 +1,4 @@
-"""One site and one coordinator on loopback, driven through the command and HTTP alone."""
+"""Sites and a coordinator on loopback, driven through the command and HTTP alone."""
 
 import http.client
 import json
@@ -22,16 +22,23 @@ _REPLICA_PATH = Path(__file__).with_name("replica.py")
 class Trial(NamedTuple):
     request_ns: int
     concurrent_ns: int
-    vote_ns: int  # From the coordinator's prepare to its receipt of the vote.
+    vote_ns: int  # From the coordinator's prepare to its receipt of the first vote.
     document: bytes
 
 
 class Cluster:
     """One replica per group adds the least noise. `cleanup` stops the replicas."""
 
-    def __init__(self, cleanup: ExitStack, directory: Path, python: str) -> None:
+    def __init__(self, cleanup: ExitStack, directory: Path, python: str, output: str) -> None:
         self._python, self._directory = python, directory / "cluster"
-        options = ["--sites=1", "--replicas=1", "--coordinators=1", "--budget=rho=100000000"]
+        site_count = 2 if output == "pooled" else 1  # A mask belongs to a pair of sites.
+        self._sites = [self._directory / f"site-{index + 1:02}" for index in range(site_count)]
+        options = [
+            f"--sites={site_count}",
+            "--replicas=1",
+            "--coordinators=1",
+            "--budget=rho=100000000",
+        ]
         for dataset in DATASETS:
             (path := directory / f"{dataset}.toml").write_text(format_schema(dataset))
             options += ["--schema", path]
@@ -50,7 +57,10 @@ class Cluster:
 
     def publish_snapshot(self, dataset: str, snapshot: str, source: Path) -> None:
         options = ["--dataset", dataset, "--snapshot", snapshot, source]
-        self._run_command("site", "publish", self._directory / "site-01", *options)
+        for site in self._sites:
+            self._run_command("site", "publish", site, *options)
+            if len(self._sites) > 1:
+                self._run_command("site", "policy", site, *options[:2], "--pooled-max-colluding=1")
 
     def run_trial(self, body: dict, concurrent_body: dict) -> Trial:
         """Send `concurrent_body` as soon as the coordinator asks the site to prepare `body`."""

@@ -44,6 +44,8 @@ class Probe(NamedTuple):
     # If set, the trials of a pair are equal, and are told apart by the magnitude of their noise.
     is_ordered_by_noise: bool = False
     codes_per_row: int = 1
+    row_count: int = ROW_COUNT  # Without the target.
+    output: str = "sites"
 
 
 def format_schema(dataset: str) -> str:
@@ -62,7 +64,9 @@ codes = {{ type = "codes" }}
 """
 
 
-def write_rows(path: Path, target: dict | None, codes_per_row: int = 1) -> None:
+def write_rows(
+    path: Path, target: dict | None, codes_per_row: int = 1, row_count: int = ROW_COUNT
+) -> None:
     """`target` is the last row, so that it changes no other row's index."""
     generator = np.random.default_rng(1)
     vocabulary = np.array([f"C{index:03}" for index in range(1000)], object)
@@ -83,7 +87,7 @@ def write_rows(path: Path, target: dict | None, codes_per_row: int = 1) -> None:
         }
     )
     target_rows = pa.Table.from_pylist([target] if target else [], table.schema)
-    pq.write_table(pa.concat_tables([table, target_rows]), path)
+    pq.write_table(pa.concat_tables([table[:row_count], target_rows]), path)
 
 
 def _create_histograms(where: str, create_case, count: int) -> list[dict]:
@@ -101,7 +105,6 @@ def _format_has_code(source: random.Random, patterns: list[str], count: int = 10
 
 
 def _create_code_work(where: str, patterns: list[str] = _PREFIXES) -> list[dict]:
-    """The 512 cases are as many has_code calls as may match one code."""
     count = min(10, len(patterns))
     return _create_histograms(where, lambda source: _format_has_code(source, patterns, count), 2)
 
@@ -137,6 +140,11 @@ def _create_light_work(where: str) -> list[dict]:
     return [{"kind": "count", "where": where} for where in wheres]
 
 
+def _create_pooled_work(where: str) -> list[dict]:
+    """Counts have masks of 64 bits, and sums of 128."""
+    return _create_large_histograms(where)[:25] + _create_variances(where)[:25]
+
+
 def _pair_requests(create_work, with_target, without_target, **options) -> Probe:
     return Probe(create_work(with_target), create_work(without_target), **options)
 
@@ -147,8 +155,8 @@ def _pair_cohorts(with_target: str, without_target: str, **options) -> Probe:
     return Probe(*requests, codes_per_row=24, **options)
 
 
-def _pair_stores(statistics: list[dict], **target_fields) -> Probe:
-    return Probe(statistics, statistics, target_fields)
+def _pair_stores(statistics: list[dict], row_count: int = ROW_COUNT, **target_fields) -> Probe:
+    return Probe(statistics, statistics, target_fields, row_count=row_count)
 
 
 def create_probes() -> dict[str, Probe]:
@@ -169,12 +177,6 @@ def create_probes() -> dict[str, Probe]:
         "aggregation": _pair_requests(_create_variances, *by_pressure),
         # All edges exceed 256: a request with smaller integers is faster on any store.
         "scatter": _pair_requests(_create_single_cell_means, 406, 662),
-        # The means are the work that comes closest to its allowance in the deadline.
-        "overrun": _pair_requests(
-            lambda item: _create_code_work("TRUE", item) + _create_single_cell_means(406)[:40],
-            ["V*"],
-            ["W*"],
-        ),
         "postings": _pair_requests(lambda item: _create_code_work("TRUE", item), ["V*"], ["W*"]),
         "vocabulary": _pair_requests(
             lambda codes: _create_code_work("TRUE", codes), target_codes, absent_codes
@@ -188,10 +190,23 @@ def create_probes() -> dict[str, Probe]:
         # Without noise, every value is 0 unless the target matches.
         "compression": _pair_requests(_create_large_histograms, *by_pressure, rho_prefix="100.0"),
         "shared_pass": _pair_requests(_create_light_work, *by_ward, is_light=True),
+        "pooled_masks": _pair_requests(
+            _create_pooled_work, *by_pressure, rho_prefix="100.0", output="pooled"
+        ),
+        "own_codes": _pair_requests(
+            lambda prefix: [{"kind": "count", "where": f"has_code(codes, '{prefix}')"}],
+            "V*",
+            "W*",
+            is_light=True,
+        ),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
         "bit_width": _pair_stores(_create_value_work("TRUE", "score", range(3), 1), score=8191),
         "code_bitmap": _pair_stores(_create_code_work("TRUE", ["T"]), codes=["T"]),
         "code_exists": _pair_stores(_create_code_work("TRUE", target_codes)),
         "sort_column": _pair_stores(_create_value_work("TRUE", "day", range(9999)), level=30_000),
         "clustering": _pair_stores(_create_value_work("TRUE", "ward", range(48), 3), ward=60),
+        # Without the target, the rows fill exactly three blocks.
+        "last_block": _pair_stores(_create_variances("TRUE"), row_count=3 * 65_536),
+        # The target sorts first, and the work is just below the limit for the use of zones.
+        "zones": _pair_stores(_create_variances("ward < 8 OR day > 8191")[:3], ward=0, day=0),
     }

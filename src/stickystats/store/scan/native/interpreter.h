@@ -51,20 +51,18 @@ static void run_instruction(Block *block, const Instruction *instruction) {
     }
 }
 
-static bool run_stripe(const Program *program, size_t first_block) {
+static bool run_stripe(const Program *program, size_t first_block, size_t block_count) {
     Block block = {.program = program, .index = first_block};
-    size_t stop_chunk = MIN(first_block * BLOCK_CHUNKS + STRIPE_CHUNKS, program->scanned_chunk_count);
-    block.stripe_length = (stop_chunk + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS - first_block;
+    block.stripe_length = MIN(STRIPE_BLOCKS, block_count - first_block);
     plan_stripe(&block);
     FOR_EACH(index, program->instruction_count) {
         const Instruction *instruction = &program->instructions[index];
         if (instruction->opcode == SELECT_CODES && !locate_codes(&block, instruction->lookup))
             return false;
     }
-    for (; block.index * BLOCK_CHUNKS < stop_chunk; block.index++) {
+    for (; block.index < first_block + block.stripe_length; block.index++) {
         /* Only the last two chunks can have padding. */
-        if (block.index == first_block || (block.index + 1) * BLOCK_CHUNKS + 2 > program->scanned_chunk_count)
-            select_all_rows(&block);
+        if (block.index == first_block || block.index + 2 >= block_count) select_all_rows(&block);
         queue_next_block(&block);
         FOR_EACH(index, program->instruction_count)
             run_instruction(&block, &program->instructions[index]);
@@ -76,7 +74,7 @@ bool RUN_BLOCKS(const Program *program) {
     size_t block_count = (program->scanned_chunk_count + BLOCK_CHUNKS - 1) / BLOCK_CHUNKS, first;
     while ((first = __atomic_fetch_add(program->next_block, STRIPE_BLOCKS, __ATOMIC_RELAXED)) <
            block_count)
-        if (!run_stripe(program, first)) return false;
+        if (!run_stripe(program, first, block_count)) return false;
     FOR_EACH(index, program->instruction_count)
         if (program->instructions[index].opcode == AGGREGATE)
             finish_aggregation(program->instructions[index].aggregation);

@@ -7,8 +7,8 @@
 #define POSTING_LOAD_LENGTH 8
 #define POSTING_BUFFER_LENGTH 256
 
-/* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store is
- * damaged. */
+/* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store
+ * is damaged. */
 static bool locate_codes(const Block *block, Lookup *lookup) {
     const uint8_t *mapping = block->program->mapping;
     size_t limit = block->program->mapping_size_bytes - 2 * POSTING_GROUP_LENGTH;

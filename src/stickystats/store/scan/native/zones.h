@@ -126,7 +126,8 @@ static void queue_planes(Block *block, const Axis *axis, unsigned chunks, bool i
     if (axis->block_stride == 0) return;
     FOR_EACH_BIT(chunk, chunks) {
         Span span = get_span(axis, block->index + 1, chunk);
-        size_t stop = is_whole ? axis->plane_count : span.first_interval < span.last_interval ? span.plane_count : 0;
+        if (!is_whole && span.first_interval == span.last_interval) continue;
+        size_t stop = is_whole ? axis->plane_count : span.plane_count;
         for (size_t plane = axis->first_plane; plane < stop; plane++)
             queue_chunk(block, get_planes(axis, block->index + 1, chunk) + plane);
     }
