@@ -46,7 +46,8 @@ def encode_reply_values(values: bytes, packed_size_bytes: int) -> bytes:
     """An overflow gives zeros, which do not unpack, so that the reply's size reveals nothing."""
     if not 0 < packed_size_bytes < len(values):
         return values
-    return pack_values(values, packed_size_bytes) or bytes(packed_size_bytes)
+    zeros = bytes(packed_size_bytes)  # Allocated in both cases, so that they take the same time.
+    return pack_values(values, packed_size_bytes) or zeros
 
 
 def unpack_values(packed: bytes, value_count: int) -> bytes:
