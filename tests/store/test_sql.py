@@ -239,6 +239,18 @@ def test_csv_and_parquet_parts_form_one_table(tmp_path, table):
     assert validate_sources(schema, [], create_options(f"FROM {table}")).fingerprint == expected
 
 
+def test_directory_of_several_tables_can_share_its_name_with_an_alias(tmp_path):
+    schema, directory = create_schema(DECIMAL), tmp_path / "export"
+    directory.mkdir()
+    pq.write_table(pa.table({"id": [1, 2]}), directory / "person.parquet")
+    pq.write_table(pa.table({"x": [3]}), directory / "weight.parquet")
+    options = create_options("WITH export AS (FROM person, weight) SELECT id, x FROM export")
+    assert validate_sources(schema, [directory], options).row_count == 2
+    for table in ("Export", "'export/*.parquet'", "read_parquet('export/*')"):
+        with pytest.raises(LoadError, match="have no column in common"):
+            validate_sources(schema, [directory], create_options(f"SELECT id, x FROM {table}"))
+
+
 def test_directory_is_a_table(tmp_path):
     schema = create_schema(DECIMAL)
     table = pa.table({"id": [1, 2], "x": [3, 4]})

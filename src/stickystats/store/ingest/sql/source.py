@@ -4,6 +4,7 @@ import contextlib
 import glob
 import itertools
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -23,7 +24,7 @@ from stickystats.store.ingest.source import (
     group_batches,
 )
 from stickystats.store.ingest.sql.functions import ParseFunctions
-from stickystats.store.ingest.sql.staging import Stager
+from stickystats.store.ingest.sql.staging import DisjointColumnsError, Stager
 from stickystats.store.ingest.sql.text_check import TextChecker
 from stickystats.store.ingest.sql.tokens import analyze_query, get_input_name, quote_identifier
 from stickystats.store.options import LoadError, LoadOptions
@@ -74,6 +75,7 @@ class SqlSource(Source):
         self._input_directory.mkdir()
         self._stager = Stager(names, schema, options, self._input_directory)
         self._samples_by_view: dict[str, dict[str, set[str]]] = {}
+        self._errors_by_view: dict[str, LoadError] = {}
         self._functions = ParseFunctions(self._stager.staged_sources, options)
         self._connection = duckdb.connect(
             config={
@@ -103,7 +105,12 @@ class SqlSource(Source):
     def _create_views(self) -> None:
         for view, files in self._files_by_view.items():
             sources = [open_file(it, self._hints, self._key_name, self._options) for it in files]
-            paths, samples = self._stager.stage_view(sources)
+            try:
+                paths, samples = self._stager.stage_view(sources)
+            except DisjointColumnsError as error:
+                # The query may use a directory's name only as an alias or a column.
+                self._errors_by_view[view.lower()] = error
+                continue
             self._samples_by_view[view] = samples
             macro = quote_identifier(get_input_name(view))
             self._connection.execute(
@@ -148,6 +155,11 @@ class SqlSource(Source):
         try:
             yield
         except (duckdb.Error, pa.ArrowException, OSError) as error:
+            for view, view_error in self._errors_by_view.items():
+                if re.search(
+                    rf'(table with name |file "){re.escape(view)}[ "]', str(error).lower()
+                ):
+                    raise view_error from None
             message = f"--sql {self._sql_file}: {self._functions.error or error}"
             if isinstance(error, duckdb.PermissionException):
                 message += (

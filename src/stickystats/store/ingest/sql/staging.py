@@ -45,6 +45,10 @@ class StagedSource:
     unnamed_samples: dict[str, set[str]] = field(default_factory=dict)
 
 
+class DisjointColumnsError(LoadError):
+    """The files of a view are not parts of one table."""
+
+
 class Stager:
     def __init__(
         self,
@@ -68,12 +72,13 @@ class Stager:
         """Copy `sources`. Return the copies' paths, and a sample of each common column."""
         as_text = any(isinstance(source, CsvSource) for source in sources)
         staged = [StagedSource(source, self._name_columns(source)) for source in sources]
-        prefix = self._directory / str(len(self.staged_sources))
-        self.staged_sources += staged
         common = set.intersection(*(set(map(str.lower, it.headers)) for it in staged))
         names = [name for name in staged[0].headers if name.lower() in common]
         if not names:
-            raise LoadError(f"{', '.join(it.name for it in sources)} have no column in common")
+            file_names = ", ".join(it.name for it in sources)
+            raise DisjointColumnsError(f"{file_names} have no column in common")
+        prefix = self._directory / str(len(self.staged_sources))
+        self.staged_sources += staged
 
         def write_batch(item: tuple[int, tuple[StagedSource, int, SourceBatch]]) -> str:
             path = f"{prefix}-{item[0]}.parquet"
