@@ -10,6 +10,7 @@ from stickystats.coordinator.api.front_end.replica import ReplicaClient
 from stickystats.coordinator.api.messages import ApiResponse, ReadDocument
 from stickystats.coordinator.api.responses import Problem
 from stickystats.protocol.document import expand_document
+from stickystats.runtime.net.congestion import restart_bbr
 
 CHUNK_BYTES = 128 << 10
 CHUNK_TIMEOUT_S = 60.0
@@ -40,6 +41,9 @@ class DocumentSender:
     async def send_document(
         self, request: web.Request, response: ApiResponse
     ) -> web.StreamResponse:
+        # On a connection older than 10 s, BBR would limit this response's window for 200 ms.
+        if (stream := request.get_extra_info("socket")) is not None:
+            restart_bbr(stream)
         # The stored form is one Zstandard frame, which such a client gets as it is.
         is_compressed = _accepts_zstd(request)
         if response.body and is_compressed:
