@@ -3,14 +3,14 @@
 Otherwise a request could multiply the time that one patient's codes take.
 """
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, compress, filterfalse
+from operator import eq
 
 from stickystats.query.predicate import HasCode
 from stickystats.store.layout import CODE_SUFFIX, PREFIX_SUFFIX
-
-_Range = tuple[bytes, bytes]
 
 
 @dataclass(slots=True)
@@ -22,36 +22,50 @@ class CodeGroup:
     children: dict[tuple[int, ...], "CodeGroup"] = field(default_factory=dict)  # By call indexes.
 
 
-def group_patterns(calls: Sequence[HasCode]) -> dict[tuple[int, ...], CodeGroup]:
+def find_overlapping_texts(calls: Sequence[HasCode]) -> set[str]:
+    """Return the text of each pattern that can match the same code as another pattern."""
+    prefixes = [prefix for call in calls for prefix in call.prefixes]
+    texts = sorted(chain(prefixes, *[call.codes for call in calls]))
+    overlapping_texts = set(compress(texts, map(eq, texts, texts[1:])))
+    stop = 0
+    for prefix in sorted(prefixes):
+        if (first := bisect_left(texts, prefix)) >= stop:
+            stop = first + 1
+            while stop < len(texts) and texts[stop].startswith(prefix):
+                stop += 1
+            if stop > first + 1:
+                overlapping_texts.update(texts[first:stop])
+    return overlapping_texts
+
+
+def list_own_keys(call: HasCode, overlapping_texts: set[str]) -> list[bytes]:
+    """Return the start and the stop of each range of codes that only `call` matches."""
+    keys: list[bytes] = []
+    for texts, suffix in ((call.codes, CODE_SUFFIX), (call.prefixes, PREFIX_SUFFIX)):
+        for start in map(str.encode, filterfalse(overlapping_texts.__contains__, texts)):
+            keys += start, start + suffix
+    return keys
+
+
+def group_patterns(
+    calls: Sequence[HasCode], overlapping_texts: set[str]
+) -> dict[tuple[int, ...], CodeGroup]:
     """Return the outermost groups by call indexes. No code is in the keys of two groups."""
-    range_lists = list(map(_list_ranges, calls))
-    keys = list(chain.from_iterable(sorted(chain.from_iterable(range_lists))))
-    if keys == sorted(keys):  # No ranges overlap.
-        return {
-            (index,): CodeGroup(list(chain.from_iterable(ranges)))
-            for index, ranges in enumerate(range_lists)
-        }
-    call_indexes: dict[_Range, list[int]] = {}
-    for index, ranges in enumerate(range_lists):
-        for code_range in ranges:
-            call_indexes.setdefault(code_range, []).append(index)
+    call_indexes: dict[tuple[bytes, bool], list[int]] = {}
+    for index, call in enumerate(calls):
+        for texts, is_code in ((call.codes, True), (call.prefixes, False)):
+            for text in overlapping_texts.intersection(texts):
+                call_indexes.setdefault((text.encode(), is_code), []).append(index)
     root = CodeGroup()
     enclosing = [(PREFIX_SUFFIX, root)]  # Two patterns' ranges are either disjoint or nested.
-    for start, stop in sorted(call_indexes, key=lambda item: (item[0], -item[1][-1])):
+    for start, is_code in sorted(call_indexes):
+        stop = start + (CODE_SUFFIX if is_code else PREFIX_SUFFIX)
         while enclosing[-1][0] <= start:
             enclosing.pop()
-        parent, indexes = enclosing[-1][1], tuple(call_indexes[start, stop])
+        parent, indexes = enclosing[-1][1], tuple(call_indexes[start, is_code])
         parent.keys[-1:-1] = start, stop  # Splits the parent's last range around this one.
         if (group := parent.children.get(indexes)) is None:
             group = parent.children[indexes] = CodeGroup()
         group.keys += start, stop
         enclosing.append((stop, group))
     return root.children
-
-
-def _list_ranges(call: HasCode) -> list[_Range]:
-    return [
-        (start, start + suffix)
-        for patterns, suffix in ((call.codes, CODE_SUFFIX), (call.prefixes, PREFIX_SUFFIX))
-        for start in map(str.encode, patterns)
-    ]

@@ -40,7 +40,12 @@ from stickystats.store.scan._scan import (
     NO_CELL,
     NO_ROWS_REGISTER,
 )
-from stickystats.store.scan.codes import CodeGroup, group_patterns
+from stickystats.store.scan.codes import (
+    CodeGroup,
+    find_overlapping_texts,
+    group_patterns,
+    list_own_keys,
+)
 
 # A costlier release skips no chunk, so that its duration does not magnify the size of a zone.
 MAX_ZONED_WORK = 16_384
@@ -240,12 +245,8 @@ def _compile_lookups(
     program: Program, prologue: Program, index: Operand, lookups: list[_Lookup]
 ) -> None:
     """A call reads the codes that it alone matches. `prologue` reads the others to its register."""
-    groups = group_patterns([lookup.call for lookup in lookups])
-    own_keys = {
-        indexes[0]: groups.pop(indexes).keys
-        for indexes, group in list(groups.items())
-        if len(indexes) == 1 and not group.children
-    }
+    calls = [lookup.call for lookup in lookups]
+    overlapping_texts = find_overlapping_texts(calls)
     first_register = prologue.register_count
     registers = [NO_ROWS_REGISTER] * len(lookups)
 
@@ -264,10 +265,16 @@ def _compile_lookups(
                 registers[call_index], first_register + call_index, _scan.SELECT_REGISTER, register
             )
 
-    for item in groups.items():
-        read_group(*item, first_register + len(lookups))
+    if overlapping_texts:
+        for item in group_patterns(calls, overlapping_texts).items():
+            read_group(*item, first_register + len(lookups))
     for call_index, (call, target, instruction_index) in enumerate(lookups):
-        operand = (*index, call.negated, registers[call_index], own_keys.get(call_index, ()))
+        operand = (
+            *index,
+            call.negated,
+            registers[call_index],
+            list_own_keys(call, overlapping_texts),
+        )
         program.instructions[instruction_index] = (_scan.SELECT_CODES, *target, False, operand)
 
 

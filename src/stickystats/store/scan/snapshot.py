@@ -27,7 +27,6 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.scan import _scan
-from stickystats.store.scan.deadline import Deadline
 from stickystats.store.scan.planner import Planner
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.source_files import StatSignature, get_stat_signature
@@ -92,7 +91,6 @@ class Store:
         self,
         releases: Sequence[Sequence[Statistic]],
         checked_schema: Schema | None = None,
-        deadline: Deadline | None = None,
     ) -> list[list[npt.NDArray[np.int64]]]:
         """As `evaluate`, in one pass for `releases`, which are known to fit `checked_schema`."""
         if checked_schema is self._equal_schema or checked_schema == self.manifest.schema:

@@ -16,7 +16,7 @@ CORE_COUNT = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu
 MAX_THREADS = min(4, CORE_COUNT)
 STRIPE_ROWS = STRIPE_BLOCKS * BLOCK_ROWS  # What a thread claims at a time.
 # Work times rows, which takes about 2 ms. A thread costs about 0.3 ms of CPU.
-ROW_WORK_PER_THREAD = 3_000_000_000
+ROW_WORK_PER_THREAD = 6_000_000_000
 
 Output = npt.NDArray[np.int64]
 

@@ -12,26 +12,27 @@ INLINE void intersect_chunks(const Chunk *first, const Chunk *second, Chunk *out
  * planes of the clamped measure minus `lower`, and 0 for the other rows. */
 static void clamp_measure(Block *block, const Aggregation *aggregation, size_t chunk,
                           const Chunk *mask, Chunk *output) {
-    static const Chunk no_rows;
     const Axis *axis = &aggregation->measure;
     Span span = get_span(axis, block->index, chunk);
     const Chunk *planes = get_planes(axis, block->index, chunk);
-    Chunk terms[CLAMP_SIDE_COUNT + 1];
-    const Chunk *sides[CLAMP_SIDE_COUNT] = {&no_rows, &no_rows, &no_rows};
-    split_intervals(axis, planes, span, terms);
-    for (size_t interval = span.first_interval; interval <= span.last_interval; interval++)
-        if (axis->cells[interval] != NO_CELL)
-            sides[axis->cells[interval]] = &terms[axis->term_indexes[interval]];
+    Chunk buffer[CLAMP_SIDE_COUNT + 1];
+    /* Per side, and then for null: the rows on that side or a later one. */
+    const Chunk *tails[CLAMP_SIDE_COUNT + 2], *sides[CLAMP_SIDE_COUNT + 1];
+    find_tails(axis, planes, span, buffer, tails);
+    for (size_t side = CLAMP_INSIDE, tail = span.first_interval; side <= CLAMP_SIDE_COUNT; side++) {
+        tail += tail <= span.last_interval && axis->cells[tail] < side;
+        sides[side] = tails[tail];
+    }
     uint64_t lower = aggregation->lower, width = aggregation->width;
     size_t plane_count = axis->plane_count, bit_count = get_bit_length(width);
     for (size_t first = 0; first < CHUNK_VECTORS; first += CLAMP_VECTORS) {
         Vector inside[CLAMP_VECTORS], above[CLAMP_VECTORS], carries[CLAMP_VECTORS];
         FOR_EACH(index, CLAMP_VECTORS) {
-            Vector rows = get_vectors(mask)[first + index];
-            Vector below = rows & get_vectors(sides[CLAMP_BELOW])[first + index];
-            inside[index] = rows & get_vectors(sides[CLAMP_INSIDE])[first + index];
+            Vector nulls = get_vectors(sides[CLAMP_SIDE_COUNT])[first + index];
+            Vector rows = get_vectors(mask)[first + index] & ~nulls;
             above[index] = rows & get_vectors(sides[CLAMP_ABOVE])[first + index];
-            get_vectors(output)[first + index] = below | inside[index] | above[index];
+            inside[index] = (rows & get_vectors(sides[CLAMP_INSIDE])[first + index]) ^ above[index];
+            get_vectors(output)[first + index] = rows;
             carries[index] = (Vector){0};
         }
         FOR_EACH(plane, bit_count) { /* A ripple-carry addition of -lower. */
@@ -59,18 +60,27 @@ static void clamp_measure(Block *block, const Aggregation *aggregation, size_t c
  * and `index` is the position of `mask` among the earlier factors' combinations. */
 static void count_terms(Block *block, const Factor *factor, size_t factor_count, const Chunk *mask,
                         Counter *counters, size_t index) {
-    const Chunk *terms = factor->terms;
     size_t term = factor->first_term, stop = factor->stop_term;
     index *= factor->term_count;
-    if (factor_count == 1) {
-        for (; term < stop; term++) {
+    if (!factor->axis) {
+        for (const Chunk *terms = factor->terms; term < stop; term++) {
             prefetch_queued_chunk(block);
-            count_intersection(counters + index + term, mask, terms + term);
+            count_intersection(counters + index + term, mask, terms + term, &no_rows);
         }
         return;
     }
-    for (Chunk rows; term < stop; term++) {
-        intersect_chunks(mask, terms + term, &rows);
+    const uint16_t *cells = factor->axis->cells;
+    for (const Chunk **tails = factor->tails + term; term < stop; term++, tails++) {
+        if (cells[term] == NO_CELL) continue;
+        prefetch_queued_chunk(block);
+        if (factor_count == 1) {
+            count_intersection(counters + index + term, mask, tails[0], tails[1]);
+            continue;
+        }
+        Chunk rows;
+        const Vector *tail = get_vectors(tails[0]), *next_tail = get_vectors(tails[1]);
+        FOR_EACH(item, CHUNK_VECTORS)
+            get_vectors(&rows)[item] = get_vectors(mask)[item] & tail[item] & ~next_tail[item];
         count_terms(block, factor + 1, factor_count - 1, &rows, counters, index + term);
     }
 }
@@ -81,9 +91,10 @@ static void count_chunk(Block *block, Aggregation *aggregation, size_t chunk,
     FOR_EACH(index, aggregation->axis_count) {
         const Axis *axis = &aggregation->axes[index];
         Span span = get_span(axis, block->index, chunk);
-        split_intervals(axis, get_planes(axis, block->index, chunk), span, factors[index].terms);
-        factors[index].first_term = axis->term_indexes[span.first_interval];
-        factors[index].stop_term = axis->term_indexes[span.last_interval + 1];
+        Factor *factor = &factors[index];
+        find_tails(axis, get_planes(axis, block->index, chunk), span, factor->terms, factor->tails);
+        factor->first_term = span.first_interval;
+        factor->stop_term = span.last_interval + 1;
     }
     if (aggregation->values_per_cell > 1) {
         Chunk *terms = factors[aggregation->axis_count].terms, *bits = terms + 1;
@@ -92,13 +103,14 @@ static void count_chunk(Block *block, Aggregation *aggregation, size_t chunk,
         for (size_t high = 1; aggregation->values_per_cell > 2 && high < bit_count; high++)
             FOR_EACH(low, high) intersect_chunks(bits + high, bits + low, bits + pair_index++);
     }
-    if (aggregation->factor_count == 0) count_intersection(aggregation->counters, mask, mask);
+    if (aggregation->factor_count == 0)
+        count_intersection(aggregation->counters, mask, mask, &no_rows);
     else count_terms(block, factors, aggregation->factor_count, mask, aggregation->counters, 0);
 }
 
 /* A row that is not selected adds 0 to its own cell, so the addresses do not depend on `mask`. */
-static void tally_chunk(Block *block, const Aggregation *aggregation, size_t chunk,
-                        const Chunk *mask) {
+NOINLINE void tally_chunk(Block *block, const Aggregation *aggregation, size_t chunk,
+                          const Chunk *mask) {
     uint16_t cells[CHUNK_ROWS] = {0}, cell_count = (uint16_t)aggregation->cell_count;
     _Alignas(LINE_BYTES) uint16_t flags[CHUNK_ROWS];
     uint64_t *output = aggregation->output;
@@ -128,9 +140,9 @@ static void tally_chunk(Block *block, const Aggregation *aggregation, size_t chu
 }
 
 /* As tally_chunk, but a row's index is the axes' bits, with the last axis lowest. */
-static void tally_ordinals(Block *block, const Aggregation *aggregation, size_t chunk,
-                           const Chunk *mask) {
-    const Chunk *planes[MAX_INDEX_PLANES];
+NOINLINE void tally_ordinals(Block *block, const Aggregation *aggregation, size_t chunk,
+                             const Chunk *mask) {
+    const Chunk *planes[MAX_INDEX_PLANES] = {0};
     size_t plane_count = 0;
     for (size_t index = aggregation->axis_count; index--;) {
         const Axis *axis = &aggregation->axes[index];

@@ -90,7 +90,6 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         .interval_count = count,
         .starts = ALLOCATE(uint64_t, count + 1),
         .cells = ALLOCATE(uint16_t, count),
-        .term_indexes = ALLOCATE(uint32_t, count + 1),
     };
     PyObject *sort_key = get_item(parser, fields, 2);
     if (sort_key != Py_None && !is_decoded && parser->program.window_offset != NO_WINDOW) {
@@ -99,7 +98,6 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         axis->key_mask = (unsigned)get_integer(parser, sort_key, 1, (1 << SORT_KEY_BITS) - 1);
         REQUIRE((size_t)__builtin_popcount(axis->key_mask) <= plane_count);
     }
-    axis->term_indexes[0] = 0;
     uint64_t ordinal_count = UINT64_C(1) << plane_count, start_bits = ordinal_count;
     for (size_t index = 0; index < count; index++) {
         start_bits |= axis->starts[index] = get_integer(parser, starts, index, ordinal_count - 1);
@@ -107,7 +105,6 @@ static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t
         size_t cell = get_integer(parser, cells, index, NO_CELL);
         REQUIRE(cell == NO_CELL || cell * stride < cell_count);
         axis->cells[index] = (uint16_t)(cell == NO_CELL ? cell : cell * stride);
-        axis->term_indexes[index + 1] = axis->term_indexes[index] + (cell != NO_CELL);
     }
     axis->starts[count] = ordinal_count;
     axis->first_plane = MIN((size_t)__builtin_ctzll(start_bits), plane_count - 1);
@@ -183,9 +180,11 @@ static void create_counters(Parser *parser, Aggregation *aggregation) {
     for (size_t index = 0; index < aggregation->axis_count; index++) {
         const Axis *axis = &aggregation->axes[index];
         Factor *factor = add_factor(parser, aggregation, axis->interval_count);
+        factor->axis = axis;
+        factor->tails = ALLOCATE(const Chunk *, axis->interval_count + 1);
+        /* The counters of an interval without a cell stay 0. */
         for (size_t interval = 0; interval < axis->interval_count; interval++)
-            if (axis->cells[interval] != NO_CELL)
-                add_term(factor, axis->cells[interval] * values_per_cell, 1);
+            add_term(factor, axis->cells[interval] % NO_CELL * values_per_cell, 1);
         counter_count *= factor->term_count;
     }
     if (values_per_cell > 1) {

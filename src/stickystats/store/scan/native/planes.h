@@ -4,9 +4,10 @@
 INLINE void compare_strip(const Chunk *planes, size_t plane_count, uint64_t bound, size_t first,
                           Vector rows[STRIP_VECTORS]) {
     size_t plane = (size_t)__builtin_ctzll(bound);
-    FOR_EACH(index, STRIP_VECTORS) rows[index] = get_vectors(planes + plane)[first + index];
+    const Vector *bits = get_vectors(planes + plane) + first;
+    FOR_EACH(index, STRIP_VECTORS) rows[index] = bits[index];
     while (++plane < plane_count) {
-        const Vector *bits = get_vectors(planes + plane) + first;
+        bits += CHUNK_VECTORS;
         if (bound >> plane & 1) {
             FOR_EACH(index, STRIP_VECTORS) rows[index] &= bits[index];
         } else {
@@ -16,23 +17,19 @@ INLINE void compare_strip(const Chunk *planes, size_t plane_count, uint64_t boun
     }
 }
 
-/* Writes the rows of each of the span's intervals that has a cell to its term. */
-static void split_intervals(const Axis *axis, const Chunk *planes, Span span, Chunk *terms) {
-    for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
-        Vector remainder[STRIP_VECTORS], rows[STRIP_VECTORS];
-        FOR_EACH(index, STRIP_VECTORS) remainder[index] = ~(Vector){0};
-        for (size_t interval = span.first_interval;; interval++) {
-            /* An interval without a cell is written to the next term, which is set later. */
-            Vector *term = get_vectors(terms + axis->term_indexes[interval]) + first;
-            if (interval == span.last_interval) {
-                FOR_EACH(index, STRIP_VECTORS) term[index] = remainder[index];
-                break;
-            }
-            compare_strip(planes, span.plane_count, axis->starts[interval + 1], first, rows);
-            FOR_EACH(index, STRIP_VECTORS) {
-                term[index] = remainder[index] ^ rows[index];
-                remainder[index] = rows[index];
-            }
+/* Points tails[i] to the rows in interval i or a later one, for the span's intervals and one more.
+ * buffer[i] may be written for each of the span's intervals. */
+INLINE void find_tails(const Axis *axis, const Chunk *planes, Span span, Chunk *buffer,
+                       const Chunk **tails) {
+    const uint64_t *starts = axis->starts;
+    tails[span.first_interval] = &all_rows;
+    tails[span.last_interval + 1] = &no_rows;
+    for (size_t interval = span.first_interval; interval++ < span.last_interval;) {
+        tails[interval] = buffer + interval;
+        for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
+            Vector rows[STRIP_VECTORS], *tail = get_vectors(buffer + interval) + first;
+            compare_strip(planes, span.plane_count, starts[interval], first, rows);
+            FOR_EACH(index, STRIP_VECTORS) tail[index] = rows[index];
         }
     }
 }
@@ -42,7 +39,6 @@ static void split_intervals(const Axis *axis, const Chunk *planes, Span span, Ch
 /* Transposes up to LANE_BITS planes to one integer per row. The rows are permuted: those of vector
  * v of a plane become LANE_BITS vectors, of which vector b has bit b of each of v's lanes. */
 static void transpose_planes(const Chunk *const *planes, size_t plane_count, uint16_t *values) {
-    static const Chunk no_rows;
     static const uint16_t masks[] = {0x5555, 0x3333, 0x0F0F, 0x00FF};
     const LaneVector *inputs[LANE_BITS];
     FOR_EACH(bit, LANE_BITS)

@@ -2,6 +2,7 @@
  * or not any code is in it, plus a constant per posting and per bitmap. Adjacent ranges are not
  * merged: that would reveal whether a code lies between them. */
 
+#define BITMAP_LINES (BLOCK_CHUNKS * CHUNK_BYTES / LINE_BYTES)
 #define PREFETCH_RANGES 24
 #define PREFETCH_POSTING_LINES 4
 #define POSTING_LOAD_LENGTH 8
@@ -9,7 +10,7 @@
 
 /* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store
  * is damaged. */
-static bool locate_codes(const Block *block, Lookup *lookup) {
+NOINLINE bool locate_codes(const Block *block, Lookup *lookup) {
     const uint8_t *mapping = block->program->mapping;
     size_t limit = block->program->mapping_size_bytes - 2 * POSTING_GROUP_LENGTH;
     size_t key_count = lookup->key_count;
@@ -23,23 +24,21 @@ static bool locate_codes(const Block *block, Lookup *lookup) {
         Bitmaps *ranges = lookup->bitmap_ranges + index * key_count / 2;
         size_t range_count = 0;
         for (size_t key = 0; key < key_count; key += 2) {
-            uint64_t bitmaps[2];
+            uint64_t lines[2];
             FOR_EACH(side, 2) {
                 uint32_t id = ids[key + side], lower_ids = (UINT32_C(1) << id % 32) - 1;
                 const uint32_t *entry = (const uint32_t *)(mapping + offset) + id / 32 * 4;
                 uint64_t list_count = __builtin_popcount(entry[0] & lower_ids);
                 uint64_t bitmap_count = __builtin_popcount(entry[2] & lower_ids);
-                bitmaps[side] = offset + LINE_BYTES * (uint64_t)entry[3] +
-                                BLOCK_CHUNKS * CHUNK_BYTES * bitmap_count;
+                lines[side] = entry[3] + BITMAP_LINES * bitmap_count;
                 positions[key + side] = offset + 4 * (entry[1] + list_count);
                 prefetch_line(mapping, positions[key + side]);
             }
-            if (bitmaps[1] > limit || bitmaps[0] > bitmaps[1] ||
-                (bitmaps[1] - bitmaps[0]) % (BLOCK_CHUNKS * CHUNK_BYTES))
+            if (lines[0] >= lines[1]) continue;
+            if (offset + LINE_BYTES * lines[1] > limit || (lines[1] - lines[0]) % BITMAP_LINES)
                 return false;
-            ranges[range_count] = (Bitmaps){(const Chunk *)(mapping + bitmaps[0]),
-                                            (const Chunk *)(mapping + bitmaps[1])};
-            range_count += bitmaps[0] < bitmaps[1];
+            ranges[range_count].first = (const Chunk *)(mapping + offset + LINE_BYTES * lines[0]);
+            ranges[range_count++].stop = (const Chunk *)(mapping + offset + LINE_BYTES * lines[1]);
         }
         lookup->bitmap_range_counts[index] = range_count;
     }
@@ -84,7 +83,7 @@ INLINE void set_groups(Block *block, const uint16_t *postings, size_t count, siz
 
 /* The postings that do not fill a group are concatenated by fixed-size copies, since a loop per
  * range would mispredict. So an empty range reads the same page as a range with one posting. */
-static void set_postings(Block *block, const Lookup *lookup, Chunk *output) {
+NOINLINE void set_postings(Block *block, const Lookup *lookup, Chunk *output) {
     const uint8_t *mapping = block->program->mapping;
     uint16_t buffer[POSTING_BUFFER_LENGTH + POSTING_GROUP_LENGTH];
     size_t buffered_count = 0, key_count = lookup->key_count;

@@ -92,14 +92,15 @@ typedef struct {
     size_t interval_count;
     uint64_t *starts; /* Ascending, from 0. */
     uint16_t *cells;
-    uint32_t *term_indexes; /* Per interval and one more: the earlier intervals that have a cell. */
     uint16_t *table; /* The cell of each ordinal, if the axis is decoded and narrow enough. */
 } Axis;
 
-/* Sets of rows of one chunk: an axis's counted intervals, or the bits of a measure. */
+/* Sets of rows of one chunk: an axis's intervals, or the bits of a measure. */
 typedef struct {
     size_t term_count;
     Chunk *terms;
+    const Axis *axis;    /* NULL for a measure. */
+    const Chunk **tails; /* An axis's term i is tails[i] without tails[i + 1]. */
     size_t first_term, stop_term; /* The others are empty in the current chunk's zone. */
     size_t *output_offsets; /* Per term. */
     uint64_t *weights;      /* Per term: what one row adds to the output. */

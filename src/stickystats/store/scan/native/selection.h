@@ -5,9 +5,10 @@ INLINE void store_strip(const Instruction *instruction, size_t chunk, size_t fir
                         const Vector *rows) {
     const Vector *source = get_vectors(instruction->source->chunks + chunk) + first;
     Vector *destination = get_vectors(instruction->destination->chunks + chunk) + first;
-    if (instruction->is_union)
+    if (instruction->is_union) {
+        __asm__("" : "+r"(source)); /* Hoisting both branches' loads would spill registers. */
         FOR_EACH(index, STRIP_VECTORS) destination[index] = source[index] | rows[index];
-    else FOR_EACH(index, STRIP_VECTORS) destination[index] = source[index] & rows[index];
+    } else FOR_EACH(index, STRIP_VECTORS) destination[index] = source[index] & rows[index];
 }
 
 static void select_rows(const Instruction *instruction, unsigned chunks, const Chunk *rows) {
@@ -17,27 +18,31 @@ static void select_rows(const Instruction *instruction, unsigned chunks, const C
 }
 
 /* The axis's intervals alternate between cell 0 and NO_CELL. */
-static void select_compared_values(Block *block, const Instruction *instruction, unsigned chunks) {
+NOINLINE void select_compared_values(Block *block, const Instruction *instruction,
+                                     unsigned chunks) {
     const Axis axis = *instruction->axis;
     FOR_EACH_BIT(chunk, chunks) {
         Span span = get_span(&axis, block->index, chunk);
         const Chunk *planes = get_planes(&axis, block->index, chunk);
-        bool is_first_selected = axis.cells[span.first_interval] == 0;
+        const Chunk *first_rows = axis.cells[span.first_interval] == 0 ? &all_rows : &no_rows;
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
-            Vector matches[STRIP_VECTORS], rows[STRIP_VECTORS];
-            FOR_EACH(index, STRIP_VECTORS)
-                matches[index] = (Vector){0} - (uint64_t)is_first_selected;
+            Vector rows[STRIP_VECTORS], buffer[STRIP_VECTORS], *matches = get_vectors(first_rows);
+            if (span.first_interval == span.last_interval)
+                store_strip(instruction, chunk, first, matches);
             for (size_t interval = span.first_interval; interval++ < span.last_interval;) {
                 prefetch_queued_chunk(block);
+                prefetch_queued_chunk(block);
                 compare_strip(planes, span.plane_count, axis.starts[interval], first, rows);
-                FOR_EACH(index, STRIP_VECTORS) matches[index] ^= rows[index];
+                FOR_EACH(index, STRIP_VECTORS) rows[index] ^= matches[index];
+                matches = buffer;
+                if (interval == span.last_interval) store_strip(instruction, chunk, first, rows);
+                else FOR_EACH(index, STRIP_VECTORS) buffer[index] = rows[index];
             }
-            store_strip(instruction, chunk, first, matches);
         }
     }
 }
 
-static void select_decoded_values(Block *block, const Instruction *instruction, unsigned chunks) {
+NOINLINE void select_decoded_values(Block *block, const Instruction *instruction, unsigned chunks) {
     Chunk matches[BLOCK_CHUNKS];
     FOR_EACH_BIT(chunk, chunks) {
         _Alignas(LINE_BYTES) uint16_t cells[CHUNK_ROWS] = {0};
@@ -51,22 +56,25 @@ static void select_decoded_values(Block *block, const Instruction *instruction, 
     select_rows(instruction, chunks, matches);
 }
 
-static void select_codes(Block *block, const Instruction *instruction, unsigned chunks) {
+NOINLINE void select_codes(Block *block, const Instruction *instruction, unsigned chunks) {
     const Lookup lookup = *instruction->lookup;
     Chunk posted_rows[BLOCK_CHUNKS];
-    memset(posted_rows, 0, sizeof posted_rows);
+    if (lookup.shared_rows == &block->program->registers[NO_ROWS_REGISTER])
+        memset(posted_rows, 0, sizeof posted_rows);
+    else memcpy(posted_rows, lookup.shared_rows->chunks, sizeof posted_rows);
     set_postings(block, &lookup, posted_rows);
+    const Vector *ones = get_vectors(&all_rows);
+    __asm__("" : "+r"(ones)); /* No register is free for the constant. */
     FOR_EACH_BIT(chunk, chunks) {
         for (size_t first = 0; first < CHUNK_VECTORS; first += STRIP_VECTORS) {
             Vector rows[STRIP_VECTORS], *posted = get_vectors(posted_rows + chunk) + first;
-            const Vector *shared = get_vectors(lookup.shared_rows->chunks + chunk) + first;
-            FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index] | shared[index];
+            FOR_EACH(index, STRIP_VECTORS) rows[index] = posted[index];
             FOR_EACH_BITMAP(bitmap, &lookup, block->index % STRIPE_BLOCKS) {
                 const Vector *bits = get_vectors(bitmap + chunk) + first;
                 prefetch_queued_chunk(block);
                 FOR_EACH(index, STRIP_VECTORS) rows[index] |= bits[index];
             }
-            FOR_EACH(index, STRIP_VECTORS) rows[index] ^= -(uint64_t)lookup.is_negated;
+            if (lookup.is_negated) FOR_EACH(index, STRIP_VECTORS) rows[index] ^= ones[index];
             store_strip(instruction, chunk, first, rows);
         }
     }

@@ -4,9 +4,10 @@
 #include "program.h"
 
 #define INLINE static inline __attribute__((always_inline))
+#define NOINLINE static __attribute__((noinline)) /* Its loops get all CPU registers. */
 #define VECTOR_WORDS (VECTOR_BYTES / 8)
 #define CHUNK_VECTORS (CHUNK_BYTES / VECTOR_BYTES)
-#define STRIP_VECTORS 8 /* As many as stay in CPU registers. */
+#define STRIP_VECTORS MIN(CHUNK_VECTORS, 16) /* As many as stay in CPU registers. */
 #define FOR_EACH(index, count) for (size_t index = 0; index < (count); index++)
 #define FOR_EACH_BIT(index, bits) \
     for (size_t rest = (bits), index; rest && (index = __builtin_ctzl(rest), true); \
@@ -15,6 +16,8 @@
 typedef uint64_t Vector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 typedef int16_t ShortVector __attribute__((vector_size(VECTOR_BYTES), may_alias));
 typedef uint16_t LaneVector __attribute__((vector_size(VECTOR_BYTES), may_alias));
+
+static const Chunk no_rows, all_rows = {{[0 ... CHUNK_BYTES - 1] = UINT8_MAX}};
 
 INLINE Vector *get_vectors(const void *memory) { return (Vector *)memory; }
 
@@ -53,18 +56,22 @@ INLINE Vector add_bits(Vector *sums, Vector first, Vector second) {
  * bits of weight 1, 2 and 4, so that only one vector in eight is counted (Harley and Seal). */
 #define COUNTER_VECTORS (VECTOR_BYTES == 64 ? 1 : 4)
 
-INLINE void count_intersection(Counter *counter, const Chunk *first, const Chunk *second) {
-    const Vector *left = get_vectors(first), *right = get_vectors(second);
+/* Counts the rows of both `first` and `second` that are not in `excluded`. */
+INLINE void count_intersection(Counter *counter, const Chunk *first, const Chunk *second,
+                               const Chunk *excluded) {
+#define ROWS(index) \
+    (get_vectors(first)[index] & get_vectors(second)[index] & ~get_vectors(excluded)[index])
     Vector state[COUNTER_VECTORS];
     FOR_EACH(index, COUNTER_VECTORS) state[index] = get_vectors(counter)[index];
 #if VECTOR_BYTES == 64
-    FOR_EACH(index, CHUNK_VECTORS) state[0] += count_bits(left[index] & right[index]);
+    FOR_EACH(index, CHUNK_VECTORS) state[0] += count_bits(ROWS(index));
 #else
     FOR_EACH(strip, CHUNK_VECTORS / 8) {
         Vector fours[2];
-        for (size_t half = 0; half < 2; half++, left += 4, right += 4) {
-            Vector low = add_bits(&state[1], left[0] & right[0], left[1] & right[1]);
-            Vector high = add_bits(&state[1], left[2] & right[2], left[3] & right[3]);
+        FOR_EACH(half, 2) {
+            size_t index = 8 * strip + 4 * half;
+            Vector low = add_bits(&state[1], ROWS(index), ROWS(index + 1));
+            Vector high = add_bits(&state[1], ROWS(index + 2), ROWS(index + 3));
             fours[half] = add_bits(&state[2], low, high);
         }
         state[0] += count_bits(add_bits(&state[3], fours[0], fours[1])) << 3;
