@@ -28,6 +28,7 @@ class SiteServices:
         hosts = {name: name for name in self._nodes}
         self.get_time_ms = node.get_wall_clock_ms
         self.transfer_leadership = handle.transfer_leadership
+        self.is_replica_slow, self.request_probes = handle.is_replica_slow, handle.request_probes
         self.damaged_keys = set()  # During this boot, so that it may not have noticed.
         self.copies = StoreCopies(self, peers, self, node.get_monotonic_ms)
         self._confirmation = DriftConfirmation(self, node.name, hosts, self._start_check)

@@ -17,7 +17,7 @@ UNCHANGED, CHANGED, UNREADABLE = (bytes([state]) for state in list(SourceState)[
 class Leader:
     """Its proposals apply at once. Only the host "holder" reads the two sources."""
 
-    leader_name, leader_term = "r1", 1
+    leader_term, slow_name, probe_count = 1, None, 0
     get_time_ms = int
 
     def __init__(self):
@@ -31,6 +31,12 @@ class Leader:
 
     def _start_check(self, host, dataset, sources, callback):
         assert self.checks.setdefault(host, callback) is callback
+
+    def is_replica_slow(self, name):
+        return name == self.slow_name
+
+    def request_probes(self):
+        self.probe_count += 1
 
     def propose(self, entry):
         record_source_check(self.machine.state, Mock(), entry)
@@ -111,6 +117,29 @@ def test_slow_host_sets_no_latency_after_two_seconds_and_still_reports(leader, r
     leader.advance_time(round_trip_ms)
     leader.answer_check("holder", 2 * CHANGED)
     assert leader.dataset.drifted_hosts == ["holder"]
+
+
+def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(leader):
+    leader.slow_name = "r2"
+    assert leader.get_vote(2 * CHANGED) == "no"
+    assert leader.get_vote(2 * UNCHANGED) == "yes"
+    leader.run_jobs()
+    leader.advance_time(41)
+    assert leader.votes == ["yes"]
+    for leader.slow_name, expected_hosts in [("r2", ["holder"]), (None, [])]:
+        for _ in range(10):
+            leader.answer_check("holder", 2 * UNCHANGED)
+            leader.advance_time(40)
+            leader.run_jobs()
+        assert leader.confirmation.list_suspended_hosts("people") == expected_hosts
+
+
+def test_only_a_late_check_requests_probes(leader):
+    leader.run_jobs()
+    leader.advance_time(39)
+    assert leader.probe_count == 0
+    leader.advance_time(2)
+    assert leader.probe_count > 0
 
 
 def test_pause_of_the_leader_itself_suspends_no_host(leader):

@@ -150,7 +150,7 @@ class Probe(Compact, tag=15):
     active_ms: float  # for how much longer the sender needs probes
     interval_ms: float  # until its next probe
     gap_ms: float  # the longest between its messages to the recipient until then
-    is_urgent: bool  # it has evidence against the leader
+    is_urgent: bool  # it suspects a replica, so the recipient probes at once too
     report: Report
 
 

@@ -59,7 +59,7 @@ class Probes:
         self._raft = raft
         self._read_sensors = read_sensors
         self.interval_ms = self._min_interval_ms = raft.settings.probe_interval_ms
-        self._is_peer_urgent = self._has_loss = False
+        self._is_peer_urgent = self._is_urgent = False
         self._monitor_name = ""  # the follower that gets keepalives until the next probe
         self.links = {name: Link(gap_ms=self._min_interval_ms) for name in raft.peer_names}
         self.deadline_ms = inf
@@ -71,6 +71,15 @@ class Probes:
         """Make the whole group probe for at least `duration_ms`."""
         self._own_end_ms = max(self._own_end_ms, self._raft.now_ms + duration_ms)
         self._extend_activity(duration_ms)
+
+    def request_urgent_probe(self) -> None:
+        self._is_urgent = True
+        self.keep_active(self._raft.settings.heartbeat_interval_ms)
+        self._advance_deadline()
+
+    def _advance_deadline(self) -> None:
+        earliest_ms = max(self.get_earliest_probe_ms(), self._raft.now_ms)
+        self.deadline_ms = min(self.deadline_ms, earliest_ms)
 
     def _extend_activity(self, duration_ms: float) -> None:
         now_ms = self._raft.now_ms
@@ -122,7 +131,7 @@ class Probes:
         link.gap_ms = probe.gap_ms
         if (probe.is_urgent or link is leader_link) and self.deadline_ms < inf:
             self._is_peer_urgent |= probe.is_urgent
-            self.deadline_ms = min(self.deadline_ms, max(self.get_earliest_probe_ms(), now_ms))
+            self._advance_deadline()
         link.report, link.report_ms, link.interval_ms = probe.report, now_ms, probe.interval_ms
         if link.echo_offset_ms is None:
             link.echo_offset_ms = probe.sent_ms - now_ms
@@ -155,7 +164,9 @@ class Probes:
         """`stall_ms` is how late this call is. No peer is blamed for that time."""
         raft, now_ms, readings = self._raft, self._raft.now_ms, self._read_sensors()
         busy_ms = self._measure_busy_ms(readings.busy_time_ms, stall_ms)
-        self._has_loss, round_trips_ms = readings.has_loss, {}
+        # Only more segments can show which end of a connection loses them.
+        self._is_urgent |= readings.has_loss
+        round_trips_ms = {}
         for name, link in self.links.items():
             link.contact_ms = min(link.contact_ms + stall_ms, now_ms)
             interval_ms = link.gap_ms if name == raft.leader_name else link.interval_ms
@@ -176,17 +187,15 @@ class Probes:
 
     def send_report(self, report: Report, is_urgent: bool) -> None:
         raft, now_ms = self._raft, self._raft.now_ms
-        # Only more segments can show which end of a connection loses them.
-        is_urgent |= self._has_loss and raft.leader is not None
-        is_urgent |= now_ms >= self.get_missed_keepalive_ms()
+        is_urgent |= self._is_urgent or now_ms >= self.get_missed_keepalive_ms()
         is_frequent = is_urgent or self._is_peer_urgent or raft.settings.watches_paths
         interval_ms = self._min_interval_ms if is_frequent else self._get_routine_interval_ms()
         self._monitor_name = self._select_monitor() if raft.leader and not is_frequent else ""
         self.interval_ms, self.deadline_ms = interval_ms, now_ms + interval_ms
-        self._is_peer_urgent = False
+        self._is_peer_urgent = self._is_urgent = False
         for name, link in self.links.items():
             if is_urgent:  # The peer answers at once, unless its link has just become slow too.
-                gap_ms = max(now_ms - link.report_ms, self._min_interval_ms)
+                gap_ms = max(now_ms - link.contact_ms, self._min_interval_ms)
                 link.interval_ms = min(link.interval_ms, gap_ms)
             sent_ms = max(link.drained_ms, now_ms)
             offset_ms, link.echo_offset_ms = link.echo_offset_ms, None

@@ -119,6 +119,9 @@ class Replica(Generic[A]):
         is_recovering = progress is not None and not progress.is_trusted
         return is_recovering or name in raft.slow_names or name in raft.disconnected_names
 
+    def request_probes(self) -> None:
+        self.selection.probes.request_urgent_probe()
+
     def send_to_replica(self, name: str, payload: bytes) -> None:
         self.raft.outbox.append((name, ApplicationMessage(payload)))
 

@@ -104,16 +104,21 @@ class Selection:
         # What stalled this replica may have stalled the leader for longer.
         self._stall_ms = max(min(stall_ms, MAX_SCORE_MS), self._stall_ms * SMOOTHING_WEIGHT)
         own_ms = max(scores_ms[raft.name], self.scores_ms[raft.name], self._stall_ms)
-        self._silence_timeout_ms = raft.settings.silence_timeout_ms + compute_limit_ms(
-            own_ms, reports[raft.name]
-        )
+        own_limit_ms = compute_limit_ms(own_ms, reports[raft.name])
+        self._silence_timeout_ms = raft.settings.silence_timeout_ms + own_limit_ms
         # With many threads per core, a leader's event loop can wait for seconds.
         load_factor = min(max(reports[raft.name].usual_cpu_load / 2, 1), MAX_TIMEOUT_FACTOR)
         raft.election.timeout_ms = (
             load_factor * raft.settings.election_timeout_ms + self._get_leader_backlog_ms()
         )
         limit_ms = min([compute_limit_ms(self.scores_ms[name], reports[name]) for name in reports])
-        raft.slow_names = {name for name in reports if self.scores_ms[name] > limit_ms}
+        round_trips_ms = reports[raft.name].round_trips_ms
+        silence_limit_ms = max(raft.settings.silence_timeout_ms, own_limit_ms)
+        raft.slow_names = {
+            name
+            for name in reports
+            if self.scores_ms[name] > limit_ms or round_trips_ms.get(name, 0) > silence_limit_ms
+        }
         self._tolerance_ms = self._predecessor.compute_tolerance_ms(
             raft.leader_name, scores_ms, raft.slow_names, raft.now_ms
         )

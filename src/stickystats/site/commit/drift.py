@@ -7,8 +7,9 @@ a host is drifted. A leader's proposals apply in order, so no report can overtak
 
 Another host's checks are awaited only while they are prompt:
 
-    awaited   -> suspended   its late checks add up to MAX_DELAY_MS
-    suspended -> awaited     its checks have been prompt for about 0.1 s
+    awaited   -> suspended   a check is late and the group's probes find the host's replicas slow,
+                             or its late checks add up to MAX_DELAY_MS, as on a slow file system
+    suspended -> awaited     it is not slow, and its checks have been prompt for about 0.1 s
 
 A suspended host is still asked, and its results still count when they arrive.
 """
@@ -44,13 +45,14 @@ class Replica(Protocol):
     def machine(self) -> SiteMachine: ...
 
     @property
-    def leader_name(self) -> str | None: ...
-
-    @property
     def leader_term(self) -> int | None:
         """The term in which this replica leads, or `None` if it does not lead."""
 
     def get_time_ms(self) -> int: ...
+
+    def is_replica_slow(self, name: str) -> bool: ...
+
+    def request_probes(self) -> None: ...
 
     def propose(self, entry: RecordSourceCheck) -> None: ...
 
@@ -69,7 +71,7 @@ class _Probe:
 
     dataset: str
     host: str
-    delay_ms: float  # The sum of recent lateness.
+    delay_ms: float = 0.0  # The sum of recent lateness.
     is_suspended: bool = False
     is_requested: bool = False
     remaining_ms: float | None = None  # Until the check in progress is late.
@@ -91,7 +93,6 @@ class DriftConfirmation:
         self._local_host = hosts[name]
         self._start_check = start_check
         self._term: int | None = None
-        self._previous_leader_host: str | None = None
         self._now_ms = self._background_deadline_ms = -math.inf
         self._probes: dict[str, list[_Probe]] = {}  # By dataset.
         self._open_batches: dict[str, _Batch] = {}  # By dataset.
@@ -133,7 +134,7 @@ class DriftConfirmation:
                 probe.delay_ms = max(0.0, probe.delay_ms - elapsed_ms * DELAY_DECAY_RATE)
                 if probe.remaining_ms is not None and probe.host != self._local_host:
                     probe.remaining_ms -= step_ms
-                    if probe.remaining_ms < 0:
+                    if probe.remaining_ms <= 0:
                         self._add_delay(probe, min(step_ms, -probe.remaining_ms))
 
     def flush(self) -> None:
@@ -155,6 +156,8 @@ class DriftConfirmation:
         for probes in self._probes.values():
             for probe in probes:
                 if probe.remaining_ms is not None and probe.host != self._local_host:
+                    if 0 < probe.remaining_ms < PROMPT_CHECK_MS:
+                        return self._now_ms + math.ceil(probe.remaining_ms)
                     return self._now_ms + PROMPT_CHECK_MS
         return self._background_deadline_ms
 
@@ -164,19 +167,12 @@ class DriftConfirmation:
         if term != self._term:
             self._term = term
             self._probes, self._open_batches, self._job_batches = {}, {}, {}
-        if term is None:
-            host = self._hosts.get(self._replica.leader_name or "", self._local_host)
-            if host != self._local_host:
-                self._previous_leader_host = host
         return term is not None
 
     def _get_probes(self, name: str) -> list[_Probe]:
         if name not in self._probes:
-            # The previous leader is likely to be dead or slow, and requests have already waited
-            # for the election, so its host gets a quarter of the usual allowance.
-            delays_ms = {self._previous_leader_host: 0.75 * MAX_DELAY_MS}
             hosts = dict.fromkeys(self._hosts.values())
-            self._probes[name] = [_Probe(name, host, delays_ms.get(host, 0.0)) for host in hosts]
+            self._probes[name] = [_Probe(name, host) for host in hosts]
         return self._probes[name]
 
     def _queue_batch(self, batch: _Batch, dataset: Dataset, probes: list[_Probe]) -> None:
@@ -199,7 +195,15 @@ class DriftConfirmation:
         callback = partial(self._receive_result, self._term, probe, dataset.source_version)
         self._start_check(probe.host, probe.dataset, dataset.sources, callback)
 
+    def _is_host_slow(self, host: str) -> bool:
+        names = [name for name in self._hosts if self._hosts[name] == host]
+        return all(map(self._replica.is_replica_slow, names))
+
     def _add_delay(self, probe: _Probe, delay_ms: float) -> None:
+        if self._is_host_slow(probe.host):
+            delay_ms = MAX_DELAY_MS
+        elif probe.running_batches or probe.queued_batches:
+            self._replica.request_probes()
         probe.delay_ms = min(probe.delay_ms + delay_ms, MAX_DELAY_MS)
         if probe.delay_ms == MAX_DELAY_MS:
             probe.is_suspended = True
@@ -216,7 +220,9 @@ class DriftConfirmation:
         dataset = self._replica.machine.state.datasets[probe.dataset]
         batches, probe.running_batches = probe.running_batches, []
         is_late, probe.remaining_ms = probe.remaining_ms < 0, None
-        probe.is_suspended &= is_late or probe.delay_ms > RESUMPTION_DELAY_MS
+        probe.is_suspended = probe.is_suspended and (
+            is_late or probe.delay_ms > RESUMPTION_DELAY_MS or self._is_host_slow(probe.host)
+        )
         if probe.is_suspended:  # Only more checks can end the suspension.
             next_check_ms = self._now_ms + PROMPT_CHECK_MS
             self._background_deadline_ms = min(self._background_deadline_ms, next_check_ms)

@@ -42,6 +42,12 @@ class SiteReplica:
     def get_time_ms() -> int:
         return time.time_ns() // 1_000_000
 
+    def is_replica_slow(self, name: str) -> bool:
+        return self._host.group.is_replica_slow(name)
+
+    def request_probes(self) -> None:
+        self._host.deliver_input(self._host.group.request_probes)
+
     def propose(self, entry: RecordSourceCheck) -> None:
         self._host.deliver_input(self._host.group.propose, encode(entry))
 
