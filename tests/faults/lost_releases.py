@@ -21,7 +21,7 @@ from benchmarks.traffic import DATASET
 from stickystats.client.client import Client
 from stickystats.client.errors import ApiError, NotFound
 from tests.faults.history import History, Release
-from tests.faults.processes import MAX_PROCESS_COUNT, create_process_pool
+from tests.faults.processes import MAX_AUDIT_PROCESS_COUNT, create_audit_pool
 from tests.faults.record import Token, get_digest, read_record
 from tests.faults.stewards import audit_site
 from tests.support.network import Network, run_command
@@ -53,8 +53,10 @@ def request_again(client: Client, history: History, release: Release) -> str | N
 
 def check_budgets(network: Network, history: History, stage: str) -> Iterator[str]:
     coordinator_budgets = network.get_coordinator_budgets(node=next(iter(network.urls)))
-    for site, samples in history.site_samples.items():
-        budgets = [network.get_budget(site), coordinator_budgets[site]]
+    with ThreadPoolExecutor(REQUEST_CONCURRENCY) as executor:
+        site_budgets = list(executor.map(network.get_budget, history.site_samples))
+    for (site, samples), budget in zip(history.site_samples.items(), site_budgets, strict=True):
+        budgets = [budget, coordinator_budgets[site]]
         if budgets != [samples[-1].budget] * 2:
             yield f"{stage}, {site} and the coordinator have {budgets}, not {samples[-1].budget}"
 
@@ -84,7 +86,7 @@ def check_recovery(network: Network, history: History) -> Iterator[str]:
             yield "no release was lost, so the coordinator was not restored"
         yield from check_tokens(network, history)
         start_s = time.monotonic()
-        with ThreadPoolExecutor(MAX_PROCESS_COUNT) as repair_executor:
+        with ThreadPoolExecutor(MAX_AUDIT_PROCESS_COUNT) as repair_executor:
             repair = partial(run_command, "cluster", "reconcile", "--repair")
             list(repair_executor.map(repair, directories))
         print(f"repaired after {time.monotonic() - start_s:.0f} s", flush=True)
@@ -92,7 +94,7 @@ def check_recovery(network: Network, history: History) -> Iterator[str]:
         yield from filter(None, executor.map(partial(request_again, client, history), releases))
         print(f"requested every release after {time.monotonic() - start_s:.0f} s", flush=True)
     yield from check_budgets(network, history, "after the requests")
-    with create_process_pool() as process_pool:
+    with create_audit_pool(len(directories)) as process_pool:
         for errors in process_pool.map(audit_site, directories):
             yield from errors
 

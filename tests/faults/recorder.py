@@ -17,7 +17,7 @@ from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.runtime.net.rpc import RpcError
 from tests.faults import stewards
 from tests.faults.analysts import ADMINISTRATOR, RETRY_DELAY_S, Analysts, Api
-from tests.faults.processes import create_process_pool
+from tests.faults.processes import create_audit_pool, create_process_pool
 from tests.faults.record import (
     Catalogue,
     CoordinatorSample,
@@ -67,6 +67,7 @@ class Recorder:
         """Apply load for the duration, and until `inject_faults` returns; then read everything."""
         try:
             asyncio.run(self._record_run(inject_faults))
+            self._print_stage("audit")
             self._audit_sites()
         finally:
             self.writer.close()
@@ -80,7 +81,7 @@ class Recorder:
         self._analysts = Analysts(self._api, self.writer, options.seed)
         async with self._api.session:
             await self._prepare_network()
-            print(f"load starts at {self.writer.get_time_s():.1f} s", flush=True)
+            self._print_stage("load")
             should_stop = asyncio.Event()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._analysts.run_load(options.rate_per_s, should_stop))
@@ -96,7 +97,11 @@ class Recorder:
                 await duration
                 should_stop.set()
             await asyncio.to_thread(self.operator.add_every_site)
+            self._print_stage("final read")
             await self._read_final_state()
+
+    def _print_stage(self, name: str) -> None:
+        print(f"{name} starts at {self.writer.get_time_s():.1f} s", flush=True)
 
     async def _prepare_network(self) -> None:
         options = self._options
@@ -162,7 +167,8 @@ class Recorder:
         while not should_stop.is_set():
             with suppress(RpcError, TimeoutError):
                 await take_sample()
-            await asyncio.sleep(interval_s)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(should_stop.wait(), interval_s)
 
     async def _sample_coordinator(self, is_final: bool = False) -> None:
         start_s = self.writer.get_time_s()
@@ -203,7 +209,7 @@ class Recorder:
 
     def _audit_sites(self) -> None:
         directories = [steward.site_directory for steward in self.stewards.values()]
-        with create_process_pool() as executor:
+        with create_audit_pool(len(directories)) as executor:
             for errors in executor.map(stewards.audit_site, directories):
                 for error in errors:
                     self.writer.write_event(Failure(error))
