@@ -236,7 +236,7 @@ class Analysts:
         await self._complete_request(self.create_request(statistics))
 
     async def request_large_histogram(self) -> None:
-        """Sites send the counts of a large release as 32-bit values."""
+        """Sites send the counts of a large release packed."""
         (request,) = self._traffic.generate_requests(1, ("large_histogram",))
         await self._complete_request(self.create_request(json.loads(request.body)["statistics"]))
 

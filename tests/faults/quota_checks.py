@@ -24,7 +24,9 @@ def check_quota_charges(history: History) -> Iterator[str]:
     """
     requesters: dict[tuple[str, str, bytes], set[str]] = defaultdict(set)
     minimums, maximums = (defaultdict(lambda: defaultdict(Decimal)) for _ in range(2))
-    upgrade_s = max((x.end_s for x in history.faults if x.kind == "upgrade"), default=0.0)
+    upgrade_s = max(
+        (x.end_s for x in history.faults if x.kind == "upgrade from 0.3.0"), default=0.0
+    )
     for release in history.releases.values():
         posts = history.posts[release.statistic_ids]
         analysts = {call.analyst for call in posts if not is_rejected(call)}

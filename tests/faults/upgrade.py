@@ -1,7 +1,7 @@
-"""Upgrades a network from version 0.3.0 with a short stop, under load, and checks every promise.
+"""Upgrades a network from 0.3.0 or 0.4.0 with a short stop, under load, and checks every promise.
 
     pip install --no-deps --target OLD_DIRECTORY OLD_CHECKOUT
-    python -m tests.faults.upgrade OLD_DIRECTORY [--kill]
+    python -m tests.faults.upgrade OLD_VERSION OLD_DIRECTORY [--kill]
 
 The replicas import the old package until all of them are stopped, with releases in flight. They
 start again from this version, and each group then loses a process and a disk. The analysts'
@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -32,19 +33,20 @@ from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, join_sites, record_di
 from tests.support.network import start_network, wait_until
 
 HEAVY_REQUEST_WEIGHT = 20
-OLD_WIRE_VERSION = 1
+WIRE_VERSIONS = {"0.3.0": 1, "0.4.0": 2}
 OLD_VERSION_DURATION_S = 15.0
 OLD_POLICY_NAMES = ("pause", "forbid=sex", "cap=0.1", "none")
 
 
-def read_old_ledger_changes(site_directory: Path) -> tuple:
+def read_old_ledger_changes(wire_version: int, site_directory: Path) -> tuple:
     """Runs in a sampling process, which the recorder's patches do not reach."""
-    with patch.object(connection, "WIRE_VERSION", OLD_WIRE_VERSION):
+    with patch.object(connection, "WIRE_VERSION", wire_version):
         return stewards._read_changes(site_directory)
 
 
-def use_old_version(old_directory: Path) -> ExitStack:
+def use_old_version(version: str, old_directory: Path) -> ExitStack:
     """Until the result is closed, replicas run the old version, and get no call that it lacks."""
+    wire_version = WIRE_VERSIONS[version]
     prefix = ["env", f"PYTHONPATH={old_directory.resolve()}"]
 
     def get_old_command(config_path: Path, overrides_quorum: bool = False) -> list[str]:
@@ -65,20 +67,42 @@ def use_old_version(old_directory: Path) -> ExitStack:
             options["json"]["quota"] = {}
         return fetch_json(api, *arguments, **options)
 
-    patches = ExitStack()
-    for owner, name, replacement in [
+    replacements = [
         (processes, "get_node_command", get_old_command),
-        (connection, "WIRE_VERSION", OLD_WIRE_VERSION),
-        (stewards, "_read_changes", read_old_ledger_changes),
-        (stewards, "POLICY_CHANGES", {x: stewards.POLICY_CHANGES[x] for x in OLD_POLICY_NAMES}),
-        (analysts.Api, "fetch_json", fetch_old_json),
+        (connection, "WIRE_VERSION", wire_version),
+        (stewards, "_read_changes", partial(read_old_ledger_changes, wire_version)),
         (operations, "publish_snapshot", publish_old_store),
-    ]:
+    ]
+    if version == "0.3.0":
+        replacements += [
+            (stewards, "POLICY_CHANGES", {x: stewards.POLICY_CHANGES[x] for x in OLD_POLICY_NAMES}),
+            (analysts.Api, "fetch_json", fetch_old_json),
+        ]
+    return patch_attributes(replacements)
+
+
+def omit_later_features() -> ExitStack:
+    """Version 0.3.0 has no default quota, token expiry or pooled output."""
+    return patch_attributes(
+        [
+            (analysts, "DEFAULT_QUOTA_ANALYST", None),
+            (analysts, "REVOCATION_KINDS", ("replace", "delete")),
+            (stewards.Steward, "allow_pooled_output", lambda steward: None),
+            (analysts.Analysts, "request_pooled", analysts.Analysts.request_new),
+        ]
+    )
+
+
+def patch_attributes(replacements: list[tuple[object, str, object]]) -> ExitStack:
+    patches = ExitStack()
+    for owner, name, replacement in replacements:
         patches.enter_context(patch.object(owner, name, replacement))
     return patches
 
 
-def upgrade_network(injector: Injector, old_version: ExitStack, is_killed: bool) -> None:
+def upgrade_network(
+    injector: Injector, version: str, old_version: ExitStack, is_killed: bool
+) -> None:
     network, writer = injector.network, injector.writer
     time.sleep(OLD_VERSION_DURATION_S)
     # A paused site leaves attempts open, and prepared at the other sites.
@@ -94,7 +118,7 @@ def upgrade_network(injector: Injector, old_version: ExitStack, is_killed: bool)
             processes.stop_cluster(network.directory / group)
     old_version.close()
     network.start_all()
-    writer.write_event(Fault("upgrade", nodes, start_s, writer.get_time_s()))
+    writer.write_event(Fault(f"upgrade from {version}", nodes, start_s, writer.get_time_s()))
     print(f"the network was stopped for {writer.get_time_s() - start_s:.1f} s", flush=True)
     for group in (*network.sites, COORDINATOR_GROUP):
         for name in ("kill", "wipe"):
@@ -106,32 +130,32 @@ def main() -> bool:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    parser.add_argument("old_version", choices=WIRE_VERSIONS)
     parser.add_argument("old_directory", type=Path, help="holds the old `stickystats` package")
     parser.add_argument("--kill", action="store_true", help="stop the old version with SIGKILL")
     parser.add_argument("--directory", type=Path, help="keep the record and the logs here")
     parser.add_argument("--seed", type=int, default=Options.seed)
     parser.add_argument("--rate", type=float, default=10, help="sessions a second")
     arguments = parser.parse_args()
+    version = arguments.old_version
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = (arguments.directory or Path(temporary_name)).resolve()
         directory.mkdir(exist_ok=True)
         with (
-            use_old_version(arguments.old_directory) as old_version,
-            # Version 0.3.0 has no default quota, token expiry or pooled output.
-            patch.object(analysts, "DEFAULT_QUOTA_ANALYST", None),
-            patch.object(analysts, "REVOCATION_KINDS", ("replace", "delete")),
-            patch.object(stewards.Steward, "allow_pooled_output", lambda steward: None),
-            patch.object(analysts.Analysts, "request_pooled", analysts.Analysts.request_new),
+            use_old_version(version, arguments.old_directory) as old_version,
+            omit_later_features() if version == "0.3.0" else ExitStack(),
             patch.dict(analysts.BEHAVIOUR_WEIGHTS, request_heavy=HEAVY_REQUEST_WEIGHT),
             start_network(directory, 2, fault_rate=CALL_FAULT_RATE) as network,
         ):
             join_sites(network, 1)
             groups = [*network.sites, COORDINATOR_GROUP]
-            actions = [name for name in ACTION_NAMES if name != "pooled"]
+            actions = [name for name in ACTION_NAMES if name != "pooled" or version != "0.3.0"]
             options = Options(arguments.seed, 1, arguments.rate, actions=actions)
             recorder = Recorder(network.directory, directory / RECORD_NAME, options)
             injector = Injector(network, groups, recorder.writer, recorder.operator, options.seed)
-            recorder.record_run(lambda: upgrade_network(injector, old_version, arguments.kill))
+            recorder.record_run(
+                lambda: upgrade_network(injector, version, old_version, arguments.kill)
+            )
             record_disks(network, groups, directory)
         return report_record(directory / RECORD_NAME)
 
