@@ -19,7 +19,7 @@ from pathlib import Path
 
 from benchmarks.traffic import DATASET
 from stickystats.client.client import Client
-from stickystats.client.errors import ApiError, NotFound
+from stickystats.client.errors import ApiError, NotFound, Refused
 from tests.faults.history import History, Release
 from tests.faults.processes import MAX_AUDIT_PROCESS_COUNT, create_audit_pool
 from tests.faults.record import Token, get_digest, read_record
@@ -30,10 +30,15 @@ REQUEST_CONCURRENCY = 32
 MAX_PRINTED_VIOLATIONS = 10
 
 
-def is_lost(client: Client, release: Release) -> bool:
+def is_lost(client: Client, history: History, release: Release) -> bool:
+    """The backup lacks the release, or holds a refusal that preceded its publication."""
     try:
         client.get_release(release.id)
     except NotFound:
+        return True
+    except Refused:
+        if len(history.posts[release.statistic_ids]) < 2:  # Only another POST can publish it.
+            raise
         return True
     return False
 
@@ -80,7 +85,7 @@ def check_recovery(network: Network, history: History) -> Iterator[str]:
         [network.directory / x for x in network.sites],
     )
     with network.create_client() as client, ThreadPoolExecutor(REQUEST_CONCURRENCY) as executor:
-        lost_count = sum(executor.map(partial(is_lost, client), releases))
+        lost_count = sum(executor.map(partial(is_lost, client, history), releases))
         print(f"the restore lost {lost_count} of {len(releases)} releases", flush=True)
         if not lost_count:
             yield "no release was lost, so the coordinator was not restored"
