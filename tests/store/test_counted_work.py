@@ -44,6 +44,7 @@ class Work(NamedTuple):
     basic_block_count: int
     path_hash: int  # Of the sequence of basic blocks.
     address_hash: int  # Of the sequence of addresses that were read from the store.
+    cache_line_count: int
 
 
 @pytest.fixture(scope="module")
@@ -66,9 +67,13 @@ def count_work(tmp_path_factory):
     specification = importlib.util.spec_from_file_location("_scan", library_path)
     module = importlib.util.module_from_spec(specification)
     counters = (ctypes.c_uint64 * 5).in_dll(ctypes.CDLL(library_path), "counters")
+    is_line_read = np.ctypeslib.as_array(
+        (ctypes.c_uint8 * 65_536).in_dll(ctypes.CDLL(library_path), "is_line_read")
+    )
 
     def scan_rows(kernel_name, mapping, *operands):
         counters[:] = 0, 0, 0, np.frombuffer(mapping, np.uint8).ctypes.data, len(mapping)
+        is_line_read[:] = 0
         return module.scan_rows(kernel_name, mapping, *operands)
 
     def count_work(store, statistics, kernel_name="baseline", window_offset=1000):
@@ -79,7 +84,7 @@ def count_work(tmp_path_factory):
             mock.patch.object(snapshot, "sample_window_offset", lambda: window_offset),
         ):
             store.evaluate(statistics)
-        return Work(*counters[:3])
+        return Work(*counters[:3], np.count_nonzero(is_line_read))
 
     return count_work
 
@@ -155,6 +160,24 @@ def test_one_row_adds_one_chunk_to_the_work_at_all_window_offsets_together(count
         counts.append(sum(count_work(store, statistics, window_offset=x)[0] for x in offsets))
     mean_chunk_blocks = counts[0] / len(values)
     assert all(0 < count - counts[0] < 2 * mean_chunk_blocks for count in counts[1:])
+
+
+def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_block(count_work, tmp_path):
+    """With the code A, each requested code's range of ids ends in another line of the directory."""
+    schema, block_count = create_schema('type = "codes"'), 16
+    codes = [f"C{index:07}" for index in range(1024)]
+    where = f"has_code(x, {', '.join(map(repr, codes[126::256]))})"
+    statistics = create_statistics(schema, {"kind": "count", "where": where})
+    ids, means = np.arange(block_count * _scan.BLOCK_ROWS), []
+    for index, row in enumerate([codes, ["A", *codes]]):
+        lists = pa.ListArray.from_arrays([0, *[len(row)] * len(ids)], row)
+        build_store(
+            schema, [write_parquet(tmp_path, {"id": ids, "x": lists})], tmp_path / str(index)
+        )
+        store = snapshot.open_store(tmp_path / str(index))
+        works = [count_work(store, statistics, window_offset=offset) for offset in range(1, 129)]
+        means.append(np.mean([work.cache_line_count for work in works]))
+    assert means[0] > 4 * block_count and abs(means[1] - means[0]) < 2 * block_count
 
 
 def test_no_row_count_is_a_threshold_for_a_bitmap():

@@ -8,6 +8,7 @@
 struct {
     uint64_t basic_block_count, path_hash, address_hash, mapping_start, mapping_size_bytes;
 } counters;
+uint8_t is_line_read[1 << 16]; /* Per cache line of the mapping's first 4 MiB. */
 
 void __sanitizer_cov_trace_pc(void) {
     counters.basic_block_count++;
@@ -16,6 +17,8 @@ void __sanitizer_cov_trace_pc(void) {
 
 static void record_access(uintptr_t address) {
     uintptr_t offset = address - counters.mapping_start;
+    if (offset < counters.mapping_size_bytes && offset / 64 < sizeof is_line_read)
+        is_line_read[offset / 64] = 1;
     if (offset < counters.mapping_size_bytes)
         counters.address_hash = counters.address_hash * MULTIPLIER + offset;
 }

@@ -3,10 +3,21 @@
  * merged: that would reveal whether a code lies between them. */
 
 #define BITMAP_LINES (BLOCK_CHUNKS * CHUNK_BYTES / LINE_BYTES)
+#define LINE_IDS 128 /* Per cache line of a block's first array. */
 #define PREFETCH_RANGES 24
 #define PREFETCH_POSTING_LINES 4
 #define POSTING_LOAD_LENGTH 8
 #define POSTING_BUFFER_LENGTH 256
+
+/* One patient's own code shifts the later ids. If the ends of many ranges then fell into different
+ * cache lines, every block would take longer. So this reads two lines for each id, its own and a
+ * neighbour, and the scan's random offset decides where one pair of lines ends. */
+INLINE void read_id_lines(const volatile uint8_t *lines, const Lookup *lookup, size_t offset) {
+    FOR_EACH(key, lookup->key_count) {
+        const volatile uint8_t *line = lines + (lookup->ids[key] + offset) / LINE_IDS * LINE_BYTES;
+        (void)line[-LINE_BYTES], (void)line[0];
+    }
+}
 
 /* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store
  * is damaged. */
@@ -19,8 +30,10 @@ NOINLINE bool locate_codes(const Block *block, Lookup *lookup) {
     /* Two passes, so that each has independent loads whose cache misses overlap. */
     FOR_EACH(index, block->stripe_length) {
         uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
-        if (offset % LINE_BYTES || offset > limit || lookup->code_count / 2 > limit - offset)
+        if (offset % LINE_BYTES || offset == 0 || offset > limit ||
+            lookup->code_count / 2 + LINE_BYTES > limit - offset)
             return false;
+        read_id_lines(mapping + offset, lookup, (size_t)block->program->window_offset % LINE_IDS);
         Bitmaps *ranges = lookup->bitmap_ranges + index * key_count / 2;
         size_t range_count = 0;
         for (size_t key = 0; key < key_count; key += 2) {
