@@ -12,7 +12,7 @@ MARGIN_MS = 10
 MARGIN_MS_PER_CPU_LOAD = 50
 MAX_SCORE_MS = 1000.0
 MS_PER_CPU_LOAD = 20  # about the CPU time of a round, which each further thread per core repeats
-MS_PER_LOSS_RATE = 1500  # the segments of a round times a retransmission timeout
+MS_PER_LOSS_RATE = 3000  # the segments of a release times a retransmission timeout
 MAX_SYNC_MS = 50  # followers commit without a leader's sync, so its cost is bounded
 
 
@@ -55,7 +55,7 @@ def compute_components(
         )
         components[name] = {
             "link": _compute_quorum_ms(name, reports),
-            "loss": max(MS_PER_LOSS_RATE * report.loss_rate - report.busy_ms, 0),
+            "loss": max(MS_PER_LOSS_RATE * report.loss_rate - 2 * report.busy_ms, 0),
             "cpu": MS_PER_CPU_LOAD * max(report.cpu_load - tolerated_load, 0),
             "disk": min(report.sync_ms, MAX_SYNC_MS),
             "path": max(path_ms, 0),
