@@ -31,7 +31,6 @@ from stickystats.consensus.messages import (
     VoteGrant,
     VoteRequest,
 )
-from stickystats.consensus.proposals import Proposals
 from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.segments import Batch
@@ -93,13 +92,11 @@ class Raft:
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
         self.election = Election(self)
-        self._proposals = Proposals(now_ms)
+        self._proposals: list[bytes] = []
+        self._proposal_bytes = 0
 
     def get_deadline_ms(self) -> float:
-        deadline_ms = (self.leader or self.election).deadline_ms
-        if self._proposals.commands and self.now_ms < self._proposals.due_ms < deadline_ms:
-            return self._proposals.due_ms
-        return deadline_ms
+        return (self.leader or self.election).deadline_ms
 
     def tick(self, now_ms: float) -> None:
         elapsed_ms, self.now_ms = now_ms - self.now_ms, now_ms
@@ -174,26 +171,30 @@ class Raft:
 
     def _leave_role(self) -> None:
         if self.leader:
-            self._proposals = Proposals(self.now_ms)  # they may rely on this replica's leadership
+            self._take_proposals()  # they may rely on this replica's leadership
             self.election.postpone()
         self.leader = self.follower = self.leader_name = None
 
     def propose(self, command: bytes) -> None:
         is_leader = self.leader is not None
-        if is_leader or self._proposals.size_bytes < self.settings.max_pending_proposal_bytes:
-            self._proposals.add_command(command)
+        if is_leader or self._proposal_bytes < self.settings.max_pending_proposal_bytes:
+            self._proposals.append(command)
+            self._proposal_bytes += len(command)
 
     def _receive_proposal(self, sender: str, proposal: Proposal) -> None:
         if self.leader:
             for command in proposal.commands:
                 self.propose(command)
-            index = self.log.last_index + len(self._proposals.commands)
-            self.leader.progress[sender].awaited_index = index
+            self.leader.progress[sender].awaited_index = self.log.last_index + len(self._proposals)
+
+    def _take_proposals(self) -> list[bytes]:
+        commands, self._proposals, self._proposal_bytes = self._proposals, [], 0
+        return commands
 
     def _forward_proposals(self, leader_name: str) -> None:
         commands: list[bytes] = []
         size_bytes = 0
-        for command in self._proposals.take_commands(self.now_ms):
+        for command in self._take_proposals():
             if not commands or size_bytes + len(command) > self.settings.max_append_bytes:
                 commands, size_bytes = [], 0
                 self.outbox.append((leader_name, Proposal(self.term, commands)))
@@ -210,17 +211,16 @@ class Raft:
             self._leave_role()
 
     def send_messages(self) -> None:
-        are_proposals_due = self._proposals.commands and self.now_ms >= self._proposals.due_ms
         if self.leader:
             if self.leader.successor is not None:
                 self.leader.expire_successor()
-            if are_proposals_due and self.leader.successor is None:
-                for command in self._proposals.take_commands(self.now_ms):
+            if self._proposals and self.leader.successor is None:
+                for command in self._take_proposals():
                     self.log.append(Entry(self.term, command))
             self.leader.send_messages()
         elif self.follower:
             self.follower.send_acknowledgement()
-            if are_proposals_due and self.leader_name is not None:
+            if self._proposals and self.leader_name is not None:
                 self._forward_proposals(self.leader_name)
 
     def is_vote_durable(self) -> bool:
