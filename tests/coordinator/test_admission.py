@@ -105,6 +105,28 @@ def test_entry_of_an_earlier_version_keeps_its_outcome(coordinator):
     assert request_release(coordinator, SECOND_COUNT).code == "quota_exceeded"
 
 
+def charge_while_a_site_is_dropped(coordinator):
+    """Return the refusal of a release that costs only that site, after its return."""
+    create_analyst(coordinator, {DATASET: "0.2"})
+    assert request_release(coordinator, COUNT, columns=None) is None
+    change_roster(coordinator, SITE_NAMES[:2])
+    assert request_release(coordinator, SECOND_COUNT) is None
+    change_roster(coordinator, SITE_NAMES)
+    assert request_release(coordinator, SECOND_COUNT) is None
+    check_budgets(coordinator, ["0.2"] * 3)
+    submit_to_site(coordinator, "site-c", fixtures.create_publish_command("site-c", "s1"))
+    return request_release(coordinator, COUNT)
+
+
+def test_charges_of_an_earlier_version_count_at_a_site_that_returns(coordinator):
+    assert charge_while_a_site_is_dropped(coordinator).code == "quota_exceeded"
+
+
+def test_log_of_version_0_4_0_replays_without_those_charges(coordinator):
+    coordinator.application.machine.state.keeps_legacy_charges = False
+    assert charge_while_a_site_is_dropped(coordinator) is None
+
+
 def test_refusal_of_an_earlier_version_is_stored_with_the_same_bytes(coordinator):
     create_analyst(coordinator, {}, has_default_quota=False)
     assert request_release(coordinator, COUNT, columns=None) is None

@@ -259,6 +259,7 @@ class StartIncarnation(Message, frozen=True, tag=31):
     term: int
     highest_attempt: int
     step: int
+    keeps_legacy_charges: bool = False  # False in logs of version 0.4.0.
 
 
 class SkipAttempts(Message, frozen=True, tag=21):

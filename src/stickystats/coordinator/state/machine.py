@@ -62,6 +62,7 @@ class CoordinatorMachine:
                 self._refresh_datasets()
             case commands.StartIncarnation():
                 numbering.start_incarnation(self.state, entry)
+                self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.SkipAttempts():
                 self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:

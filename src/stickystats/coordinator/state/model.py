@@ -35,6 +35,8 @@ class QuotaAccount(Account):
     roster_id: bytes = b""  # Of the latest charge.
     roster_maximum: int = 0  # As `charged`, but among the sites of that roster.
     common_charge: int = 0  # Caused at each of those sites, and not yet in the archive.
+    # Versions up to 0.3.0 stored only this sum. It counts for each site that the archive lacks.
+    legacy_charge: int = 0
 
 
 class Analyst(msgspec.Struct):
@@ -166,6 +168,7 @@ class CoordinatorState(msgspec.Struct):
     datasets: dict[str, Dataset] = {}
     requests: dict[bytes, Request] = {}  # By release id, in order of admission.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
+    keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
 
 
 def describe_sites(details: list[str]) -> str:

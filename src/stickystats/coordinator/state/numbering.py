@@ -16,7 +16,7 @@ MAX_INCARNATION_STEP = 4096
 def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
     """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
-    return StartIncarnation(term, highest_attempt, step)
+    return StartIncarnation(term, highest_attempt, step, keeps_legacy_charges=True)
 
 
 def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:

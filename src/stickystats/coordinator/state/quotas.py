@@ -58,7 +58,7 @@ class Quotas:
         if not amounts.extra and account.roster_id == roster_id:
             return account.roster_maximum, amounts.common
         charges = self._read_charges(analyst, dataset, amounts.sites)
-        pairs = [(charges.get(site, 0), cost) for site, cost in amounts.list_amounts()]
+        pairs = [(charges[site], cost) for site, cost in amounts.list_amounts()]
         return max(pairs, key=sum, default=(0, 0))
 
     def add_reservation(self, analyst: str, dataset: str, amount: int) -> None:
@@ -74,20 +74,25 @@ class Quotas:
             account.common_charge += amounts.common
             account.roster_maximum += amounts.common
         else:
+            if not account.roster_id and self._state.keeps_legacy_charges:
+                account.legacy_charge = account.charged
             charges = self._read_charges(analyst, dataset, amounts.sites)
             for site in amounts.sites:
-                charges[site] = charges.get(site, 0) + amounts.get_amount(site)
+                charges[site] += amounts.get_amount(site)
             self._archive.put_quota_charges(analyst, dataset, charges)
             account.roster_id, account.common_charge = roster_id, 0
             account.roster_maximum = max(charges[site] for site in amounts.sites)
         account.charged = max(account.charged, account.roster_maximum)
 
     def _read_charges(self, analyst: str, dataset: str, sites: tuple[str, ...]) -> dict[str, int]:
+        """Return what the analyst has caused, by site. The result has every one of `sites`."""
         account = self.get_account(analyst, dataset)
         if not account.roster_id:
             # Versions up to 0.3.0 stored only the sum, which bounds the charge at every site.
             return dict.fromkeys(sites, account.charged)
         charges = self._archive.get_quota_charges(analyst, dataset)
         for site in self._archive.get_roster(account.roster_id).site_names:
-            charges[site] = charges.get(site, 0) + account.common_charge
+            charges[site] = charges.get(site, account.legacy_charge) + account.common_charge
+        for site in sites:
+            charges.setdefault(site, account.legacy_charge)
         return charges
