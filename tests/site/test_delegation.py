@@ -1,13 +1,21 @@
 """A prepare that a follower drafts has the outcome that the leader alone would give it."""
 
+import re
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from stickystats.cluster.metrics import format_metrics
+from stickystats.query.limits import MAX_STATISTICS
 from stickystats.site.commit import delegation
 from stickystats.site.state.commands import SetBudget, UpdatePolicy
 from tests.simulation.attempt_calls import Commit, Vote, join_calls
 from tests.simulation.direct import HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_publish_command
+from tests.support.ages import create_new_count, get_settled_budgets
+from tests.support.network import wait_until
 
 SITE = "site-a"
 PREPARES = [create_prepare(number, [query]) for number, query in enumerate(PROBE_QUERIES)]
@@ -128,3 +136,37 @@ def test_only_calls_above_the_local_rate_go_to_followers_that_are_not_slow(monke
     leader.slow_names.add("first")
     assert leader.send_calls(PREPARES[4]) == [Vote(1, None)]
     assert [name for name, _ in leader.outbox] == ["first", "second", "second"]
+
+
+def test_follower_skips_a_job_that_could_not_end_before_the_timeout(leader, follower):
+    jobs = []
+    drafter = delegation.Drafter(follower, jobs.append)
+    leader.send_calls(PREPARES[0])
+    message = msgpack.decode(leader.outbox.pop()[1], type=delegation.DelegatedPrepare)
+    drafter.start_call(follower.application._planner, "leader", message)
+    assert drafter.is_job_needed(jobs[0])
+    drafter.now_ms += 0.9 * delegation.TIMEOUT_MS
+    assert not drafter.is_job_needed(jobs[0])
+    drafter.finish_job(jobs[0], "retry")
+    assert deliver_drafts(leader, follower.outbox.pop()[1]) == [Vote(0, None)]
+
+
+def test_followers_of_a_running_site_compute_exact_draws_under_load(network):
+    def create_request(count):
+        return [count | {"where": f"age < {10 + index}"} for index in range(MAX_STATISTICS)]
+
+    def request_counts(statistics):
+        response = network.request_release(statistics)
+        assert response.status == 200, response.body
+        values = [item["sites"]["site-01"]["values"] for item in response.json()["statistics"]]
+        assert values == [[10]] * MAX_STATISTICS
+
+    def has_every_replica_drawn():
+        requests = [create_request(create_new_count()) for _ in range(24)]
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(request_counts, requests))
+        metrics = format_metrics(network.directory / "site-01")
+        return len(re.findall(r"computed_draws_total\{.*\} [1-9]", metrics)) == 3
+
+    wait_until(has_every_replica_drawn)
+    get_settled_budgets(network)

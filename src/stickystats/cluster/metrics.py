@@ -47,6 +47,7 @@ GAUGES = {
 }
 COUNTERS = {
     "assembled_documents": "Documents that the coordinator replica assembled.",
+    "computed_draws": "Draws that the site replica computed, as the leader or for it.",
     "site_calls": "Calls to single sites in this term of leadership, without resends.",
     "site_call_resends": "Calls and probes that followed an error or a timeout.",
     "elections": "Elections that the replica started.",

@@ -125,7 +125,9 @@ class Drafter:
         assert isinstance(body, Prepare)
         steps = planner.plan_call(body, message.time_ms, {})
         jobs = {index: step for index, step in enumerate(steps) if isinstance(step, DrawJob)}
-        call = _DraftedCall(leader, message.ticket, self.now_ms + TIMEOUT_MS, len(jobs))
+        # In an overload, every job starts just before this deadline. With the leader's own timeout,
+        # every draft would then arrive too late.
+        call = _DraftedCall(leader, message.ticket, self.now_ms + TIMEOUT_MS / 2, len(jobs))
         for index, job in jobs.items():
             job.is_delegated = True
             self._jobs[job] = (call, index)

@@ -9,6 +9,7 @@ from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.history_server import ROLLBACK_MESSAGE
 from stickystats.site.server.replica import SiteReplica
+from stickystats.site.server.workers import DrawWorkers
 
 # A restart or a store transfer ends sooner, and is no problem to alert on.
 GRACE_PERIOD_S = 5.0
@@ -22,10 +23,12 @@ class SiteHealth:
         copies: StoreCopies,
         confirmation: DriftConfirmation,
         migration_statuses: Mapping[StoreKey, str],
+        workers: DrawWorkers,
     ) -> None:
         self._replica = replica
         self._transport = transport
         self._copies = copies
+        self._workers = workers
         self._migration_statuses = migration_statuses
         self._confirmation = confirmation
         self._disconnected_since_s: float | None = None
@@ -79,6 +82,7 @@ class SiteHealth:
     def list_samples(self) -> Iterator[Sample]:
         state = self._replica.machine.state
         yield Sample("is_rolled_back", state.missing_position is not None)
+        yield Sample("computed_draws_total", self._workers.draw_count)
         yield Sample("ledger_sequence", state.sequence)
         copy_states = self._copies.get_states().values()
         yield Sample("missing_stores", sum(item != "intact" for item in copy_states))

@@ -103,7 +103,7 @@ def _start_services(
     StewardServer(replica, store_sync, drift_monitor, key_replacement).register_methods(transport)
     HistoryServer(replica).register_methods(transport)
     health = SiteHealth(
-        replica, transport, store_sync.copies, confirmation, store_sync.migration_statuses
+        replica, transport, store_sync.copies, confirmation, store_sync.migration_statuses, workers
     )
     operations = OperationsServer(config, host, transport, health, lifecycle, health.get_details)
     drift_monitor.request_check()

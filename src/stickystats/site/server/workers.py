@@ -72,6 +72,7 @@ class DrawWorkers:
         self._finish_job = finish_job
         self._task_group = task_group
         self._noise_key = noise_key
+        self.draw_count = 0
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
             LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT, self._run_batch, self._complete_task
         )
@@ -88,11 +89,14 @@ class DrawWorkers:
         self._scheduler.close()
 
     def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
-        if isinstance(result, StoreUnavailable) and not task.is_after_repair:
+        is_store_unavailable = isinstance(result, StoreUnavailable)
+        if isinstance(result, MigrationPending) or (is_store_unavailable and task.job.is_delegated):
+            result = "retry"  # StoreSync reports the cause. A leader must not wait for its repair.
+        elif is_store_unavailable and not task.is_after_repair:
             self._task_group.create_task(self._recover_store(task))
             return
-        if isinstance(result, MigrationPending):
-            result = "retry"  # StoreSync reports the cause.
+        elif isinstance(result, list):
+            self.draw_count += len(result)
         elif isinstance(result, Exception):
             # A refusal could depend on the records, so the coordinator is left to resend.
             details = {"attempt": task.job.entry.attempt}
