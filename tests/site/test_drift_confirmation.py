@@ -126,12 +126,10 @@ def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(l
     leader.run_jobs()
     leader.advance_time(41)
     assert leader.votes == ["yes"]
-    for leader.slow_name, expected_hosts in [("r2", ["holder"]), (None, [])]:
-        for _ in range(10):
-            leader.answer_check("holder", 2 * UNCHANGED)
-            leader.advance_time(40)
-            leader.run_jobs()
-        assert leader.confirmation.list_suspended_hosts("people") == expected_hosts
+    for _ in range(5):  # The group's verdict can outlast the fault, but the suspension must not.
+        leader.answer_check("holder", 2 * UNCHANGED)
+        leader.advance_time(40)
+    assert leader.get_vote(2 * CHANGED) == "no"
 
 
 def test_only_a_late_check_requests_probes(leader):

@@ -9,7 +9,7 @@ Another host's checks are awaited only while they are prompt:
 
     awaited   -> suspended   a check is late and the group's probes find the host's replicas slow,
                              or its late checks add up to MAX_DELAY_MS, as on a slow file system
-    suspended -> awaited     it is not slow, and its checks have been prompt for about 0.1 s
+    suspended -> awaited     its checks have been prompt for about 0.1 s
 
 A suspended host is still asked, and its results still count when they arrive.
 """
@@ -220,9 +220,7 @@ class DriftConfirmation:
         dataset = self._replica.machine.state.datasets[probe.dataset]
         batches, probe.running_batches = probe.running_batches, []
         is_late, probe.remaining_ms = probe.remaining_ms < 0, None
-        probe.is_suspended = probe.is_suspended and (
-            is_late or probe.delay_ms > RESUMPTION_DELAY_MS or self._is_host_slow(probe.host)
-        )
+        probe.is_suspended &= is_late or probe.delay_ms > RESUMPTION_DELAY_MS
         if probe.is_suspended:  # Only more checks can end the suspension.
             next_check_ms = self._now_ms + PROMPT_CHECK_MS
             self._background_deadline_ms = min(self._background_deadline_ms, next_check_ms)
