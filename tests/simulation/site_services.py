@@ -43,10 +43,6 @@ class SiteServices:
         return self._handle.application.reporter is not None
 
     @property
-    def leader_name(self):
-        return self._handle.leader_name
-
-    @property
     def leader_term(self):
         return self._handle.term if self.is_leader else None
 

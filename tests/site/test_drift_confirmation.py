@@ -126,7 +126,7 @@ def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(l
     leader.run_jobs()
     leader.advance_time(41)
     assert leader.votes == ["yes"]
-    for _ in range(5):  # The group's verdict can outlast the fault, but the suspension must not.
+    for _ in range(4):  # The group's verdict can outlast the fault, but the suspension must not.
         leader.answer_check("holder", 2 * UNCHANGED)
         leader.advance_time(40)
     assert leader.get_vote(2 * CHANGED) == "no"

@@ -31,10 +31,6 @@ class SiteReplica:
         return self._host.application.reporter is not None
 
     @property
-    def leader_name(self) -> str | None:
-        return self._host.group.leader_name
-
-    @property
     def leader_term(self) -> int | None:
         return self._host.group.term if self.is_leader else None
 
