@@ -3,14 +3,13 @@
     python -m benchmarks etcd_writes --seconds 300 --output writes.csv HOST:2379 HOST:2379 HOST:2379
 
 Like the Python client, this one avoids a slow member. A write goes to the member that last answered
-first, and to the next one too whenever it has failed or is unanswered after --hedge-ms. Latency is
-counted from when a write was due. Afterwards, every acknowledged write is read back.
+first, and to one more after each --hedge-ms without an answer. Latency is counted from when a write
+was due. Afterwards, every acknowledged write is read back.
 """
 
 import argparse
 import asyncio
 import csv
-import itertools
 import math
 import random
 import secrets
@@ -25,6 +24,7 @@ import aiohttp
 from benchmarks.report import get_percentile
 
 ERROR_DELAY_S = 0.02
+ATTEMPT_TIMEOUT_S = 0.75
 CALL_TIMEOUT_S = 20.0
 VALUE_SIZE_BYTES = 1024
 PAGE_KEY_COUNT = 100  # Hedges of one large read would compete for the link.
@@ -45,33 +45,35 @@ class EtcdClient:
     async def call_cluster(self, method: str, **fields: bytes) -> dict | None:
         """Return the first successful response, or `None` after `CALL_TIMEOUT_S`."""
         body = {name: b64encode(value).decode() for name, value in fields.items()}
-        deadline_s = time.monotonic() + CALL_TIMEOUT_S
-        indexes: dict[asyncio.Task, int] = {}
-        numbers = itertools.count(self._preferred_index)
+        tasks: list[asyncio.Task] = []
+        first_index, member_count = self._preferred_index, len(self._endpoints)
         try:
-            while time.monotonic() < deadline_s:
-                index = next(numbers) % len(self._endpoints)
-                indexes[asyncio.create_task(self._call_member(index, method, body))] = index
+            for offset in range(member_count):
+                index = (first_index + offset) % member_count
+                tasks.append(asyncio.create_task(self._call_member(index, method, body)))
+                timeout_s = self._hedge_s if len(tasks) < member_count else CALL_TIMEOUT_S
                 done, _ = await asyncio.wait(
-                    indexes, timeout=self._hedge_s, return_when=asyncio.FIRST_COMPLETED
+                    tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
                 )
-                for task in done:
-                    index = indexes.pop(task)
-                    if response := task.result():
-                        self._preferred_index = index
-                        return response
+                if done:
+                    self._preferred_index, response = done.pop().result()
+                    return response
             return None
         finally:
-            for task in indexes:
+            for task in tasks:
                 task.cancel()
 
-    async def _call_member(self, index: int, method: str, body: dict[str, str]) -> dict | None:
+    async def _call_member(self, index: int, method: str, body: dict[str, str]) -> tuple[int, dict]:
+        """Repeat the call until it succeeds: a member may have forwarded it to a dead leader."""
         url = f"http://{self._endpoints[index]}/v3/kv/{method}"
-        with suppress(aiohttp.ClientError):  # The caller tries the next member.
-            async with self._session.post(url, json=body, raise_for_status=True) as response:
-                return await response.json()
-        await asyncio.sleep(ERROR_DELAY_S)
-        return None
+        while True:
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with (
+                    asyncio.timeout(ATTEMPT_TIMEOUT_S),
+                    self._session.post(url, json=body, raise_for_status=True) as response,
+                ):
+                    return index, await response.json()
+            await asyncio.sleep(ERROR_DELAY_S)
 
 
 async def check_values(client: EtcdClient, values: dict[bytes, bytes]) -> None:
