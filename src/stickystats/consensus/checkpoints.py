@@ -19,6 +19,10 @@ from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Row
 from stickystats.consensus.overlay import Overlay
 from stickystats.consensus.raft import Raft
 
+# Every checkpoint stores the whole state, which grows with a backlog. So a checkpoint waits for
+# this multiple of the state's size in new entries, up to the same multiple of `checkpoint_bytes`.
+STATE_SIZE_FACTOR = 4
+
 
 @dataclass(slots=True)
 class Download:
@@ -44,7 +48,8 @@ class Checkpoints:
         self._is_installing = False
         self.install_count = 0
         self._is_job_running = False
-        self._checkpoint_deadline_ms = inf
+        self._checkpoint_deadline_ms = self._size_limit_bytes = inf
+        self._state_bytes = 0  # in the last checkpoint
         self._download: Download | None = None
         self._request_count = 0
         self._requests: dict[str, ChunkRequest] = {}
@@ -128,20 +133,19 @@ class Checkpoints:
         self._measured_index = applied_index
         if self._checkpoint_deadline_ms == inf:
             # Randomized, since one release reaches every replica of every site at once.
-            delay_ms = raft.settings.checkpoint_interval_ms * raft.random.uniform(0.5, 1.5)
-            self._checkpoint_deadline_ms = raft.now_ms + delay_ms
+            factor, settings = raft.random.uniform(0.5, 1.5), raft.settings
+            self._checkpoint_deadline_ms = raft.now_ms + factor * settings.checkpoint_interval_ms
+            amortized_bytes = STATE_SIZE_FACTOR * min(self._state_bytes, settings.checkpoint_bytes)
+            self._size_limit_bytes = factor * max(settings.checkpoint_bytes, amortized_bytes)
         size_bytes = max(
             self._overlay.size_bytes, raft.log.get_size_bytes(self.index, applied_index)
         )
-        return (
-            size_bytes >= raft.settings.checkpoint_bytes
-            or raft.now_ms >= self._checkpoint_deadline_ms
-        )
+        return size_bytes >= self._size_limit_bytes or raft.now_ms >= self._checkpoint_deadline_ms
 
     def _start_checkpoint(self) -> DiskJob:
         checkpoint = self._machine.create_checkpoint()
         rows = self._overlay.freeze_rows()
-        self._checkpoint_deadline_ms = inf
+        self._checkpoint_deadline_ms, self._state_bytes = inf, len(checkpoint.state)
 
         def complete_checkpoint(_: None) -> None:
             self._overlay.release_frozen_rows()

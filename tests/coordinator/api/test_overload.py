@@ -1,5 +1,6 @@
 import math
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +15,9 @@ class Backlog:
 
     def __init__(self, interval_s):
         self.requests, self.is_up, self.now_s, self.interval_s = {}, True, 0.0, interval_s
-        self.shedder = LoadShedder(lambda: self.requests, lambda _: self.is_up, lambda: self.now_s)
+        self.admission = SimpleNamespace(open_counts=Counter(), open_network_counts={b"n": 1})
+        machine = SimpleNamespace(state=self, admission=self.admission)
+        self.shedder = LoadShedder(lambda: machine, lambda _: self.is_up, lambda: self.now_s)
 
     def submit_requests(self, analysts, is_administrator=False):
         """Return the number of outcomes by code, with "admitted" for success."""
@@ -27,6 +30,7 @@ class Backlog:
                 with self.shedder.count_arrival(analyst):
                     key = len(self.requests).to_bytes(4)
                     self.requests[key] = Request(key, "d", b"n", (), {}, [Requester(analyst, "")])
+                    self.admission.open_counts[analyst] += 1
         return outcomes
 
 

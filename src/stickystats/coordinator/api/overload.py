@@ -12,13 +12,12 @@ capacity, also after the site returns.
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
-from functools import cache
 
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.state.admission import MAX_OPEN_REQUESTS, MAX_OPEN_REQUESTS_PER_ANALYST
-from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol.messages import Refusal
 
 MIN_RUNNING_CAPACITY = 1024
@@ -48,11 +47,11 @@ class LoadShedder:
 
     def __init__(
         self,
-        get_requests: Callable[[], Mapping[bytes, Request]],
+        get_machine: Callable[[], CoordinatorMachine],
         is_network_up: Callable[[bytes], bool],
         get_time_s: Callable[[], float] = time.monotonic,
     ) -> None:
-        self._get_requests = get_requests
+        self._get_machine = get_machine
         self._is_network_up = is_network_up
         self._get_time_s = get_time_s
         # By analyst: requests that this replica is replicating.
@@ -76,7 +75,7 @@ class LoadShedder:
 
     def find_rejection(self, caller: Caller) -> Refusal | None:
         """Return the response to a first-time release of `caller`, or None to admit it."""
-        if len(self._get_requests()) + self._arriving_count < MIN_COUNTED_BACKLOG:
+        if len(self._get_machine().state.requests) + self._arriving_count < MIN_COUNTED_BACKLOG:
             return None
         if self._get_time_s() >= self._recount_time_s:
             self._recount_requests()
@@ -110,22 +109,20 @@ class LoadShedder:
                 del self._arriving_counts[analyst]
 
     def _recount_requests(self) -> None:
-        requests, is_up = self._get_requests(), cache(self._is_network_up)
-        delayed_ids, running, delayed = set(), [], []
-        for release_id, request in requests.items():
-            if release_id in self._delayed_ids or not is_up(request.network_snapshot_id):
-                delayed_ids.add(release_id)
-                delayed.append(request.requesters[0].analyst)
-            else:
-                running.append(request.requesters[0].analyst)
-        self._delayed_ids = delayed_ids
-        self._running_counts = self._arriving_counts.copy()
-        self._running_counts.update(running)
-        self._open_counts = self._running_counts.copy()
-        self._open_counts.update(delayed)
+        machine = self._get_machine()
+        requests, network_ids = machine.state.requests, machine.admission.open_network_counts
+        self._delayed_ids = {key for key in self._delayed_ids if key in requests}
+        if down_ids := {item for item in network_ids if not self._is_network_up(item)}:
+            self._delayed_ids.update(
+                key for key, request in requests.items() if request.network_snapshot_id in down_ids
+            )
+        self._open_counts = machine.admission.open_counts.copy()
+        self._open_counts.update(self._arriving_counts)
+        self._running_counts = self._open_counts.copy()
+        self._running_counts.subtract(Counter([requests[key].analyst for key in self._delayed_ids]))
         capacity = max(MIN_RUNNING_CAPACITY, int(RUNNING_CAPACITY_S * self._peak_throughput_per_s))
         self._running_share = compute_fair_share(self._running_counts.values(), capacity)
         self._open_share = compute_fair_share(self._open_counts.values(), OPEN_CAPACITY)
-        # A recount takes about 0.3 µs a request, so a long backlog is counted less often.
-        interval_s = RECOUNT_INTERVAL_S * max(1, len(requests) / MIN_RUNNING_CAPACITY / 2)
+        # Only delayed requests are counted one by one, so many of them are counted less often.
+        interval_s = RECOUNT_INTERVAL_S * max(1, len(self._delayed_ids) / MIN_RUNNING_CAPACITY)
         self._recount_time_s = self._get_time_s() + interval_s

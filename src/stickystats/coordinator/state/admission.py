@@ -70,7 +70,7 @@ class Admission:
         self.mechanisms = PooledMechanisms(registry, archive)
         self._waiting_count = 0
         self._open_bytes = 0
-        self._open_counts: Counter[str] = Counter()
+        self.open_counts: Counter[str] = Counter()  # By analyst.
         self.open_network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         for request in state.requests.values():
             self._index_request(request)
@@ -331,7 +331,7 @@ class Admission:
         analyst = request.requesters[0].analyst
         self._registry.check_roster_is_active(request.network_snapshot_id)
         if (
-            self._open_counts[analyst] >= MAX_OPEN_REQUESTS_PER_ANALYST
+            self.open_counts[analyst] >= MAX_OPEN_REQUESTS_PER_ANALYST
             and not self._state.analysts[analyst].is_administrator
         ):
             detail = f"an analyst may have {MAX_OPEN_REQUESTS_PER_ANALYST} pending releases"
@@ -452,13 +452,15 @@ class Admission:
 
     def _index_request(self, request: Request) -> None:
         self._open_bytes += request.size_bytes
-        self._open_counts[request.analyst] += 1
+        self.open_counts[request.analyst] += 1
         self.open_network_counts[request.network_snapshot_id] += 1
         self._waiting_count += not request.attempt
 
     def _unindex_request(self, request: Request) -> None:
         self._open_bytes -= request.size_bytes
-        self._open_counts[request.analyst] -= 1
+        self.open_counts[request.analyst] -= 1
+        if not self.open_counts[request.analyst]:
+            del self.open_counts[request.analyst]
         self.open_network_counts[request.network_snapshot_id] -= 1
         if not self.open_network_counts[request.network_snapshot_id]:
             del self.open_network_counts[request.network_snapshot_id]

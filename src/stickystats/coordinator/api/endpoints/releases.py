@@ -56,7 +56,7 @@ class ReleaseHandlers:
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
         self._parser = parser
-        self._shedder = LoadShedder(lambda: backend.machine.state.requests, backend.is_network_up)
+        self._shedder = LoadShedder(lambda: backend.machine, backend.is_network_up)
         self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)  # Of stored documents.
 
     def get_routes(self) -> Routes:
