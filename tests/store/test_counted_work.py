@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sysconfig
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
@@ -19,8 +20,7 @@ import pytest
 from benchmarks.timing import probes
 from stickystats.query.schema import parse_schema
 from stickystats.store.build import indexing, ordering
-from stickystats.store.ingest.table import MAX_ROW_CODES, get_partitions
-from stickystats.store.options import LoadError
+from stickystats.store.ingest.table import get_partitions
 from stickystats.store.scan import _scan, snapshot, splitting
 from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store
@@ -186,11 +186,37 @@ def test_no_row_count_is_a_threshold_for_a_bitmap():
     assert (shares[0], shares[-1]) == (0, 1) and np.diff(shares).max() < 0.1
 
 
-def test_row_with_too_many_codes_in_all_columns_is_refused(tmp_path):
+def test_scans_draw_every_window_offset():
+    offsets = {snapshot.sample_window_offset() for _ in range(40 * _scan.CHUNK_ROWS)}
+    assert offsets == set(range(1, _scan.CHUNK_ROWS + 1))
+
+
+def test_no_selection_or_aggregation_method_branches_on_a_value(count_work, tmp_path):
+    """The stores are smaller than a window, so even different values in all rows change no zone."""
+    maximums = {"flag": 1, "narrow": 2**14 - 1, "wide": 2**30 - 1}
     schema = parse_schema(
-        'dataset = "test"\nkey = "id"\n[columns]\nx = { type = "codes" }\ny = { type = "codes" }'
+        'dataset = "test"\nkey = "id"\n[columns]\n'
+        + "".join(
+            f'{name} = {{ type = "integer", min = 0, max = {maximum}, nullable = true }}\n'
+            for name, maximum in maximums.items()
+        )
     )
-    codes = [f"C{index}" for index in range(MAX_ROW_CODES)]
-    columns = {"id": [1, 2], "x": [codes[1:], codes[1:]], "y": [codes[:1], codes[:2]]}
-    with pytest.raises(LoadError, match=r"row 2, column 'x': the row has 100,001 .* is 100,000"):
-        build_store(schema, [write_parquet(tmp_path, columns)], tmp_path / "store")
+    ids, stores = np.arange(3000), []
+    for index, values in enumerate([0 * ids, 1 * (ids == 7), ids, np.ma.masked_less(ids, 2000)]):
+        columns = {name: pa.array(values % (maximum + 1)) for name, maximum in maximums.items()}
+        source = write_parquet(tmp_path, {"id": ids} | columns)
+        build_store(schema, [source], tmp_path / str(index))
+        stores.append(snapshot.open_store(tmp_path / str(index)))
+    measures = [{"kind": "histogram"}] + [
+        {"kind": kind, "column": "narrow", "lower": 1, "upper": 900}
+        for kind in ("mean", "variance")
+    ]
+    # A column with few bounds is compared with each, and one with many is decoded.
+    for column, bound_count in product(["narrow", "wide"], [3, 1000]):
+        bounds = list(range(1, 2 * bound_count, 2))
+        where = f"flag = 1 AND {column} IN ({', '.join(map(str, bounds))})"
+        fields = {"where": where, "by": [{"column": column, "edges": bounds}]}
+        statistics = create_statistics(schema, *[fields | measure for measure in measures])
+        for kernel_name in _scan.get_kernel_names():
+            works = {count_work(store, statistics, kernel_name) for store in stores}
+            assert len(works) == 1, (column, bound_count, kernel_name)
