@@ -13,8 +13,8 @@ from stickystats.coordinator.state.model import Request
 from stickystats.protocol.seal import get_reply_size
 from stickystats.query.weight import is_heavy_release
 
-MAX_ACTIVE_ATTEMPTS = 1024
-MAX_ACTIVE_HEAVY_ATTEMPTS = MAX_ACTIVE_ATTEMPTS // 4
+MAX_ACTIVE_ATTEMPTS = 2048  # Two seconds at 1,000 releases a second.
+MAX_ACTIVE_HEAVY_ATTEMPTS = 256
 # For light and for heavy attempts, each. It is checked before a start, so any attempt can start.
 MAX_ACTIVE_BYTES = 128 * 2**20
 # A larger network has longer rounds, and spreads light attempts over several followers.
