@@ -146,6 +146,7 @@ class Model:
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
         self._replies_by_sizes = defaultdict(dict)  # By release ids and site.
+        self._networks = {}  # By digest.
         self._sent_releases = set()  # Pairs of a site and a release id.
         self._latest_replies = {}
 
@@ -227,7 +228,9 @@ class Model:
         if (attempt := self.attempts.get(call.attempt)) is not None:
             is_same = attempt.call.release_id == call.release_id
             return require(is_same, f"P3: attempt {call.attempt} names two releases")
-        network = messages.decode_network_snapshot(call.network_snapshot)
+        encoded = self._networks.get(call.network_snapshot, call.network_snapshot)
+        self._networks[messages.get_network_digest(encoded)] = encoded
+        network = messages.decode_network_snapshot(encoded)
         roster = self.rosters[network.roster_id]
         predecessors = [self.attempts[n] for n in call.supersedes if n in self.attempts]
         self.attempts[call.attempt] = AttemptModel(

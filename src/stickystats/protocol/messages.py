@@ -13,10 +13,12 @@ import zstandard
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
+from stickystats.query.identity import hash_fields
 
 logger = logging.getLogger(__name__)
 
 LEADER_NONCE_BYTES = 8
+NETWORK_DIGEST_BYTES = 32  # Every encoded `NetworkSnapshot` is longer.
 MAX_BATCH_ATTEMPTS = 256
 MAX_BODY_BYTES = 16 * 2**20  # Of a call, once it is decompressed.
 MAX_SEALED_BYTES = 1_000_000  # Fits the largest release under the largest roster.
@@ -111,7 +113,7 @@ class DatasetOffer(Message, frozen=True):
 class ReleaseRequest(Message, frozen=True):
     attempt: Number
     release_id: Digest
-    # An encoded `NetworkSnapshot`: shared by many requests, so sites cache it.
+    # An encoded `NetworkSnapshot`, or its digest. A site postpones a digest that it does not know.
     network_snapshot: Annotated[bytes, msgspec.Meta(max_length=2**20)]
     definitions: tuple[bytes, ...]
     analyst: Name
@@ -310,6 +312,10 @@ def log_decode_error(sender: str, payload: bytes, error: Exception) -> None:
     # The error can quote the payload, whose length the sender controls.
     extra = {"peer": sender, "size_bytes": len(payload), "reason": str(error)[:200]}
     logger.warning("dropping an undecodable message", extra=extra)
+
+
+def get_network_digest(encoded_network: bytes) -> bytes:
+    return hash_fields("used network", encoded_network)
 
 
 def encode_body(body: CallBody) -> bytes:

@@ -83,6 +83,7 @@ class Attempt:
     refusals: dict[str, Refusal] = field(default_factory=dict)  # By site.
     screening_sites: frozenset[str] = frozenset()
     has_sent_commit: bool = False
+    needs_full_network: bool = False  # A site may have lost its record of it in a rollback.
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
     # The answers to the latest round.
@@ -96,6 +97,7 @@ class Attempt:
         is_aborted = self.phase in ("aborting", "resolving") or event == "aborted"
         assert is_aborted == bool(self.refusals), (self.phase, self.refusals)
         self.had_invalid_reply |= event == "reply_invalid"
+        self.needs_full_network |= event in ("postponed", "vote_lost")
         self.has_sent_commit |= self.phase == "committing"
 
     def count_votes(self) -> Event:

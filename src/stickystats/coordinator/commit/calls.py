@@ -7,6 +7,8 @@ from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol import messages
 
+MAX_NETWORK_DIGESTS = 1024
+
 
 class CallBuilder:
     def __init__(self, machine: CoordinatorMachine, backlog: Backlog) -> None:
@@ -14,13 +16,25 @@ class CallBuilder:
         self._archive = machine.archive
         self._backlog = backlog
         self._reply_sizes = ReplySizes()
+        # By id, of the network snapshots that every site has recorded. One is 6 KB at 1,000 sites.
+        self._network_digests: dict[bytes, bytes] = {}
+
+    def record_accepted_networks(self, batch: list[Attempt]) -> None:
+        if len(self._network_digests) >= MAX_NETWORK_DIGESTS:
+            self._network_digests.clear()
+        for attempt in batch:
+            if (network_id := attempt.request.network_snapshot_id) not in self._network_digests:
+                encoded = self._archive.get_network(network_id).encoded
+                self._network_digests[network_id] = messages.get_network_digest(encoded)
 
     def create_prepare(self, batch: list[Attempt], links: Links) -> messages.Prepare:
+        digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
         requests = tuple(
             messages.ReleaseRequest(
                 request.attempt,
                 request.release_id,
-                self._archive.get_network(request.network_snapshot_id).encoded,
+                digests.get(request.network_snapshot_id)
+                or self._archive.get_network(request.network_snapshot_id).encoded,
                 request.definitions,
                 request.analyst,
                 request.requesters[0].purpose,

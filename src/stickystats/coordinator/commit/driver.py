@@ -270,6 +270,7 @@ class Driver:
                 links = tuple(link for link in links if link.name in sites) or links
             self.caller.start_round(call, batch, links, self._select_followers(links))
         elif phase == "committing":
+            self._calls.record_accepted_networks(batch)
             value_count = sum(attempt.request.value_count for attempt in batch)
             reply_bytes = get_reply_size(len(links), value_count, len(batch))
             names = self._select_collectors(links, reply_bytes)

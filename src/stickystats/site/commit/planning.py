@@ -11,7 +11,7 @@ from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import STORE_LOST_REFUSAL
 
-# The entry that records a vote, or the job that it waits for, or `None` if no vote is needed.
+# The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
 # A follower's entry with its values, and the fingerprint of the rows that it scanned.
 Draft = tuple[PrepareAttempt, bytes]
@@ -29,8 +29,12 @@ class PreparePlanner:
             return []
         steps: list[PrepareStep] = []
         needs_drift_check = True
-        for index, request in enumerate(call.requests):
-            if request.attempt in dataset.attempts or dataset.is_closed(request.attempt):
+        for index, request in enumerate(map(self._resolve_request, call.requests)):
+            if (
+                request is None
+                or request.attempt in dataset.attempts
+                or dataset.is_closed(request.attempt)
+            ):
                 steps.append(None)
             elif index not in drafts or not self._is_draft_valid(dataset, request, *drafts[index]):
                 steps.append(self._plan_request(dataset, call, request, time_ms))
@@ -43,6 +47,10 @@ class PreparePlanner:
             else:
                 steps.append(drafts[index][0])
         return steps
+
+    def _resolve_request(self, request: ReleaseRequest) -> ReleaseRequest | None:
+        network = self._machine.networks.resolve_network(request.network_snapshot)
+        return None if network is None else replace(request, network_snapshot=network)
 
     def _is_draft_valid(
         self, dataset: Dataset, request: ReleaseRequest, entry: PrepareAttempt, fingerprint: bytes

@@ -5,8 +5,12 @@ current ones from the sites' views, so it needs these records to derive a lost r
 """
 
 from stickystats.consensus.interface import Records
-from stickystats.protocol.messages import UsedNetwork, decode_network_snapshot
-from stickystats.query.identity import hash_fields
+from stickystats.protocol.messages import (
+    NETWORK_DIGEST_BYTES,
+    UsedNetwork,
+    decode_network_snapshot,
+    get_network_digest,
+)
 from stickystats.site.state.rosters import read_roster
 
 NETWORK_PREFIX = b"n"
@@ -15,27 +19,31 @@ PAGE_NETWORK_COUNT = 256
 PAGE_SIZE_BYTES = 64 << 10  # A page ends with the record that reaches this size.
 
 
-def _get_key(encoded: bytes) -> bytes:
-    return NETWORK_PREFIX + hash_fields("used network", encoded)
-
-
 class UsedNetworks:
     """Each record is a `NetworkSnapshot`, as encoded in a prepare call that passed validation."""
 
     def __init__(self, records: Records) -> None:
         self._records = records
         self._last_found = b""  # Saves a record lookup per prepare.
+        self._last_digest = b""
+
+    def resolve_network(self, encoded_or_digest: bytes) -> bytes | None:
+        """Return the encoded network snapshot, or `None` for an unknown digest."""
+        if len(encoded_or_digest) != NETWORK_DIGEST_BYTES:
+            return encoded_or_digest
+        if encoded_or_digest != self._last_digest:
+            if (encoded := self._records.get(NETWORK_PREFIX + encoded_or_digest)) is None:
+                return None
+            self._last_found, self._last_digest = encoded, encoded_or_digest
+        return self._last_found
 
     def should_record(self, encoded: bytes) -> bool:
         if encoded == self._last_found or len(encoded) > MAX_NETWORK_BYTES:
             return False
-        if self._records.get(_get_key(encoded)) is None:
-            return True
-        self._last_found = encoded
-        return False
+        return self.resolve_network(get_network_digest(encoded)) is None
 
     def record_network(self, encoded: bytes) -> None:
-        self._records.put(_get_key(encoded), encoded)
+        self._records.put(NETWORK_PREFIX + get_network_digest(encoded), encoded)
 
     def read_page(self, start: bytes) -> tuple[list[UsedNetwork], bytes | None]:
         """Return the networks from cursor `start` on, and the next cursor, or `None` at the end."""
