@@ -186,3 +186,19 @@ def test_low_order_exchange_key_is_refused():
 def test_golden_vector():
     digest = hashlib.sha256(b"".join(seal_replies(create_roster(3)))).hexdigest()
     assert digest == "d6c3f524a338232a81278e34fb0427c07fbb2e0d516287e579937616af80edf1"
+
+
+def test_batch_of_several_parts_opens_whole_and_rejects_a_wrong_part_size(monkeypatch):
+    monkeypatch.setattr("stickystats.protocol.seal.SIGNATURES_PER_PART", 6)
+    roster, release_ids = create_roster(3), [bytes([index]) * 32 for index in range(5)]
+    releases = [SiteValues(item, "s0", None, get_values(item[0])) for item in release_ids]
+    replies = [
+        Sealer(roster, name, create_keys(site_index)).seal_batch(releases)
+        for site_index, name in enumerate(roster.site_names)
+    ]
+    assert len(replies[0]) == get_reply_size(3, 10, 5)
+    for index, signed_values in enumerate(open_replies(roster, release_ids, replies)):
+        assert split_signed_values(roster, signed_values, 2)[1].tolist() == [[1000 + index, -4]] * 3
+    replies[0] = replies[0][:48] + b"\xff" * 4 + replies[0][52:]
+    with pytest.raises(InvalidReply, match="does not decrypt"):
+        open_replies(roster, release_ids, replies)

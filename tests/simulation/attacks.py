@@ -29,12 +29,15 @@ def decrypt_reply(site_names, release_ids, site, replies):
     combined_share = reduce(xor, (get_share(reply, index) for reply in replies.values()))
     share_bytes = combined_share.to_bytes(seal.SHARE_SIZE_BYTES)
     cipher = seal._create_cipher(seal.get_batch_id(release_ids), site, share_bytes)
-    with suppress(InvalidTag):
-        plaintext = cipher.decrypt(get_ciphertext(replies[site], len(site_names)), None)
-        sizes = struct.unpack_from(f"<{len(release_ids)}I", plaintext)
-        bounds = pairwise(accumulate(sizes, initial=4 * len(sizes)))
-        return [plaintext[start + seal.SIGNATURE_SIZE_BYTES : end] for start, end in bounds]
-    return None
+    parts, rows = seal.list_parts(len(site_names), len(release_ids)), []
+    ciphertexts = seal.split_parts(get_ciphertext(replies[site], len(site_names)), len(parts))
+    for indexes, ciphertext in zip(parts, ciphertexts, strict=True):
+        with suppress(InvalidTag):
+            plaintext = cipher.decrypt(ciphertext, None)
+            sizes = struct.unpack_from(f"<{len(indexes)}I", plaintext)
+            bounds = pairwise(accumulate(sizes, initial=4 * len(sizes)))
+            rows += [plaintext[start + seal.SIGNATURE_SIZE_BYTES : end] for start, end in bounds]
+    return rows or None
 
 
 def open_partial_batch(site_names, release_ids, replies, substitutes):

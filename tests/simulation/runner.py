@@ -8,12 +8,14 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from stickystats.coordinator.commit import followers, links
+from stickystats.protocol import seal
 from stickystats.site.commit import delegation
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.simulation import Simulation
 
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
 SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
+PART_LIMITS = {"SIGNATURES_PER_PART": 4}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 
 
@@ -38,6 +40,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                 with (
                     patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
+                    patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
                 ):
                     counters.update(Simulation(seed, preset).run())

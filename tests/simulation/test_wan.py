@@ -6,17 +6,17 @@ from random import Random
 
 import pytest
 
-from stickystats.coordinator.commit import assembly, followers
+from stickystats.coordinator.commit import assembly, collection, driver, followers
 from stickystats.coordinator.commit.batching import BASE_INTERVAL_MS, BURST_MS
 from stickystats.coordinator.commit.driver import RETRY_DELAY_MS
-from stickystats.protocol import messages
+from stickystats.protocol import messages, seal
 from stickystats.protocol.messages import Commit, Committed, Prepare, Votes
 from stickystats.site.commit import replies
 from stickystats.site.commit.forwarding import Forwarder
 from tests.simulation import wan
 from tests.simulation.direct import COORDINATOR_PEER, DirectGroup
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES
-from tests.simulation.groups import SiteGroup
+from tests.simulation.groups import CoordinatorGroup, SiteGroup
 from tests.simulation.model import Change
 from tests.simulation.wan import ROUND_TRIP_MS, WanSimulation
 
@@ -162,7 +162,7 @@ def test_followers_collect_a_slice_of_the_sites_each(delegating_world, monkeypat
 
     world = delegating_world
     monkeypatch.setattr(followers, "SITES_PER_SLICE", 1)
-    for module in (messages, assembly):  # A hash of three names may give one slice only.
+    for module in (messages, collection):  # A hash of three names may give one slice only.
         monkeypatch.setattr(module, "get_collector", get_collector)
     leader, recipients = world.coordinator.get_leader(), record_sealed_recipients(world)
     nodes = [node for node in world.coordinator.nodes if node is not leader]
@@ -174,6 +174,23 @@ def test_followers_collect_a_slice_of_the_sites_each(delegating_world, monkeypat
     world.api_nodes = [leader, nodes[1]]
     waits_ms = world.time_releases(PROBE_QUERIES[:1], PROBE_QUERIES[1:2], interval_ms=5)
     assert max(waits_ms) < HEALTHY_WAIT_MS + 3 * ROUND_TRIP_MS
+
+
+def test_followers_assemble_some_releases_of_a_batch_each(delegating_world, monkeypatch):
+    world, run_assembly, assemblers = delegating_world, CoordinatorGroup._run_assembly, {}
+
+    def record_assembler(self, node, job):
+        assemblers.setdefault(job.call_id, Counter())[node] += len(job.releases)
+        run_assembly(self, node, job)
+
+    monkeypatch.setattr(CoordinatorGroup, "_run_assembly", record_assembler)
+    monkeypatch.setattr(followers, "SITES_PER_SLICE", 1)
+    monkeypatch.setattr(driver, "MIN_SLICED_SHARE_FRACTION", 0)
+    monkeypatch.setattr(seal, "SIGNATURES_PER_PART", 2 * len(world.sites))
+    waits_ms = world.time_releases(*([query] for query in world.queries), interval_ms=2)
+    assert sum(counts.total() for counts in assemblers.values()) == len(waits_ms)
+    first_count, second_count = max(assemblers.values(), key=Counter.total).values()
+    assert abs(first_count - second_count) <= 2 < first_count
 
 
 def test_leader_exchanges_no_call_or_reply_with_sites_under_load(delegating_world):
@@ -216,7 +233,7 @@ def test_order_that_lacks_a_sealed_reply_goes_to_another_replica(delegating_worl
     world.is_lost = lambda _, recipient, content: (
         type(content) is Committed and recipient is not leader
     )
-    assert assembly.REPLY_TIMEOUT_MS < world.time_releases()[0] < assembly.ORDER_TIMEOUT_MS
+    assert collection.REPLY_TIMEOUT_MS < world.time_releases()[0] < assembly.ORDER_TIMEOUT_MS
 
 
 def test_repeats_of_a_refused_request_reach_only_the_site_that_refused(world):

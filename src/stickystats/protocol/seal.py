@@ -9,9 +9,11 @@ The PRF's input is the ordered list of the batch's release ids, which each site 
 ledger. So the replies to two different batches never combine, even if they have releases in common,
 and a coordinator gains nothing by grouping releases differently for different sites.
 
-Reply layout: one share per roster member (zero at the sender's own index), then AES-SIV (RFC 5297)
-of: a uint32 size per release, then each release's signature and values. The values are int64, or
-packed in the size that the coordinator asks for. A signature always covers the int64 values.
+Reply layout: one share per roster member (zero at the sender's own index), then the ciphertext.
+It has one part per range of `list_parts`, so that several machines can share the assembly. Every
+part but the last starts with its uint32 size. A part is AES-SIV (RFC 5297) of: a uint32 size per
+release, then each release's signature and values. The values are int64, or packed in the size that
+the coordinator asks for. A signature always covers the int64 values.
 """
 
 from collections import Counter
@@ -35,6 +37,7 @@ from stickystats.query.identity import hash_fields
 
 SHARE_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
+SIGNATURES_PER_PART = 2048  # Of all sites: 2 releases at 1,000 sites, and 51 at 40.
 _TAG_SIZE_BYTES = 16
 _SIZE_TYPE = np.dtype("<u4")
 
@@ -95,10 +98,12 @@ class Sealer:
         shares = np.concatenate((halves[:own_index, ::-1], halves[own_index:]))
         outgoing, incoming = shares[:, 0], shares[:, 1]
         combined_share = np.bitwise_xor.reduce(incoming).tobytes()
-        parts = list(map(self._sign_values, releases))
-        plaintext = b"".join([np.array(list(map(len, parts)), _SIZE_TYPE).tobytes(), *parts])
-        cipher = _create_cipher(batch_id, self._site_name, combined_share)
-        return outgoing.tobytes() + cipher.encrypt(plaintext, None)
+        cipher, parts = _create_cipher(batch_id, self._site_name, combined_share), []
+        for indexes in list_parts(len(outputs), len(releases)):
+            rows = [self._sign_values(releases[index]) for index in indexes]
+            header = np.array(list(map(len, rows)), _SIZE_TYPE).tobytes()
+            parts.append(cipher.encrypt(b"".join([header, *rows]), None))
+        return outgoing.tobytes() + join_parts(parts)
 
     def _sign_values(self, release: SiteValues) -> bytes:
         release_id, snapshot, as_of, values, packed_size_bytes = release
@@ -109,6 +114,27 @@ class Sealer:
 
 def get_batch_id(release_ids: Sequence[bytes]) -> bytes:
     return hash_fields("seal-batch", *release_ids)
+
+
+def list_parts(site_count: int, release_count: int) -> list[range]:
+    """Return the indexes of the releases in each part of a ciphertext."""
+    indexes, step = range(release_count), max(SIGNATURES_PER_PART // site_count, 1)
+    return [indexes[start : start + step] for start in indexes[::step]]
+
+
+def join_parts(parts: Sequence[Buffer]) -> bytes:
+    prefixed = [len(part).to_bytes(_SIZE_TYPE.itemsize, "little") + part for part in parts[:-1]]
+    return b"".join([*prefixed, parts[-1]])
+
+
+def split_parts(ciphertext: Buffer, part_count: int) -> list[Buffer]:
+    """A malformed ciphertext gives parts that do not decrypt."""
+    parts, end = [], 0
+    for _ in range(part_count - 1):
+        start = end + _SIZE_TYPE.itemsize
+        end = start + int.from_bytes(ciphertext[end:start], "little")
+        parts.append(ciphertext[start:end])
+    return [*parts, ciphertext[end:]]
 
 
 def get_signed_message(
@@ -128,7 +154,9 @@ def get_signed_message(
 def get_reply_size(site_count: int, value_count: int, release_count: int = 1) -> int:
     """Return the size in bytes of a sealed reply that holds `value_count` int64 values in all."""
     release_bytes = release_count * (_SIZE_TYPE.itemsize + SIGNATURE_SIZE_BYTES)
-    return site_count * SHARE_SIZE_BYTES + _TAG_SIZE_BYTES + release_bytes + 8 * value_count
+    part_count = len(list_parts(max(site_count, 1), release_count))
+    part_bytes = part_count * (_SIZE_TYPE.itemsize + _TAG_SIZE_BYTES) - _SIZE_TYPE.itemsize
+    return site_count * SHARE_SIZE_BYTES + part_bytes + release_bytes + 8 * value_count
 
 
 def open_replies(
@@ -136,26 +164,31 @@ def open_replies(
     release_ids: Sequence[bytes],
     replies: Sequence[Buffer],
     combined_shares: bytes = b"",
+    release_count: int = 0,
 ) -> list[bytes]:
     """Return, per release, every site's signed values, for `split_signed_values`.
 
     `replies` are in roster order. With `combined_shares`, they hold only their ciphertexts.
+    With `release_count`, they hold only the consecutive parts that have so many releases.
     """
     site_names, batch_id = roster.site_names, get_batch_id(release_ids)
     site_count = len(site_names)
     if len(replies) != site_count:
         raise InvalidReply(f"got {len(replies)} replies for {site_count} sites", site_names)
     _check_agreement(site_names, list(map(len, replies)))
+    release_count = release_count or len(release_ids)
     share_count = 0 if combined_shares else site_count
-    if len(replies[0]) < get_reply_size(share_count, 0, len(release_ids)):
-        raise InvalidReply(f"the replies are too short for {len(release_ids)} releases", site_names)
+    if len(replies[0]) < get_reply_size(share_count, 0, release_count):
+        raise InvalidReply(f"the replies are too short for {release_count} releases", site_names)
     ciphertext_offset = share_count * SHARE_SIZE_BYTES
     combined_shares = combined_shares or combine_shares(replies, site_count).tobytes()
     shares, plaintexts = np.frombuffer(combined_shares, np.uint8).reshape(site_count, -1), []
+    part_sizes = list(map(len, list_parts(site_count, release_count)))
     for name, reply, share in zip(site_names, replies, shares, strict=True):
         cipher = _create_cipher(batch_id, name, share.tobytes())
+        parts = split_parts(memoryview(reply)[ciphertext_offset:], len(part_sizes))
         try:
-            plaintexts.append(cipher.decrypt(memoryview(reply)[ciphertext_offset:], None))
+            plaintexts.append([cipher.decrypt(part, None) for part in parts])
         except InvalidTag:
             # Any sender's share may be the wrong one, so no single site can be identified.
             raise InvalidReply(
@@ -163,9 +196,19 @@ def open_replies(
                 "is invalid",
                 site_names,
             ) from None
-    header_bytes = len(release_ids) * _SIZE_TYPE.itemsize
+    return [
+        signed_values
+        for part_size, *part in zip(part_sizes, *plaintexts, strict=True)
+        for signed_values in _split_releases(site_names, part, part_size)
+    ]
+
+
+def _split_releases(
+    site_names: list[str], plaintexts: list[bytes], release_count: int
+) -> list[bytes]:
+    header_bytes = release_count * _SIZE_TYPE.itemsize
     _check_agreement(site_names, [plaintext[:header_bytes] for plaintext in plaintexts])
-    sizes = np.frombuffer(plaintexts[0], _SIZE_TYPE, len(release_ids)).tolist()
+    sizes = np.frombuffer(plaintexts[0], _SIZE_TYPE, release_count).tolist()
     return [
         b"".join([plaintext[start:end] for plaintext in plaintexts])
         for start, end in pairwise(accumulate(sizes, initial=header_bytes))

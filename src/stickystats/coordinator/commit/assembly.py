@@ -1,18 +1,17 @@
-"""Decides which coordinator replica turns a batch's sealed replies into documents.
+"""Decides which coordinator replicas turn a batch's sealed replies into documents.
 
 At low load the leader does. Otherwise its commit call names the followers that collect the sealed
-replies, a slice of the sites each. It orders the documents when it starts that call.
-In a large network most of a reply is shares, so each collector passes the first one only its
-ciphertexts and the XOR of its shares. A follower holds nothing durable: if it fails or becomes
-slow, the leader repeats the commit call and names others.
+replies, a slice of the sites each. When it starts that call, it orders some of the documents from
+each of them. A follower holds nothing durable: if it fails or becomes slow, the leader repeats the
+commit call and names others.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import pairwise
 
-from stickystats.consensus.interface import Group
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.rounds import Round
@@ -20,11 +19,9 @@ from stickystats.coordinator.commit.slices import ROUND_RETENTION_MS
 from stickystats.coordinator.state.archive import Archive
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
-from stickystats.protocol.messages import Message, Position, encode, get_collector
-from stickystats.protocol.recent_calls import RecentCalls
-from stickystats.protocol.seal import SHARE_SIZE_BYTES, combine_shares
+from stickystats.protocol.messages import Message, Position
+from stickystats.protocol.seal import list_parts
 
-REPLY_TIMEOUT_MS = 1000.0  # From the end of the round, or the latest sealed reply, to the next one.
 ORDER_TIMEOUT_MS = 5000.0
 ORDER_BYTES_PER_MS = 4000  # Of sealed replies. It extends the timeout of a large order.
 
@@ -39,30 +36,19 @@ class Order(Message, frozen=True, tag=1):
     call_id: bytes
     releases: list[OrderedRelease]  # In the order of the commit call.
     collectors: tuple[str, ...]
-    is_due: bool  # Every site has answered the leader. Only the assembler gets this second order.
-
-
-class Slice(Message, frozen=True, tag=4):
-    call_id: bytes
-    combined_shares: bytes
-    ciphertexts: dict[str, bytes]  # By site.
-
-
-class Documents(Message, frozen=True, tag=2):
-    call_id: bytes
-    documents: dict[int, bytes]  # By index in the order. Empty bytes if that release failed.
-
-
-class OrderFailure(Message, frozen=True, tag=3):
-    call_id: bytes
-    collector: str  # The one that failed.
+    assignments: dict[str, tuple[int, int]]  # By assembler, a start and stop index in `releases`.
+    is_due: bool  # Every site has answered the leader. Only the assemblers get this second order.
 
 
 def create_batch_job(
-    archive: Archive, order: Order, replies: list[bytes], combined_shares: bytes = b""
+    archive: Archive,
+    order: Order,
+    indexes: range,
+    replies: list[bytes],
+    combined_shares: bytes = b"",
 ) -> BatchJob:
     jobs = []
-    for release in order.releases:
+    for release in order.releases[indexes.start : indexes.stop]:
         record = archive.get_network(release.network_snapshot_id).record
         jobs.append(
             AssemblyJob(
@@ -74,7 +60,8 @@ def create_batch_job(
                 definitions=list(release.definitions),
             )
         )
-    return BatchJob(order.call_id, jobs, replies, combined_shares)
+    release_ids = tuple(release.release_id for release in order.releases)
+    return BatchJob(order.call_id, jobs, replies, combined_shares, release_ids)
 
 
 def _create_order(commit_round: Round) -> Order:
@@ -82,16 +69,18 @@ def _create_order(commit_round: Round) -> Order:
         OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
         for request in (attempt.request for attempt in commit_round.attempts)
     ]
-    return Order(
-        commit_round.call_id, releases, commit_round.followers, not commit_round.unanswered
-    )
+    names, parts = commit_round.followers, list_parts(len(commit_round.links), len(releases))
+    count = min(len(names), len(parts))
+    starts = [parts[index * len(parts) // count].start for index in range(count)]
+    assignments = dict(zip(names[:count], pairwise([*starts, len(releases)]), strict=True))
+    return Order(commit_round.call_id, releases, names, assignments, not commit_round.unanswered)
 
 
 @dataclass(slots=True)
 class Assembly:
     """A batch whose documents the leader is waiting for."""
 
-    collectors: tuple[str, ...]  # Empty for the leader itself.
+    order: Order
     attempts: dict[int, Attempt]  # By index in the order, until each has its document.
     positions: dict[str, Position]  # Of the sites, after their commits.
     deadline_ms: float
@@ -99,6 +88,14 @@ class Assembly:
     is_expired: bool  # The round took so long that its collectors may have dropped the replies.
     is_opened: bool = False
     has_failed: bool = False
+
+    def count_pending_documents(self) -> dict[str, int]:
+        """Return their number for each follower that has some."""
+        return {
+            name: count
+            for name, bounds in self.order.assignments.items()
+            if (count := len(self.attempts.keys() & range(*bounds)))
+        }
 
 
 class Assemblies:
@@ -116,8 +113,7 @@ class Assemblies:
         """Return their number by assembling follower."""
         counts: Counter[str] = Counter()
         for assembly in self.pending.values():
-            if assembly.collectors:
-                counts[assembly.collectors[0]] += len(assembly.attempts)
+            counts.update(assembly.count_pending_documents())
         return counts
 
     def start_collection(self, commit_round: Round) -> None:
@@ -132,12 +128,15 @@ class Assemblies:
         if order.collectors:
             size_bytes = len(links) * commit_round.reply_bytes
             deadline_ms = now_ms + ORDER_TIMEOUT_MS + size_bytes / ORDER_BYTES_PER_MS
-            self._followers.send_message(order.collectors[0], order)
+            for name in order.assignments:
+                self._followers.send_message(name, order)
         else:
             replies = [commit_round.sealed_replies[link] for link in links]
-            self._start_job(create_batch_job(self._archive, order, replies))
+            self._start_job(
+                create_batch_job(self._archive, order, range(len(order.releases)), replies)
+            )
         self.pending[order.call_id] = Assembly(
-            order.collectors,
+            order,
             dict(enumerate(commit_round.attempts)),
             positions,
             deadline_ms,
@@ -156,122 +155,15 @@ class Assemblies:
         followers = self._followers
         for call_id, assembly in list(self.pending.items()):
             if now_ms >= assembly.deadline_ms:
-                self.fail_order(call_id, assembly.collectors[0], now_ms)
-            # After the first document, only the assembler has work left.
-            names = assembly.collectors[: 1 if assembly.is_opened else None]
+                for name in assembly.count_pending_documents():
+                    self.fail_order(call_id, name, now_ms)
+            # After the first document, every slice has been sent.
+            names = (
+                assembly.count_pending_documents()
+                if assembly.is_opened
+                else assembly.order.collectors
+            )
             if assembly.has_failed or any(
                 followers.detect_stall(name, assembly.arrival_ms, now_ms) for name in names
             ):
                 yield self.pending.pop(call_id)
-
-
-@dataclass(slots=True)
-class _Collection:
-    order: Order
-    site_count: int  # Of the roster.
-    ciphertexts: dict[str, bytes]  # By site, in roster order.
-    missing_sites: set[str]
-    shares: list[bytes]  # Each is of one site or of one slice.
-    deadline_ms: float
-
-
-class ReplyCollector:
-    """A follower's side: it collects the sealed replies that an order names."""
-
-    def __init__(
-        self,
-        group: Group,
-        get_archive: Callable[[], Archive],
-        start_job: Callable[[BatchJob], None],
-    ) -> None:
-        self._group = group
-        self._get_archive = get_archive
-        self._start_job = start_job
-        # By site, so that no site can displace the replies of another.
-        self._early_replies: dict[str, RecentCalls[bytes]] = defaultdict(RecentCalls)
-        self._early_slices: dict[str, RecentCalls[Slice]] = defaultdict(RecentCalls)
-        self._finished_calls: RecentCalls[None] = RecentCalls(ROUND_RETENTION_MS)
-        self._collections: dict[bytes, _Collection] = {}  # By call id.
-
-    def add_reply(self, site: str, call_id: bytes, sealed: bytes, now_ms: float) -> None:
-        collection = self._collections.get(call_id)
-        if collection is None:
-            self._early_replies[site].put_item(call_id, sealed, len(sealed), now_ms)
-        elif site in collection.missing_sites:
-            offset = collection.site_count * SHARE_SIZE_BYTES
-            self._extend_collection(collection, sealed[:offset], {site: sealed[offset:]}, now_ms)
-
-    def add_slice(self, sender: str, message: Slice, now_ms: float) -> None:
-        collection, ciphertexts = self._collections.get(message.call_id), message.ciphertexts
-        if collection is None:
-            size_bytes = sum(map(len, ciphertexts.values()))
-            self._early_slices[sender].put_item(message.call_id, message, size_bytes, now_ms)
-        elif ciphertexts.keys() <= collection.missing_sites:
-            self._extend_collection(collection, message.combined_shares, ciphertexts, now_ms)
-
-    def add_order(self, order: Order, now_ms: float) -> None:
-        deadline_ms = now_ms + (REPLY_TIMEOUT_MS if order.is_due else ROUND_RETENTION_MS)
-        if (collection := self._collections.get(order.call_id)) and order.is_due:
-            collection.order, collection.deadline_ms = order, deadline_ms
-        if collection or order.call_id in self._finished_calls:
-            return
-        archive = self._get_archive()
-        network_ids = [release.network_snapshot_id for release in order.releases]
-        if not all(map(archive.find_network, network_ids)):  # This replica is behind.
-            return self._report_failure(order, order.collectors[0])
-        sites = archive.get_network(network_ids[0]).record.sites
-        site_count, peer_names = len(sites), self._group.peer_names
-        if order.collectors[0] in peer_names:  # Another follower assembles.
-            sites = tuple(
-                site for site in sites if get_collector(order.collectors, site) not in peer_names
-            )
-            if not sites:
-                return
-        self._collections[order.call_id] = _Collection(
-            order, site_count, dict.fromkeys(sites, b""), set(sites), [], deadline_ms
-        )
-        for site in sites:
-            if sealed := self._early_replies[site].pop_item(order.call_id):
-                self.add_reply(site, order.call_id, sealed, now_ms)
-        for sender, slices in self._early_slices.items():
-            if message := slices.pop_item(order.call_id):
-                self.add_slice(sender, message, now_ms)
-
-    def remove_expired_replies(self, site: str, now_ms: float) -> None:
-        self._early_replies[site].remove_expired(now_ms)
-        for slices in self._early_slices.values():
-            slices.remove_expired(now_ms)
-
-    def fail_overdue_orders(self, now_ms: float) -> None:
-        for call_id, collection in list(self._collections.items()):
-            if now_ms >= collection.deadline_ms:
-                del self._collections[call_id]
-                order, site = collection.order, min(collection.missing_sites)
-                self._report_failure(order, get_collector(order.collectors, site))
-
-    def send_to_leader(self, message: Documents | OrderFailure) -> None:
-        if (name := self._group.leader_name) and name in self._group.peer_names:
-            self._group.send_to_replica(name, encode(message))
-
-    def _report_failure(self, order: Order, collector: str) -> None:
-        if order.is_due:
-            self.send_to_leader(OrderFailure(order.call_id, collector))
-
-    def _extend_collection(
-        self, collection: _Collection, shares: bytes, ciphertexts: dict[str, bytes], now_ms: float
-    ) -> None:
-        collection.shares.append(shares)
-        collection.ciphertexts |= ciphertexts
-        collection.missing_sites.difference_update(ciphertexts)
-        collection.deadline_ms = max(collection.deadline_ms, now_ms + REPLY_TIMEOUT_MS)
-        if not collection.missing_sites:
-            self._finish_collection(self._collections.pop(collection.order.call_id))
-
-    def _finish_collection(self, collection: _Collection) -> None:
-        order, ciphertexts = collection.order, collection.ciphertexts
-        shares = combine_shares(collection.shares, collection.site_count).tobytes()
-        if (assembler := order.collectors[0]) in self._group.peer_names:
-            message = Slice(order.call_id, shares, ciphertexts)
-            return self._group.send_to_replica(assembler, encode(message))
-        archive = self._get_archive()
-        self._start_job(create_batch_job(archive, order, list(ciphertexts.values()), shares))

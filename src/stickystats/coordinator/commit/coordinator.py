@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from stickystats.consensus.interface import Group, Peer
-from stickystats.coordinator.commit import assembly
+from stickystats.coordinator.commit import assembly, collection
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.history import (
@@ -36,9 +36,9 @@ _decode_group_message = msgspec.msgpack.Decoder(
     SliceCall
     | SliceReplies
     | assembly.Order
-    | assembly.Slice
-    | assembly.Documents
-    | assembly.OrderFailure
+    | collection.Slice
+    | collection.Documents
+    | collection.OrderFailure
 ).decode
 
 
@@ -65,7 +65,7 @@ class Coordinator:
         self._get_time_ms = get_time_ms
         self._now_ms = 0.0
         self._submissions = Submissions(group, origin, get_time_ms)
-        self._collector = assembly.ReplyCollector(
+        self._collector = collection.ReplyCollector(
             group, lambda: self.machine.archive, start_assembly
         )
         self._slice_caller = SliceCaller(group, self.get_link)
@@ -122,7 +122,7 @@ class Coordinator:
         if self.driver is not None:
             self.driver.finish_assembly(call_id, documents)
         else:
-            self._collector.send_to_leader(assembly.Documents(call_id, documents))
+            self._collector.send_documents(call_id, documents)
 
     def on_reserved(self, request: Request) -> None:
         if self.driver is not None:
@@ -218,13 +218,13 @@ class Coordinator:
             self._slice_caller.start_slice(name, message, self._now_ms)
         elif isinstance(message, assembly.Order):
             self._collector.add_order(message, self._now_ms)
-        elif isinstance(message, assembly.Slice):
+        elif isinstance(message, collection.Slice):
             self._collector.add_slice(name, message, self._now_ms)
         elif (driver := self.driver) is None:
             return
-        elif isinstance(message, assembly.OrderFailure):
+        elif isinstance(message, collection.OrderFailure):
             driver.assemblies.fail_order(message.call_id, message.collector, self._now_ms)
-        elif isinstance(message, assembly.Documents):
+        elif isinstance(message, collection.Documents):
             driver.followers.record_progress(name, self._now_ms)
             driver.finish_assembly(message.call_id, message.documents)
         else:
