@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +13,7 @@ from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import load_schema, parse_schema
 from stickystats.store.manifest import DamagedStore, StoreMonitor, UnsupportedStore
-from stickystats.store.scan import _scan
+from stickystats.store.scan import _scan, snapshot
 from stickystats.store.scan.snapshot import open_store
 from tests.support.loading import (
     CLEAN_CSV,
@@ -169,6 +170,18 @@ def test_batch_equals_separate_evaluations(site):
     expected = [[values.tolist() for values in store.evaluate(release)] for release in releases]
     actual = store.evaluate_batch([[], *releases])
     assert [[values.tolist() for values in release] for release in actual] == [[], *expected]
+
+
+def test_only_a_costly_scan_ends_with_a_random_delay(site, monkeypatch):
+    monkeypatch.setattr(snapshot, "time", clock := mock.Mock())
+    by = [{"column": "zip3", "edges": list(range(300))}]
+    means = [{"kind": "mean", "column": "age", "upper": 99 - x, "by": by} for x in range(20)]
+    evaluate_statistics(site[0], *means[:2])
+    assert not clock.sleep.called
+    for _ in range(20):
+        evaluate_statistics(site[0], *means)
+    delays_s = {call.args[0] for call in clock.sleep.call_args_list}
+    assert len(delays_s) == 20 and 0.2e-3 < sum(delays_s) / 20 < 5e-3
 
 
 def test_zero_rows_give_zeros(tmp_path):

@@ -16,6 +16,9 @@ SCHEMA_FORMAT = 1
 MAX_COLUMNS = 2000
 MAX_CATEGORY_VALUES = 20_000
 MAX_VALUE_LENGTH = 256
+# Each of a row's codes adds to a scan's duration. Far above the default, an analyst can measure it.
+DEFAULT_MAX_ROW_CODES = 2000
+MAX_ROW_CODES = 100_000
 
 _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _COLUMN_NAME = re.compile(r"\w(?:[\w .-]{0,126}\w)?")
@@ -80,6 +83,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
     dataset: str
     key: str
     columns: tuple[Column, ...]
+    max_row_codes: int = DEFAULT_MAX_ROW_CODES  # In all columns together.
 
     @cached_property
     def _columns_by_name(self) -> dict[str, Column]:
@@ -140,6 +144,7 @@ class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
     key: str
     columns: dict[str, Any]
     format: int = SCHEMA_FORMAT
+    max_row_codes: int = DEFAULT_MAX_ROW_CODES
 
 
 def parse_schema(toml_text: str) -> Schema:
@@ -162,9 +167,10 @@ def load_schema(path: Path | str) -> Schema:
 def encode_schema(schema: Schema) -> bytes:
     """Return the schema as JSON with the structure of its TOML file."""
     columns = {column.name: _get_column_fields(column) for column in schema.columns}
-    return msgspec.json.encode(
-        {"format": SCHEMA_FORMAT, "dataset": schema.dataset, "key": schema.key, "columns": columns}
-    )
+    fields = {"format": SCHEMA_FORMAT, "dataset": schema.dataset, "key": schema.key}
+    if schema.max_row_codes != DEFAULT_MAX_ROW_CODES:
+        fields["max_row_codes"] = schema.max_row_codes
+    return msgspec.json.encode(fields | {"columns": columns})
 
 
 def decode_schema(encoded: bytes) -> Schema:
@@ -236,7 +242,9 @@ def _build_schema(fields: _SchemaFields) -> Schema:
             )
         except (ValueError, msgspec.MsgspecError) as error:
             raise ValueError(f"column {name!r}: {error}") from None
-    return Schema(fields.dataset, fields.key, tuple(columns.values()))
+    if not 1 <= fields.max_row_codes <= MAX_ROW_CODES:
+        raise ValueError(f"max_row_codes must be 1 to {MAX_ROW_CODES}, got {fields.max_row_codes}")
+    return Schema(fields.dataset, fields.key, tuple(columns.values()), fields.max_row_codes)
 
 
 def _build_column(name: str, fields: _ColumnFields) -> Column:

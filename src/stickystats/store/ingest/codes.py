@@ -36,6 +36,8 @@ from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue
 from stickystats.store.ingest.values import Conventions
 
 CODE_SEPARATOR = "|"
+TOO_MANY_CODES = "has too many codes"
+CODE_UNIT_BYTES = 32  # A longer code counts as several, since a search reads more cache lines.
 
 _OPTIONAL_PUNCTUATION = ".- "
 _UNDOTTED_ICD_CODE = re.compile(r"[A-Z]\d[\dA-Z](?:[\dX][\dA-Z]{0,3})?|\d{3,5}")
@@ -134,6 +136,33 @@ def split_codes(array: pa.Array) -> pa.Array:
     if is_list_type(array.type):
         return array
     return pc.split_pattern(convert_to_text(convert_float_identifiers(array)), CODE_SEPARATOR)
+
+
+def find_oversized_rows(columns: dict[str, NormalizedColumn], max_row_codes: int) -> list[Problem]:
+    code_counts = {
+        name: _count_row_codes(item) for name, item in columns.items() if item.vocabulary
+    }
+    indexes = np.flatnonzero(sum(code_counts.values()) > max_row_codes).tolist()
+    if not indexes:
+        return []
+    row_counts = Counter({name: int(counts[indexes[0]]) for name, counts in code_counts.items()})
+    ((name, count),) = row_counts.most_common(1)
+    description = (
+        f"the row has {row_counts.total():,} codes, {count:,} of them in this column, and the "
+        f"schema's max_row_codes is {max_row_codes:,} (a code counts once per {CODE_UNIT_BYTES} "
+        "bytes); export fewer codes, or declare a higher max_row_codes, with which response times "
+        "can reveal such a row"
+    )
+    return [Problem(name, TOO_MANY_CODES, description, len(indexes), index=indexes[0])]
+
+
+def _count_row_codes(column: NormalizedColumn) -> npt.NDArray[np.integer]:
+    offsets = column.array.offsets.to_numpy()
+    weights = [-(-len(code.encode()) // CODE_UNIT_BYTES) for code in column.vocabulary]
+    if max(weights) > 1:
+        totals = np.cumsum(np.take(weights, column.array.flatten().to_numpy()))
+        offsets = np.append(0, totals).take(offsets)
+    return np.diff(offsets)
 
 
 def find_spelling_variants(codes: Iterable[str]) -> list[tuple[str, str]]:

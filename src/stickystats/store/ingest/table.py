@@ -27,7 +27,6 @@ from stickystats.store.options import LoadError, LoadOptions, Progress, Progress
 from stickystats.store.parallel import map_in_order
 
 MAX_ROWS = 1_000_000_000
-MAX_ROW_CODES = 100_000  # In all columns together. Each adds to the duration of a scan.
 MIN_PUBLIC_COUNT = 10  # A value in fewer rows is rare.
 # A schema's column names cannot contain "#".
 KEY_COLUMN = "#key"
@@ -237,7 +236,7 @@ def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
                 problems += columns[name].problems
         except ColumnTypeError as error:
             problems.append(Problem(name, "has an unsupported type", str(error)))
-    problems += _find_oversized_rows(columns)
+    problems += codes.find_oversized_rows(columns, schema.max_row_codes)
     for problem in problems:
         problem.source = task.source
         if problem.index is not None:
@@ -251,24 +250,6 @@ def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
     if key_array.null_count:
         batch = batch.filter(key_array.is_valid())
     return _Result(_write_run(task.source, batch, path), columns, problems)
-
-
-def _find_oversized_rows(columns: dict[str, NormalizedColumn]) -> list[Problem]:
-    code_counts = {
-        name: np.diff(column.array.offsets.to_numpy())
-        for name, column in columns.items()
-        if isinstance(column.array, pa.ListArray)
-    }
-    indexes = np.flatnonzero(sum(code_counts.values()) > MAX_ROW_CODES).tolist()
-    if not indexes:
-        return []
-    row_counts = Counter({name: int(counts[indexes[0]]) for name, counts in code_counts.items()})
-    ((name, count),) = row_counts.most_common(1)
-    description = (
-        f"the row has {row_counts.total():,} distinct codes, {count:,} of them in this column, and "
-        f"the limit for all columns together is {MAX_ROW_CODES:,}; export fewer codes for it"
-    )
-    return [Problem(name, "has too many codes", description, len(indexes), index=indexes[0])]
 
 
 def _write_run(source: Source, batch: pa.RecordBatch, path: Path) -> Run:

@@ -2,9 +2,10 @@
 
 import mmap
 import os
-import secrets
+import random
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Sequence
 from contextlib import suppress
@@ -27,7 +28,7 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.scan import _scan
-from stickystats.store.scan.planner import Planner
+from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.source_files import StatSignature, get_stat_signature
 
@@ -35,6 +36,9 @@ KERNEL_NAME = _scan.get_kernel_names()[0]
 _MADV_HUGEPAGE = 14
 _MADV_POPULATE_READ = 22  # Linux 5.14 and later.
 _POPULATE_CHUNK_BYTES = 4 << 20  # mmap.madvise holds the GIL.
+_DELAY_S_PER_WORK = 20e-9  # The mean. One chunk takes up to 6 ns per unit of work.
+
+_random = random.SystemRandom()
 
 
 @dataclass
@@ -144,6 +148,8 @@ class Store:
             return output
 
         output = sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
+        if delay_s := sample_delay_s(program.work):
+            time.sleep(delay_s)
         return [[output[part] for part in slices] for slices in program.output_slices]
 
     def _map_file(self, version: int) -> _MappedFile:
@@ -172,7 +178,15 @@ class Store:
 
 def sample_window_offset() -> int:
     """Each scan has its own. See Zone in native/program.h."""
-    return 1 + secrets.randbelow(_scan.CHUNK_ROWS)
+    return _random.randint(1, _scan.CHUNK_ROWS)
+
+
+def sample_delay_s(work: int) -> float:
+    """Return a delay that hides whether a scan read one more chunk, which one row can cause.
+
+    With less work, a chunk takes under 0.1 ms, and ordinary jitter hides it.
+    """
+    return _random.expovariate(1) * work * _DELAY_S_PER_WORK if work > MAX_ZONED_WORK else 0
 
 
 def _advise_kernel(mapping: mmap.mmap, advice: int, start: int, size_bytes: int) -> None:

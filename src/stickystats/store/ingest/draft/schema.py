@@ -18,10 +18,10 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema import MAX_ROW_CODES, parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
-from stickystats.store.ingest.codes import CODE_SEPARATOR
+from stickystats.store.ingest.codes import CODE_SEPARATOR, TOO_MANY_CODES
 from stickystats.store.ingest.draft import declarations, identifiers
 from stickystats.store.ingest.draft.declarations import NoDeclaration, quote_string
 from stickystats.store.ingest.load import validate_sources
@@ -42,6 +42,11 @@ _HEADER = f"""\
 # values outside them load as null. Category values in fewer than {MIN_PUBLIC_COUNT} rows
 # load as "{declarations.RARE_VALUE}".
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
+"""
+_LARGE_ROWS_DECLARATION = f"""\
+# Some rows have more codes than the default allows. Response times can REVEAL a patient who has
+# tens of thousands, so lower this as far as possible, or export fewer codes and delete it.
+max_row_codes = {MAX_ROW_CODES}
 """
 
 _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the draft.
@@ -84,6 +89,7 @@ def draft_schema(
     lines: dict[str, str] = {}
     problems: list[Problem] = []
     tokens: tuple[str, ...] = ()
+    has_large_rows = False
     while True:
         previous_lines, previous_tokens = lines, tokens
         tokens = tuple(dict.fromkeys([*options.null_tokens, *_find_null_tokens(profiles)]))
@@ -96,7 +102,9 @@ def draft_schema(
             if (lines[name], tokens) == (previous_lines[name], previous_tokens):
                 profiles[name].exclusion = f"a value {problem.kind}"
                 lines[name] = _declare_column(name, profiles[name], options, load_options)
-        draft = _format_draft(dataset, key_name, list(lines.values()), tokens, warnings)
+        draft = _format_draft(
+            dataset, key_name, list(lines.values()), tokens, warnings, has_large_rows
+        )
         if warnings:
             return draft  # Validation counts rows, which here are not persons.
         try:
@@ -105,9 +113,14 @@ def draft_schema(
             if any(it.column_name is None or it.kind == AMBIGUOUS_TOKEN for it in error.problems):
                 raise
             problems = [problem for problem in error.problems if problem.column_name != key_name]
-            if not problems:
+            if not has_large_rows and any(it.kind == TOO_MANY_CODES for it in problems):
+                has_large_rows = True
+                problems = [problem for problem in problems if problem.kind != TOO_MANY_CODES]
+            elif not problems:
                 warnings.append(f"a load will fail: {error}")
-                return _format_draft(dataset, key_name, list(lines.values()), tokens, warnings)
+                return _format_draft(
+                    dataset, key_name, list(lines.values()), tokens, warnings, has_large_rows
+                )
         else:
             return draft
         for problem in problems:
@@ -116,7 +129,12 @@ def draft_schema(
 
 
 def _format_draft(
-    dataset: str, key_name: str, lines: list[str], tokens: Sequence[str], warnings: list[str]
+    dataset: str,
+    key_name: str,
+    lines: list[str],
+    tokens: Sequence[str],
+    warnings: list[str],
+    has_large_rows: bool,
 ) -> Draft:
     if all(line.startswith("#") for line in lines):
         raise LoadError("\n".join(["no column besides the key can be declared:", *lines]))
@@ -127,6 +145,7 @@ def _format_draft(
     text += "# The sources lack one row per person with this key, which a load needs.\n" * bool(
         warnings
     )
+    text += _LARGE_ROWS_DECLARATION * has_large_rows
     return Draft("\n".join([text, "[columns]", *lines, ""]), flags, warnings)
 
 
