@@ -180,6 +180,25 @@ def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_block(count_work, tmp
     assert means[0] > 4 * block_count and abs(means[1] - means[0]) < 2 * block_count
 
 
+def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_pattern(count_work, tmp_path):
+    """With the code A, each requested code is at the edge of a subtree and of two cache lines."""
+    schema, codes = create_schema('type = "codes"'), [f"C{index:07}" for index in range(16_384)]
+    patterns, means = codes[254::256], []
+    where = f"has_code(x, {', '.join(map(repr, patterns))})"
+    statistics = create_statistics(schema, {"kind": "count", "where": where})
+    for index, rows in enumerate([codes, ["A0000000", *codes]]):
+        source = write_parquet(tmp_path, {"id": range(len(rows)), "x": rows})
+        build_store(schema, [source], tmp_path / str(index))
+        store = snapshot.open_store(tmp_path / str(index))
+        offsets = range(1, _scan.CHUNK_ROWS + 1)
+        means.append(
+            np.mean(
+                [count_work(store, statistics, window_offset=x).cache_line_count for x in offsets]
+            )
+        )
+    assert means[0] > 10 * len(patterns) and abs(means[1] - means[0]) < len(patterns) / 10
+
+
 def test_no_row_count_is_a_threshold_for_a_bitmap():
     row_counts = np.arange(2 * indexing.MAX_POSTING_ROWS)
     shares = np.mean([indexing.choose_bitmaps(row_counts) for _ in range(4000)], axis=0)

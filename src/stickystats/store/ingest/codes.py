@@ -157,7 +157,7 @@ def find_oversized_rows(columns: dict[str, NormalizedColumn], max_row_codes: int
 
 
 def _count_row_codes(column: NormalizedColumn) -> npt.NDArray[np.integer]:
-    offsets = column.array.offsets.to_numpy()
+    offsets: npt.NDArray[np.integer] = column.array.offsets.to_numpy()
     weights = [-(-len(code.encode()) // CODE_UNIT_BYTES) for code in column.vocabulary]
     if max(weights) > 1:
         totals = np.cumsum(np.take(weights, column.array.flatten().to_numpy()))

@@ -3,21 +3,10 @@
  * merged: that would reveal whether a code lies between them. */
 
 #define BITMAP_LINES (BLOCK_CHUNKS * CHUNK_BYTES / LINE_BYTES)
-#define LINE_IDS 128 /* Per cache line of a block's first array. */
 #define PREFETCH_RANGES 24
 #define PREFETCH_POSTING_LINES 4
 #define POSTING_LOAD_LENGTH 8
 #define POSTING_BUFFER_LENGTH 256
-
-/* One patient's own code shifts the later ids. If the ends of many ranges then fell into different
- * cache lines, every block would take longer. So this reads two lines for each id, its own and a
- * neighbour, and the scan's random offset decides where one pair of lines ends. */
-INLINE void read_id_lines(const volatile uint8_t *lines, const Lookup *lookup, size_t offset) {
-    FOR_EACH(key, lookup->key_count) {
-        const volatile uint8_t *line = lines + (lookup->ids[key] + offset) / LINE_IDS * LINE_BYTES;
-        (void)line[-LINE_BYTES], (void)line[0];
-    }
-}
 
 /* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store
  * is damaged. */
@@ -33,7 +22,8 @@ NOINLINE bool locate_codes(const Block *block, Lookup *lookup) {
         if (offset % LINE_BYTES || offset == 0 || offset > limit ||
             lookup->code_count / 2 + LINE_BYTES > limit - offset)
             return false;
-        read_id_lines(mapping + offset, lookup, (size_t)block->program->window_offset % LINE_IDS);
+        FOR_EACH(key, key_count) /* The directory has half a byte per id. */
+            read_shifted_lines(block->program, mapping + offset + ids[key] / 2, 1);
         Bitmaps *ranges = lookup->bitmap_ranges + index * key_count / 2;
         size_t range_count = 0;
         for (size_t key = 0; key < key_count; key += 2) {

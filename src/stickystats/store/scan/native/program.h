@@ -208,6 +208,16 @@ static inline uint64_t expand_flag(bool flag) {
     return mask;
 }
 
+/* A code that one patient has shifts all later codes' entries, and a request could name those that
+ * then straddle two cache lines. So this also reads adjacent lines, by the scan's random offset,
+ * such that the expected number of lines is the same at every alignment. */
+static inline void read_shifted_lines(const Program *program, const void *data, size_t size_bytes) {
+    const volatile uint8_t *bytes = data;
+    bytes += (size_t)program->window_offset % LINE_BYTES;
+    (void)bytes[-LINE_BYTES], (void)bytes[size_bytes - 1];
+    for (size_t offset = 0; offset + 1 < size_bytes; offset += LINE_BYTES) (void)bytes[offset];
+}
+
 /* These return false if an offset in the mapping is out of range. */
 bool find_keys(const Program *program, const Lookup *lookup);
 typedef bool RunBlocks(const Program *program);
