@@ -312,6 +312,19 @@ def test_requested_probes_find_a_silent_follower_within_160_ms(follower_index, s
     assert cluster.nodes[leader].raft.slow_names == {name}
 
 
+def test_machines_without_idle_cores_send_no_keepalives_and_still_fail_over():
+    cluster, leader = start_loaded_group()
+    for node in cluster.nodes.values():
+        node.usual_cpu_load = 1.5
+    cluster.run_for(200)
+    sent_types = set()
+    cluster.filter_message = lambda *arguments: not sent_types.add(type(arguments[-1]))
+    assert_not_replaced(cluster, 5000)
+    assert Probe in sent_types and Keepalive not in sent_types
+    cluster.crash(leader, closes_connections=False)
+    assert_replaced_once(cluster, leader, 400)
+
+
 def test_preferred_leaders_spread_over_the_machines():
     indexes = Counter()
     for site_number in range(300):

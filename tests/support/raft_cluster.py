@@ -105,7 +105,7 @@ class Node:
         self.paused_until_ms = 0
         self.sync_ms = (0.2, 2)  # the range of a disk job's duration
         self.timer_ms = inf
-        self.cpu_set_id = 0
+        self.cpu_set_id = self.usual_cpu_load = 0
         self.drained_ms = 0  # when the bytes sent so far have left
         self.remove_slowness()
 
@@ -175,7 +175,7 @@ class RaftCluster:
                 overrides_quorum=overrides_quorum,
                 read_sensors=lambda: Readings(
                     node.cpu_load,
-                    0,
+                    node.usual_cpu_load,
                     node.cpu_share * self.now_ms,
                     node.segment_loss_rate,
                     node.cpu_set_id,

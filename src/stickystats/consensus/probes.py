@@ -60,6 +60,7 @@ class Probes:
         self._read_sensors = read_sensors
         self.interval_ms = self._min_interval_ms = raft.settings.probe_interval_ms
         self._is_peer_urgent = self._is_urgent = False
+        self._has_idle_cores = True  # Otherwise keepalives would take time from the releases.
         self._monitor_name = ""  # the follower that gets keepalives until the next probe
         self.links = {name: Link(gap_ms=self._min_interval_ms) for name in raft.peer_names}
         self.deadline_ms = inf
@@ -166,6 +167,7 @@ class Probes:
         busy_ms = self._measure_busy_ms(readings.busy_time_ms, stall_ms)
         # Only more segments can show which end of a connection loses them.
         self._is_urgent |= readings.has_loss
+        self._has_idle_cores = readings.usual_cpu_load < 1
         round_trips_ms = {}
         for name, link in self.links.items():
             link.contact_ms = min(link.contact_ms + stall_ms, now_ms)
@@ -190,7 +192,8 @@ class Probes:
         is_urgent |= self._is_urgent or now_ms >= self.get_missed_keepalive_ms()
         is_frequent = is_urgent or self._is_peer_urgent or raft.settings.watches_paths
         interval_ms = self._min_interval_ms if is_frequent else self._get_routine_interval_ms()
-        self._monitor_name = self._select_monitor() if raft.leader and not is_frequent else ""
+        has_monitor = raft.leader and not is_frequent and self._has_idle_cores
+        self._monitor_name = self._select_monitor() if has_monitor else ""
         self.interval_ms, self.deadline_ms = interval_ms, now_ms + interval_ms
         self._is_peer_urgent = self._is_urgent = False
         for name, link in self.links.items():
