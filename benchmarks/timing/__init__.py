@@ -64,8 +64,8 @@ def time_pairs(cluster: Cluster, probe: Probe, datasets: list[str], pair_count: 
 def time_builds(cluster: Cluster, probe: Probe, directory: Path, pair_count: int) -> np.ndarray:
     """As `time_pairs`, with the medians of each pair of builds."""
     sources = [directory / "with.parquet", directory / "without.parquet"]
-    write_rows(sources[0], TARGET | probe.target_fields, probe.codes_per_row, probe.row_count)
-    write_rows(sources[1], None, probe.codes_per_row, probe.row_count)
+    for source, target in zip(sources, [TARGET | probe.target_fields, None], strict=True):
+        write_rows(source, target, probe.codes_per_row, probe.row_count, probe.has_distinct_codes)
     medians = []
     for index in range(BUILD_PAIR_COUNT):
         datasets = random.sample(DATASETS, 2)
@@ -83,7 +83,8 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
         cluster = Cluster(cleanup, directory, arguments.python, probe.output)
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
-        write_rows(source := directory / "rows.parquet", TARGET, probe.codes_per_row)
+        target = TARGET | {"codes": probe.target_codes}
+        write_rows(source := directory / "rows.parquet", target, probe.codes_per_row)
         cluster.publish_snapshot(DATASETS[0], "s0", source)
         return time_pairs(cluster, probe, [DATASETS[0]] * 2, pair_count)
 

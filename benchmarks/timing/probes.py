@@ -29,6 +29,8 @@ TARGET = {
     "flag_b": True,
     "codes": [f"V{index:03}" for index in range(200)],
 }
+# As many codes and bytes as a row may have by default.
+LIMIT_CODES = [f"V{index // 2:03}{index % 2}".ljust(32, "A") for index in range(2000)]
 _PREFIXES = [f"C{index:02}*" for index in range(100)]
 
 
@@ -45,6 +47,8 @@ class Probe(NamedTuple):
     is_ordered_by_noise: bool = False
     codes_per_row: int = 1
     row_count: int = ROW_COUNT  # Without the target.
+    has_distinct_codes: bool = False
+    target_codes: list[str] = TARGET["codes"]
     output: str = "sites"
 
 
@@ -65,7 +69,11 @@ codes = {{ type = "codes" }}
 
 
 def write_rows(
-    path: Path, target: dict | None, codes_per_row: int = 1, row_count: int = ROW_COUNT
+    path: Path,
+    target: dict | None,
+    codes_per_row: int = 1,
+    row_count: int = ROW_COUNT,
+    has_distinct_codes: bool = False,
 ) -> None:
     """`target` is the last row, so that it changes no other row's index."""
     generator = np.random.default_rng(1)
@@ -73,6 +81,8 @@ def write_rows(
     codes = generator.choice(vocabulary, (ROW_COUNT, codes_per_row)).tolist()
     for row_codes in codes[:THRESHOLD_ROW_COUNT]:
         row_codes.append("T")
+    if has_distinct_codes:
+        codes = [[f"{index:06}"] for index in range(ROW_COUNT)]
     table = pa.table(
         {
             "id": np.arange(ROW_COUNT),
@@ -140,6 +150,10 @@ def _create_light_work(where: str) -> list[dict]:
     return [{"kind": "count", "where": where} for where in wheres]
 
 
+def _create_code_count(patterns: list[str]) -> list[dict]:
+    return [{"kind": "count", "where": f"has_code(codes,{','.join(map(repr, patterns))})"}]
+
+
 def _create_pooled_work(where: str) -> list[dict]:
     """Counts have masks of 64 bits, and sums of 128."""
     return _create_large_histograms(where)[:25] + _create_variances(where)[:25]
@@ -164,6 +178,8 @@ def create_probes() -> dict[str, Probe]:
     target_codes = TARGET["codes"][::2]
     absent_codes = [code.replace("V", "W") for code in target_codes]
     empty_count = [{"kind": "count", "where": "pressure = 505"}]
+    # In a binary search of the ids, these codes' ranges start and stop in different subtrees.
+    aligned_count = _create_code_count([f"{index:06}" for index in range(255, ROW_COUNT, 256)])
     return {
         "blocks": _pair_cohorts(*by_pressure),
         "lines": _pair_requests(
@@ -194,15 +210,26 @@ def create_probes() -> dict[str, Probe]:
             _create_pooled_work, *by_pressure, rho_prefix="100.0", output="pooled"
         ),
         "own_codes": _pair_requests(
-            lambda prefix: [{"kind": "count", "where": f"has_code(codes, '{prefix}')"}],
-            "V*",
-            "W*",
+            _create_code_count, ["V*"], ["W*"], is_light=True, target_codes=LIMIT_CODES
+        ),
+        # The search for each prefix reads other cache lines of the target's codes.
+        "own_prefixes": _pair_requests(
+            lambda letter: _create_code_count(
+                [f"{letter}{index:03}*" for index in range(0, 1000, 4)]
+            ),
+            "V",
+            "W",
             is_light=True,
+            target_codes=LIMIT_CODES,
         ),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
         "bit_width": _pair_stores(_create_value_work("TRUE", "score", range(3), 1), score=8191),
         "code_bitmap": _pair_stores(_create_code_work("TRUE", ["T"]), codes=["T"]),
         "code_exists": _pair_stores(_create_code_work("TRUE", target_codes)),
+        # The target's one code sorts first, so it shifts every other code's id and text.
+        "shifted_ids": Probe(
+            aligned_count, aligned_count, {"codes": ["00"]}, is_light=True, has_distinct_codes=True
+        ),
         "sort_column": _pair_stores(_create_value_work("TRUE", "day", range(9999)), level=30_000),
         "clustering": _pair_stores(_create_value_work("TRUE", "ward", range(48), 3), ward=60),
         # Without the target, the rows fill exactly three blocks.
