@@ -2,6 +2,7 @@
 
 import os
 import random
+import sys
 import threading
 import time
 from pathlib import Path
@@ -70,7 +71,8 @@ class SegmentFiles:
         self._writer.start_write(_get_name(number), offset, data)
 
     def finish_write(self) -> None:
-        if error_number := os.eventfd_read(self.completion_descriptor) - 1:
+        counter = os.read(self.completion_descriptor, 8)  # `os.eventfd_read` fails after a signal.
+        if error_number := int.from_bytes(counter, sys.byteorder) - 1:
             raise OSError(error_number, os.strerror(error_number), str(self._directory))
 
     def write(self, number: int, offset: int, data: bytes) -> None:
