@@ -1,7 +1,7 @@
 /* Planning a stripe: the chunks that each instruction computes, and the planes that it reads. Only
  * this file reads the zones. It reads no row, so no decision depends on which rows match. */
 
-#define PREFETCH_QUEUE_LENGTH 512
+#define PREFETCH_QUEUE_LENGTH 2048
 
 #define FOR_EACH_BITMAP(bitmap, lookup, block_index)                                           \
     for (const Bitmaps *range = (lookup)->bitmap_ranges + (block_index) * (lookup)->key_count / 2, \
