@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.protocol.source_file import SourceState
-from stickystats.store import source_files
 from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
 from tests.support.network import wait_until
@@ -101,30 +100,3 @@ def test_cached_listing_hides_no_new_data_file(tmp_path, monkeypatch, name):
     wait_until(lambda: monitor.check() is False and directory._signatures)
     (tmp_path / name).write_bytes(b"PAR1")
     assert monitor.check() is True
-
-
-@pytest.mark.parametrize("change", ["write", "delete", "new file"])
-def test_local_check_defers_to_the_full_check_after_any_change(tmp_path, monkeypatch, change):
-    monkeypatch.setattr(os, "major", lambda device: 8)
-    path = write_csv(tmp_path, "a,b\n")
-    monitor = SourceMonitor(describe_sources([tmp_path]))
-    assert monitor.read_local_states() is None
-    wait_until(lambda: monitor.read_states() == monitor.read_local_states())
-    if change == "delete":
-        path.unlink()
-    else:
-        (path if change == "write" else tmp_path / "new.csv").write_text("a,c\n")
-    assert monitor.read_local_states() is None
-    monkeypatch.setattr(source_files, "_get_tick_ns", lambda status: 0)
-    assert monitor.check() is not False
-    assert monitor.read_local_states() is None
-
-
-def test_local_check_makes_no_call_to_a_network_file_system(tmp_path, monkeypatch):
-    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "a,b\n")]))
-    wait_until(lambda: monitor.check() is False and monitor.audit_files())
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "major", lambda device: 0)
-        patch.setattr(os, "stat", stat := Mock())
-        assert monitor.read_local_states() is None
-    stat.assert_not_called()

@@ -6,14 +6,12 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from itertools import chain
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.store.source_listing import has_new_file, list_data_files, list_other_entries
 
 AUDIT_CORE_SHARE = 0.002  # Spent on hashing files that look unchanged.
-MAX_LOCAL_PATH_COUNT = 32  # More calls of `stat` than this cost more than waking a thread.
 
 StatSignature = tuple[int, int, int, int, int]
 VerifiedFiles = dict[str, tuple[bytes, StatSignature]]  # By path: a digest, and when it held.
@@ -95,11 +93,6 @@ class FileMonitor:
             with self._lock:
                 self._signature = None
 
-    def list_cached_signatures(self) -> list[tuple[Path, StatSignature]]:
-        """Return the signature with which the file is unchanged, without waiting for a check."""
-        signature = self._signature  # Read first: a check clears it before it sets `_is_changed`.
-        return [] if signature is None or self._is_changed else [(self.path, signature)]
-
     def get_verified_signature(self) -> StatSignature | None:
         """Return a signature with which the file certainly has the digest, if one is known."""
         with self._lock:
@@ -127,9 +120,6 @@ class DirectoryMonitor:
             return True
         self._signatures = signatures
         return False
-
-    def list_cached_signatures(self) -> list[tuple[Path, StatSignature]]:
-        return self._signatures
 
     def clear_cache(self) -> None:
         self._signatures = []
@@ -179,29 +169,6 @@ class SourceMonitor:
             file: DirectoryMonitor(file, paths) for file in files if file.is_directory
         }
         self._next_audit_s: float | None = None
-        self._unchanged_states = bytes(
-            SourceState.NO_NEW_FILE if file.is_directory else SourceState.UNCHANGED
-            for file in files
-        )
-
-    def read_local_states(self) -> bytes | None:
-        """As `read_states`, if `stat` of a few paths on local disks shows that none has changed.
-
-        Otherwise return None. So this neither reads a file nor waits for a network file system.
-        """
-        if len(self._files) > MAX_LOCAL_PATH_COUNT:
-            return None
-        groups = [monitor.list_cached_signatures() for monitor in self._monitors.values()]
-        groups += [monitor.list_cached_signatures() for monitor in self._directories.values()]
-        if not all(groups) or sum(map(len, groups)) > MAX_LOCAL_PATH_COUNT:
-            return None
-        try:
-            for path, signature in chain.from_iterable(groups):
-                if not os.major(signature[0]) or get_stat_signature(os.stat(path)) != signature:
-                    return None
-        except OSError:
-            return None  # `read_states` reports an unreadable file.
-        return self._unchanged_states
 
     def read_states(self) -> bytes:
         """Return one `SourceState` for each source."""

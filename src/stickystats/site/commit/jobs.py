@@ -40,15 +40,14 @@ class DrawJob:
 
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
-        new_draws = dict(
-            zip(self.draw_ids, zip(self.statistics, draw_values, strict=True), strict=True)
-        )
+        items = zip(self.draw_ids, self.statistics, draw_values, strict=True)
+        new_draws = {draw_id: (statistic, values) for draw_id, statistic, values in items}
         draws = []
         for draw in self.entry.draws:
             if draw.draw_id in new_draws:
                 statistic, values = new_draws[draw.draw_id]
                 draw = replace(draw, values=values)
-                if len(values) >= 8 * MIN_PACKED_VALUES and (
+                if statistic.value_count >= MIN_PACKED_VALUES and (
                     packed := pack_values(values, get_packed_size([statistic], MAX_ROW_COUNT))
                 ):
                     draw = replace(draw, values=packed, packed_value_count=statistic.value_count)

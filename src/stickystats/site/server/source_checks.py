@@ -30,7 +30,6 @@ class _SourceCheck:
     """One binding of sources. Callers share a pass, which begins after the last of them called.
 
     A pass runs on a thread, because even `stat` can block for minutes on a network file system.
-    A few unchanged files on local disks need no pass.
     """
 
     def __init__(
@@ -49,9 +48,6 @@ class _SourceCheck:
         self._hash_timer: asyncio.TimerHandle | None = None
 
     def request_states(self, callback: Callback) -> None:
-        if self._running_callbacks is None and (states := self.monitor.read_local_states()):
-            self._loop.call_soon(callback, states)
-            return
         self._queued_callbacks.append(callback)
         self._start_pass()
 
