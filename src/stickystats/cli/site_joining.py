@@ -21,7 +21,7 @@ from stickystats.cli.output import print_json, print_table
 from stickystats.client.columns import format_value
 from stickystats.privacy.amounts import parse_cost
 from stickystats.protocol.roster import Roster, get_key_fingerprint, get_roster_id
-from stickystats.query.schema import decode_schema, encode_schema
+from stickystats.query.schema import DEFAULT_MAX_ROW_CODES, decode_schema, encode_schema
 from stickystats.site.state.offers import Approval
 from stickystats.steward import operations as steward
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
@@ -183,6 +183,8 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
             "key": schemas[-1]["key"],
             "columns": _compare_columns(previous_columns, schemas[-1]["columns"]),
         }
+        if "max_row_codes" in schemas[-1]:
+            offer["schema"]["max_row_codes"] = schemas[-1]["max_row_codes"]
     return offer
 
 
@@ -233,6 +235,11 @@ def _print_offer(offer: dict[str, Any]) -> None:
         _print_roster(roster)
     if schema := offer.get("schema"):
         print("\n" + format_value(f"Schema version {schema['version']}, key {schema['key']}"))
+        if schema.get("max_row_codes", 0) > DEFAULT_MAX_ROW_CODES:
+            print(
+                f"  WEAKER PRIVACY: max_row_codes is {schema['max_row_codes']:,}. Response times "
+                f"can reveal a patient with far more than {DEFAULT_MAX_ROW_CODES:,} codes."
+            )
         for column in schema["columns"]:
             if column["added_values"] is None:
                 fields = ", ".join(f"{key} {value}" for key, value in column["definition"].items())

@@ -15,6 +15,8 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from stickystats.privacy.amounts import Cost, format_amount
 from stickystats.protocol.source_file import SourceState
 from stickystats.query.schema import decode_schema
@@ -80,6 +82,10 @@ def publish_snapshot(
         status = client.call_leader(methods.GetDataset(dataset))
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
+        # A snapshot that was bound before version 0.5.0 can exceed the limit, and need a rebuild.
+        options = msgspec.structs.replace(
+            options or LoadOptions(), limits_row_codes=snapshot not in status.snapshots
+        )
         with _create_build_directory(Path(site_directory)) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]

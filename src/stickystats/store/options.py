@@ -29,6 +29,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     encoding: str = "utf-8"  # --encoding
     threads: int = min(4, os.cpu_count() or 1)  # --threads
     memory_limit_bytes: int = 2 << 30  # --memory-limit
+    limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
 
     def __post_init__(self) -> None:
         if self.threads < 1:

@@ -75,6 +75,7 @@ class _Task:
     batch: SourceBatch
     source_names: dict[str, str]
     normalizers: dict[str, ScalarNormalizer | CodesNormalizer]
+    limits_row_codes: bool
 
 
 @dataclass(frozen=True)
@@ -215,7 +216,7 @@ def _iterate_tasks(
                         normalizers[column.name] = normalizer(
                             column, conventions[column.name], options.invalid == "null"
                         )
-                yield _Task(source, batch, names, normalizers)
+                yield _Task(source, batch, names, normalizers, options.limits_row_codes)
         except LoadError as error:
             errors.append(str(error))
         problems.add_problems(Problem(None, error, error) for error in errors)
@@ -236,7 +237,8 @@ def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
                 problems += columns[name].problems
         except ColumnTypeError as error:
             problems.append(Problem(name, "has an unsupported type", str(error)))
-    problems += codes.find_oversized_rows(columns, schema.max_row_codes)
+    if task.limits_row_codes:
+        problems += codes.find_oversized_rows(columns, schema.max_row_codes)
     for problem in problems:
         problem.source = task.source
         if problem.index is not None:
