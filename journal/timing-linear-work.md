@@ -59,13 +59,17 @@ tens of milliseconds long.
 
 ## One patient's own code shifts all ids
 
-These two leaks were in 0.4.0's kernel too, behind its deadline. The instruction counts were equal in
-both, which is why the counted-work test missed them. It now counts cache lines as well.
+These leaks were in 0.4.0's kernel too, behind its deadline. The instruction counts were equal in
+the first two, which is why the counted-work test missed them. It now counts cache lines as well.
 
 | Leak | Before | Fix | After |
 |---|---|---|---|
 | Both ends of a range fall in one line of each block's directory, or in two. 38 patterns, 11 million rows, cold. | 27 to 37 µs, against 16 for a control | Read a pair of lines, divided at a random offset | 11 to 13 µs, against 18 |
 | A code's two keys share their path in the binary search, or do not. 780 patterns, 200,000 codes, cold. Found by the review. | 275 µs [245, 306] | Shift the search tree at random | −3 µs [−16, 9] |
+| A row's 2,000 own codes add 16 lines to each block's directory. 31 prefixes, 11 million rows, cold. Found by the review. | 66 µs [54, 84] | Prefetch a stripe's lines first, so that the misses overlap | 15 µs [7, 25]; it still grows with the site |
+
+The shift was first derived from the window offset. That is constant in a scan without zones, so the review
+got the leak back by adding work to the request. The shift now has its own random bits.
 
 Secret padding per build was rejected for these. A request can measure the alignment before and after a
 code, and the difference does not depend on the padding.

@@ -21,7 +21,7 @@ from benchmarks.timing import probes
 from stickystats.query.schema import parse_schema
 from stickystats.store.build import indexing, ordering
 from stickystats.store.ingest.table import get_partitions
-from stickystats.store.scan import _scan, snapshot, splitting
+from stickystats.store.scan import _scan, planner, snapshot, splitting
 from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store
 
@@ -38,6 +38,7 @@ TARGETS = {
     "extreme values": probes.TARGET | EXTREME_VALUES | {"codes": ["T"]},
 }
 PROBES = probes.create_probes()
+SHIFTS = range(0, 256 * _scan.LINE_BYTES, 8)  # 256 search trees, with 8 offsets in a line each.
 
 
 class Work(NamedTuple):
@@ -61,6 +62,7 @@ def count_work(tmp_path_factory):
         "-Wl,-Bsymbolic",
         "-fsanitize-coverage=trace-pc",
         "-fsanitize=kernel-address",
+        "-D__builtin_prefetch(x,...)=({void record_line(size_t); record_line((size_t)(x));})",
     ]
     sources = Path(snapshot.__file__).with_name("native").glob("*.c")
     subprocess.run([*compiler, *options, *sources, counter_path, "-o", library_path], check=True)
@@ -76,12 +78,13 @@ def count_work(tmp_path_factory):
         is_line_read[:] = 0
         return module.scan_rows(kernel_name, mapping, *operands)
 
-    def count_work(store, statistics, kernel_name="baseline", window_offset=1000):
+    def count_work(store, statistics, kernel_name="baseline", window_offset=1000, shift=0):
         with (
             mock.patch.object(_scan, "scan_rows", scan_rows),
             mock.patch.object(snapshot, "KERNEL_NAME", kernel_name),
             mock.patch.object(splitting, "MAX_THREADS", 1),
             mock.patch.object(snapshot, "sample_window_offset", lambda: window_offset),
+            mock.patch.object(snapshot, "sample_shift", lambda: shift),
         ):
             store.evaluate(statistics)
         return Work(*counters[:3], np.count_nonzero(is_line_read))
@@ -175,14 +178,18 @@ def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_block(count_work, tmp
             schema, [write_parquet(tmp_path, {"id": ids, "x": lists})], tmp_path / str(index)
         )
         store = snapshot.open_store(tmp_path / str(index))
-        works = [count_work(store, statistics, window_offset=offset) for offset in range(1, 129)]
+        works = [count_work(store, statistics, shift=shift) for shift in SHIFTS]
         means.append(np.mean([work.cache_line_count for work in works]))
-    assert means[0] > 4 * block_count and abs(means[1] - means[0]) < 2 * block_count
+    assert means[0] > 4 * block_count and abs(means[1] - means[0]) < block_count
 
 
-def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_pattern(count_work, tmp_path):
+@pytest.mark.parametrize("max_zoned_work", [0, planner.MAX_ZONED_WORK])
+def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_pattern(
+    count_work, tmp_path, monkeypatch, max_zoned_work
+):
     """With the code A, each requested code is at the edge of a subtree and of two cache lines."""
     schema, codes = create_schema('type = "codes"'), [f"C{index:07}" for index in range(16_384)]
+    monkeypatch.setattr(planner, "MAX_ZONED_WORK", max_zoned_work)
     patterns, means = codes[254::256], []
     where = f"has_code(x, {', '.join(map(repr, patterns))})"
     statistics = create_statistics(schema, {"kind": "count", "where": where})
@@ -190,11 +197,8 @@ def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_pattern(count_work, t
         source = write_parquet(tmp_path, {"id": range(len(rows)), "x": rows})
         build_store(schema, [source], tmp_path / str(index))
         store = snapshot.open_store(tmp_path / str(index))
-        offsets = range(1, _scan.CHUNK_ROWS + 1)
         means.append(
-            np.mean(
-                [count_work(store, statistics, window_offset=x).cache_line_count for x in offsets]
-            )
+            np.mean([count_work(store, statistics, shift=x).cache_line_count for x in SHIFTS])
         )
     assert means[0] > 10 * len(patterns) and abs(means[1] - means[0]) < len(patterns) / 10
 

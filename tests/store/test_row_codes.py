@@ -42,9 +42,11 @@ def test_schema_can_allow_more_codes(source):
     assert validate_sources(schema, [source]).row_count == 2
 
 
-def test_draft_keeps_the_columns_and_declares_the_limit(source):
-    schema = parse_schema(draft_schema([source], key="id").text)
-    assert schema.max_row_codes > 2000 and [column.name for column in schema.columns] == ["x", "y"]
+def test_draft_keeps_the_columns_and_the_limit_and_warns(source):
+    draft = draft_schema([source], key="id")
+    schema = parse_schema(draft.text)
+    assert schema.max_row_codes == 2000 and [column.name for column in schema.columns] == ["x", "y"]
+    assert "more than 2,000 codes" in draft.warnings[0]
 
 
 def test_default_limit_is_not_encoded():

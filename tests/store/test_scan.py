@@ -163,7 +163,7 @@ def get_sizes(store):
 def run_program(kernel_name, mapping, sizes, program):
     output = np.zeros(program.output_length, np.int64)
     operands = (*sizes, sizes[1], CHUNK_ROWS, program.register_count, program.instructions)
-    return _scan.scan_rows(kernel_name, mapping, *operands, output, bytearray(8))
+    return _scan.scan_rows(kernel_name, mapping, *operands, output, bytearray(8), 2**64 - 1)
 
 
 @pytest.mark.parametrize("bound", [1, 6, 40, 250], ids=lambda bound: f"density {bound}/251")

@@ -15,10 +15,16 @@ void __sanitizer_cov_trace_pc(void) {
     counters.path_hash = counters.path_hash * MULTIPLIER + (uintptr_t)__builtin_return_address(0);
 }
 
-static void record_access(uintptr_t address) {
+/* This also replaces __builtin_prefetch. */
+void record_line(uintptr_t address) {
     uintptr_t offset = address - counters.mapping_start;
     if (offset < counters.mapping_size_bytes && offset / 64 < sizeof is_line_read)
         is_line_read[offset / 64] = 1;
+}
+
+static void record_access(uintptr_t address) {
+    uintptr_t offset = address - counters.mapping_start;
+    record_line(address);
     if (offset < counters.mapping_size_bytes)
         counters.address_hash = counters.address_hash * MULTIPLIER + offset;
 }

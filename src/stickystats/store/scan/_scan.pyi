@@ -40,6 +40,7 @@ def scan_rows(
     instructions: list[tuple[object, ...]],
     output: npt.NDArray[np.int64],
     next_block: bytearray,
+    shift: int,
     /,
 ) -> bool:
     """Fill `output`, without the GIL. Return False if `mapping` is damaged.

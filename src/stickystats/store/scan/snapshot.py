@@ -137,11 +137,11 @@ class Store:
             program.register_count,
             program.instructions,
         )
-        next_block = bytearray(8)
+        next_block, shift = bytearray(8), sample_shift()
 
         def scan_rows() -> Output:  # An alias, since this annotation is evaluated per scan.
             output = np.empty(program.output_length, np.int64)
-            if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block):
+            if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block, shift):
                 raise DamagedStore(
                     f"cannot scan {self.directory / self._file_name}: unreadable page"
                 )
@@ -179,6 +179,11 @@ class Store:
 def sample_window_offset() -> int:
     """Each scan has its own. See Zone in native/program.h."""
     return _random.randint(1, _scan.CHUNK_ROWS)
+
+
+def sample_shift() -> int:
+    """Each scan has its own, even without zones. See native/vocabulary.c."""
+    return _random.getrandbits(64)
 
 
 def sample_delay_s(work: int) -> float:

@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
-from stickystats.query.schema import MAX_ROW_CODES, parse_schema
+from stickystats.query.schema import DEFAULT_MAX_ROW_CODES, parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
 from stickystats.store.ingest.codes import CODE_SEPARATOR, TOO_MANY_CODES
@@ -43,11 +43,10 @@ _HEADER = f"""\
 # load as "{declarations.RARE_VALUE}".
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
 """
-_LARGE_ROWS_DECLARATION = f"""\
-# Some rows have more codes than the default allows. Response times can REVEAL a patient who has
-# tens of thousands, so lower this as far as possible, or export fewer codes and delete it.
-max_row_codes = {MAX_ROW_CODES}
-"""
+_LARGE_ROWS_WARNING = (
+    f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes; export fewer, or "
+    "declare a higher max_row_codes, with which response times can reveal such a row"
+)
 
 _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the draft.
 
@@ -56,7 +55,7 @@ _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the dra
 class Draft:
     text: str
     null_flags: str  # The `--null` options with which the sources load.
-    warnings: list[str]  # About the key. They may quote records.
+    warnings: list[str]  # About the key and large rows. They may quote records.
 
 
 @dataclass
@@ -93,7 +92,9 @@ def draft_schema(
     while True:
         previous_lines, previous_tokens = lines, tokens
         tokens = tuple(dict.fromkeys([*options.null_tokens, *_find_null_tokens(profiles)]))
-        load_options = msgspec.structs.replace(options, null_tokens=tokens)
+        load_options = msgspec.structs.replace(
+            options, null_tokens=tokens, limits_row_codes=not has_large_rows
+        )
         lines = {
             name: _declare_column(name, it, options, load_options) for name, it in profiles.items()
         }
@@ -145,7 +146,7 @@ def _format_draft(
     text += "# The sources lack one row per person with this key, which a load needs.\n" * bool(
         warnings
     )
-    text += _LARGE_ROWS_DECLARATION * has_large_rows
+    warnings = warnings + [_LARGE_ROWS_WARNING] * has_large_rows
     return Draft("\n".join([text, "[columns]", *lines, ""]), flags, warnings)
 
 

@@ -78,16 +78,18 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     Py_buffer mapping, output, next_block;
     Py_ssize_t zones_offset, chunk_count, scanned_chunk_count, register_count;
     short window_offset;
+    unsigned long long shift;
     PyObject *instructions, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "sy*nnnhnOw*w*", &kernel_name, &mapping, &zones_offset,
+    if (!PyArg_ParseTuple(arguments, "sy*nnnhnOw*w*K", &kernel_name, &mapping, &zones_offset,
                           &chunk_count, &scanned_chunk_count, &window_offset, &register_count,
-                          &instructions, &output, &next_block))
+                          &instructions, &output, &next_block, &shift))
         return NULL;
     Parser parser = {.program = {.mapping = mapping.buf,
                                  .mapping_size_bytes = (size_t)mapping.len,
                                  .chunk_count = (size_t)chunk_count,
                                  .scanned_chunk_count = (size_t)scanned_chunk_count,
                                  .window_offset = window_offset,
+                                 .shift = shift,
                                  .next_block = next_block.buf},
                      .zones_offset = (size_t)zones_offset,
                      .register_count = (size_t)register_count,

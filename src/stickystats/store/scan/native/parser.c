@@ -142,7 +142,7 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     Lookup *lookup = ALLOCATE(Lookup, 1);
     *lookup = (Lookup){
         .code_count = code_count,
-        .text_offsets = parse_array(parser, fields, 1, 8 * (code_count + 2) + LINE_BYTES),
+        .text_offsets = parse_array(parser, fields, 1, 8 * (code_count + 2)),
         .block_offsets = parse_array(parser, fields, 2, 8 * block_count),
         .is_negated = get_integer(parser, fields, 3, 1),
         .shared_rows = get_register(parser, fields, 4),
@@ -152,7 +152,6 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
         .positions = ALLOCATE(uint64_t, STRIPE_BLOCKS * key_count),
         .bitmap_ranges = ALLOCATE(Bitmaps, STRIPE_BLOCKS * key_count / 2),
     };
-    REQUIRE((const uint8_t *)lookup->text_offsets > parser->program.mapping);
     parse_keys(parser, keys, lookup);
     return lookup;
 }

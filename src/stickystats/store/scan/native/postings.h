@@ -11,19 +11,23 @@
 /* Finds the postings and bitmaps of the stripe that starts at `block`. Returns false if the store
  * is damaged. */
 NOINLINE bool locate_codes(const Block *block, Lookup *lookup) {
-    const uint8_t *mapping = block->program->mapping;
-    size_t limit = block->program->mapping_size_bytes - 2 * POSTING_GROUP_LENGTH;
+    const Program *program = block->program;
+    const uint8_t *mapping = program->mapping;
+    size_t limit = program->mapping_size_bytes - 2 * POSTING_GROUP_LENGTH;
     size_t key_count = lookup->key_count;
-    const uint64_t *block_offsets = lookup->block_offsets + block->index;
+    uint64_t block_offsets[STRIPE_BLOCKS];
     const uint32_t *ids = lookup->ids;
-    /* Two passes, so that each has independent loads whose cache misses overlap. */
+    FOR_EACH(index, block->stripe_length) {
+        uint64_t offset = block_offsets[index] = lookup->block_offsets[block->index + index];
+        if (offset % LINE_BYTES || offset > limit || lookup->code_count / 2 > limit - offset)
+            return false;
+    }
+    /* Three passes, so that each has independent loads whose cache misses overlap. */
+    FOR_EACH(key, key_count) /* A block's first array has half a byte per id. */
+        FOR_EACH(index, block->stripe_length)
+            prefetch_shifted_lines(program, mapping + block_offsets[index] + ids[key] / 2, 1);
     FOR_EACH(index, block->stripe_length) {
         uint64_t offset = block_offsets[index], *positions = lookup->positions + index * key_count;
-        if (offset % LINE_BYTES || offset == 0 || offset > limit ||
-            lookup->code_count / 2 + LINE_BYTES > limit - offset)
-            return false;
-        FOR_EACH(key, key_count) /* The directory has half a byte per id. */
-            read_shifted_lines(block->program, mapping + offset + ids[key] / 2, 1);
         Bitmaps *ranges = lookup->bitmap_ranges + index * key_count / 2;
         size_t range_count = 0;
         for (size_t key = 0; key < key_count; key += 2) {

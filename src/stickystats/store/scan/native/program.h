@@ -190,6 +190,7 @@ typedef struct {
     size_t mapping_size_bytes;
     const Zone *zones; /* Per chunk. */
     int16_t window_offset;
+    uint64_t shift; /* Random bits, which hide the alignment of code ids. */
     size_t chunk_count, scanned_chunk_count; /* The last chunk can be all padding. */
     uint64_t *next_block; /* Shared by the threads of one scan, which claim blocks from it. */
     size_t instruction_count;
@@ -209,13 +210,16 @@ static inline uint64_t expand_flag(bool flag) {
 }
 
 /* A code that one patient has shifts all later codes' entries, and a request could name those that
- * then straddle two cache lines. So this also reads adjacent lines, by the scan's random offset,
+ * then straddle two cache lines. So this also loads adjacent lines, by the scan's random offset,
  * such that the expected number of lines is the same at every alignment. */
-static inline void read_shifted_lines(const Program *program, const void *data, size_t size_bytes) {
-    const volatile uint8_t *bytes = data;
-    bytes += (size_t)program->window_offset % LINE_BYTES;
-    (void)bytes[-LINE_BYTES], (void)bytes[size_bytes - 1];
-    for (size_t offset = 0; offset + 1 < size_bytes; offset += LINE_BYTES) (void)bytes[offset];
+static inline void prefetch_shifted_lines(const Program *program, const void *data,
+                                          size_t size_bytes) {
+    uintptr_t address = (uintptr_t)data + program->shift % LINE_BYTES;
+    __builtin_prefetch((void *)(address - LINE_BYTES));
+    __builtin_prefetch((void *)(address + size_bytes - 1));
+    for (size_t offset = 0; offset + 1 < size_bytes; offset += LINE_BYTES)
+        __builtin_prefetch((void *)(address + offset));
+    __asm__ volatile(""); /* GCC deletes the calls of a function that only prefetches. */
 }
 
 /* These return false if an offset in the mapping is out of range. */

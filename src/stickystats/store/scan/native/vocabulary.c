@@ -7,8 +7,6 @@
 
 #include "program.h"
 
-#define ODD_MULTIPLIER UINT32_C(0x9E3779B1)
-
 /* Reads as many words at `code` as the key has. */
 static inline bool is_code_below(const uint8_t *code, uint64_t size_bytes, Key key) {
     bool is_below = size_bytes < key.size_bytes;
@@ -26,10 +24,8 @@ static inline bool is_code_below(const uint8_t *code, uint64_t size_bytes, Key k
 bool find_keys(const Program *program, const Lookup *lookup) {
     size_t code_count = lookup->code_count, limit = program->mapping_size_bytes;
     memset(lookup->ids, 0, lookup->key_count * sizeof *lookup->ids);
-    /* The search treats the vocabulary as if this many lower codes preceded it. Its low bits are
-     * independent of the offset in read_shifted_lines. */
-    uint32_t seed = (uint32_t)program->window_offset % CHUNK_ROWS;
-    uint32_t shift = (seed / LINE_BYTES + seed * LINE_BYTES) * ODD_MULTIPLIER & INT32_MAX;
+    /* The search treats the vocabulary as if this many lower codes preceded it. */
+    uint32_t shift = program->shift / LINE_BYTES & INT32_MAX;
     /* The keys are the inner loop, so that their loads overlap. */
     for (uint32_t step = UINT32_C(1) << 31; step; step /= 2) {
         for (size_t index = 0; index < lookup->key_count; index++) {
@@ -37,13 +33,11 @@ bool find_keys(const Program *program, const Lookup *lookup) {
             uint64_t position = lookup->ids[index] + step - 1, id = position - shift;
             uint64_t exists = expand_flag(id < code_count);
             const uint64_t *offsets = lookup->text_offsets + (id & exists);
-            if (offsets[0] < LINE_BYTES || offsets[0] > limit ||
-                key.size_bytes + 8 + LINE_BYTES > limit - offsets[0])
-                return false;
-            read_shifted_lines(program, offsets, 2 * sizeof *offsets);
-            read_shifted_lines(program, program->mapping + offsets[0], (key.size_bytes | 7) + 1);
-            bool is_below =
-                is_code_below(program->mapping + offsets[0], offsets[1] - offsets[0], key);
+            if (offsets[0] > limit || key.size_bytes + 8 > limit - offsets[0]) return false;
+            const uint8_t *code = program->mapping + offsets[0];
+            prefetch_shifted_lines(program, offsets, 2 * sizeof *offsets);
+            prefetch_shifted_lines(program, code, (key.size_bytes | 7) + 1);
+            bool is_below = is_code_below(code, offsets[1] - offsets[0], key);
             lookup->ids[index] +=
                 step & (expand_flag(position < shift) | (exists & expand_flag(is_below)));
         }
