@@ -32,6 +32,7 @@ UNFINISHED = "unfinished"
 _WAIT_S = 30
 _WARM_CONNECTION_COUNT = 8
 _RECONNECT_DELAY_S = 0.05
+_CONNECT_TIMEOUT_S = 2
 _KEEPALIVE_INTERVAL_S = 1
 _KEEPALIVE_PROBE_COUNT = 2
 _START_TIMEOUT_S = 120
@@ -141,7 +142,7 @@ async def _drive_calls(
     )
     async with aiohttp.ClientSession(
         connector=connector,
-        timeout=aiohttp.ClientTimeout(),
+        timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S),
         read_bufsize=1 << 20,
         headers={"Accept-Encoding": "zstd"},  # As the Python client does.
         auto_decompress=False,
