@@ -84,7 +84,9 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
         target = TARGET | {"codes": probe.target_codes}
-        write_rows(source := directory / "rows.parquet", target, probe.codes_per_row)
+        write_rows(
+            source := directory / "rows.parquet", target, probe.codes_per_row, probe.row_count
+        )
         cluster.publish_snapshot(DATASETS[0], "s0", source)
         return time_pairs(cluster, probe, [DATASETS[0]] * 2, pair_count)
 

@@ -5,6 +5,7 @@ nobody. Where one row could change how a store is built, the request is the same
 two stores has the target.
 """
 
+import math
 import random
 from pathlib import Path
 from typing import NamedTuple
@@ -96,6 +97,9 @@ def write_rows(
             "codes": codes,
         }
     )
+    if row_count > ROW_COUNT:
+        table = pa.concat_tables([table] * math.ceil(row_count / ROW_COUNT))
+        table = table.set_column(0, "id", pa.array(TARGET["id"] + 1 + np.arange(len(table))))
     target_rows = pa.Table.from_pylist([target] if target else [], table.schema)
     pq.write_table(pa.concat_tables([table[:row_count], target_rows]), path)
 
@@ -221,6 +225,17 @@ def create_probes() -> dict[str, Probe]:
             "W",
             is_light=True,
             target_codes=LIMIT_CODES,
+        ),
+        # The target's codes have entries in every block's directory, and each prefix reads some.
+        "directory": _pair_requests(
+            lambda letter: _create_code_count(
+                [f"{letter}{index:03}*" for index in range(0, 1000, 32)]
+            ),
+            "V",
+            "W",
+            is_light=True,
+            target_codes=LIMIT_CODES,
+            row_count=11_000_000,
         ),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
         "bit_width": _pair_stores(_create_value_work("TRUE", "score", range(3), 1), score=8191),
