@@ -18,7 +18,7 @@ one core of a busy machine. The leader took 0.57 ms a release, and each follower
 
 | Part | Share of the leader's loop | The same work with warm caches |
 |---|---|---|
-| Applying admissions and publications | 40% | 60 µs, in 270 calls, none above 5% |
+| Applying admissions and publications | 40% | 60 µs, in 270 calls with no hot spot |
 | API handlers, for a third of the requests | 13% | |
 | Receiving and decrypting | 13% | 0.55 ms per MB |
 | The driver | 8% | |
@@ -54,3 +54,20 @@ same limit at the same entry, and 3% of the leader's syncs took over 34 ms. The 
 | Two cores per replica | 622, 565, 493 | 626, 586, 516 |
 
 It saves only the work that saturation removes anyway, and costs latency before that. Answers were not checked in these runs.
+
+## Twice the cores
+
+`--sites 24 --replicas 1 --rows 1000:1100 --phases coordinator_cores`, with 1,600 requests per core, in three alternating
+runs on a quiet 32-core machine. Answers were not checked. The phase now omits the start and the end of the load, and
+reports how busy the cores are.
+
+| | 0.4.0 | `376fe67` |
+|---|---|---|
+| One core per replica, releases a second | 380, 437, 392 | 342, 354, 349 |
+| Two cores | 656, 638, 625 | 620, 578, 635 |
+| Ratio | 1.72, 1.46, 1.60 | 1.81, 1.63, 1.82 |
+| Mean use of the cores, with one and with two | 93%, 82% | 88%, 80% |
+
+The busiest replica used 100% of one core and 91 to 93% of two, so the coordinator was the bound. The ratio meets the target
+of 1.6, but it rose only because one core is 11% slower than before. The followers now make the calls as well as the documents,
+and the leader's core is probably the one that is idle for a third of the time.
