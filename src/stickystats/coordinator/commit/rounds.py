@@ -1,6 +1,6 @@
 """Sends one call to every site of a batch, and repeats it until each has answered.
 
-A small call goes to a site's leader and to a follower, which passes it on. So a single
+A small call goes to a site's leader and, over a WAN, to followers that pass it on. So a single
 loss costs nothing, and resends are rare: they need to be certain, and not fast. A resend goes to
 every replica of the site.
 
