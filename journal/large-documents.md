@@ -39,6 +39,28 @@ requests meets it every time, and a benchmark that opens new connections seldom 
 reproduced it: after 11 to 18 s of silence, 800 KB took 212 to 217 ms on 12 connections, and 16 to 22 ms on 12
 with a restart. The first reproduction failed, because it sent a small header 3 ms before the body.
 
+## 200 sites
+
+One run of 60 s at 100 releases a second, with five coordinator replicas, 2 billion rows and the Python client,
+rotated through three variants every 8 s. Each cell is p50 and p90 in ms. The answers were not checked.
+
+| Variant | Large releases | From the last reply to the leader's document | Log | Total | Other releases, total |
+|---|---|---|---|---|---|
+| A follower assembles (0.4.0's rule) | 20 | 178, 305 | 129, 178 | 960, 1,085 | 429, 559 |
+| The same, logged in parts of 256 KB instead of 1 MB | 17 | 165, 249 | 172, 222 | 986, 1,188 | 454, 593 |
+| **The leader assembles large releases** | 19 | 59, 71 | 120, 167 | 761, 911 | 447, 591 |
+
+**Wrong guess:** that the leader's link is the limit. A document of about 4 MB took about 120 ms on every hop, to
+one machine or to four at once, so the limit here is about 35 MB/s per path, and hops are what count. Smaller
+parts were meant to let light entries pass. They cut the p99 of those entries' log write from 96 to 54 ms, but
+not their total.
+
+So the leader now assembles a release of over 10,000 values per site. It still delegates above 256 sites or 100
+active attempts, where its own link and event loop are scarce. Neither limit was measured.
+
+**The bound** for this shape is a light release's 440 ms, 60 of assembly and two hops of 120. The target, a p99 of
+500 ms, is out of reach on these links.
+
 ## Not built
 
 **Logging the values, and rendering them where they are read.** The guess was that JSON wastes most of the stored

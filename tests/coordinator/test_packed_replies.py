@@ -1,9 +1,11 @@
 import json
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.commit import followers
 from stickystats.protocol.document import assemble_document, expand_document
 from stickystats.protocol.document_verification import verify_document
 from tests.simulation import direct, fixtures
@@ -67,3 +69,18 @@ def test_large_cohort_is_sent_again_unpacked_and_later_ones_fit(reply_widths, pu
     for minimum_age in (1, 2):
         publish_histogram(coordinator, 10**9 // CELL_COUNT, minimum_age)
     assert reply_widths == [16, 64, 21]
+
+
+@pytest.mark.parametrize(
+    ("max_values", "max_active_count", "is_delegated"),
+    [(CELL_COUNT - 1, 1, False), (CELL_COUNT, 1, True), (CELL_COUNT - 1, 0, True)],
+)
+def test_leader_collects_large_replies_unless_it_is_busy(
+    monkeypatch, publish_histogram, max_values, max_active_count, is_delegated
+):
+    monkeypatch.setattr(followers, "MAX_BATCH_VALUES", max_values)
+    monkeypatch.setattr(followers, "MAX_UNDELEGATED_ACTIVE_COUNT", max_active_count)
+    coordinator = HonestCoordinator()
+    select_collectors = coordinator.application.driver._select_collectors = Mock(return_value=())
+    publish_histogram(coordinator, 5)
+    assert select_collectors.called == is_delegated

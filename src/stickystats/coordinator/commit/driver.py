@@ -21,7 +21,7 @@ from stickystats.coordinator.commit.attempts import (
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
 from stickystats.coordinator.commit.calls import CallBuilder
-from stickystats.coordinator.commit.followers import Followers
+from stickystats.coordinator.commit.followers import Followers, should_leader_assemble
 from stickystats.coordinator.commit.links import Link, Links
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
@@ -273,7 +273,8 @@ class Driver:
             self._calls.record_accepted_networks(batch)
             value_count = sum(attempt.request.value_count for attempt in batch)
             reply_bytes = get_reply_size(len(links), value_count, len(batch))
-            names = self._select_collectors(links, reply_bytes)
+            is_local = should_leader_assemble(value_count, len(self._active), len(links))
+            names = () if is_local else self._select_collectors(links, reply_bytes)
             commit = self._calls.create_commit(batch, names)
             commit_round = self.caller.start_round(commit, batch, links, names, reply_bytes)
             self.assemblies.start_collection(commit_round)

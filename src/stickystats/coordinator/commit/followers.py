@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 from stickystats.consensus.interface import Group
+from stickystats.coordinator.commit.batching import MAX_BATCH_VALUES
 from stickystats.protocol.messages import Message, encode
 
 # Active attempts times sites: 12 attempts at 40 sites, and any attempt at 500.
@@ -14,6 +15,19 @@ STALL_TIMEOUT_MS = 100.0  # Without progress, while Raft finds the follower slow
 # In a network of several slices, the work itself can make a follower look slow, and the leader
 # could not do it all. There, a follower that has made progress this recently stays in use.
 RECENT_PROGRESS_MS = 500.0
+MAX_UNDELEGATED_ACTIVE_COUNT = 100  # With more attempts, the leader's event loop bounds the rate.
+
+
+def should_leader_assemble(value_count: int, active_count: int, site_count: int) -> bool:
+    """A large document would take longer to reach the leader than to assemble there.
+
+    `value_count` is per site and batch. See journal/large-documents.md.
+    """
+    return (
+        value_count > MAX_BATCH_VALUES
+        and active_count <= MAX_UNDELEGATED_ACTIVE_COUNT
+        and site_count <= 2 * SITES_PER_SLICE
+    )
 
 
 class Followers:
