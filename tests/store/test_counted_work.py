@@ -214,6 +214,11 @@ def test_scans_draw_every_window_offset():
     assert offsets == set(range(1, _scan.CHUNK_ROWS + 1))
 
 
+def test_scans_draw_every_bit_of_the_shift():
+    shifts = np.array([snapshot.sample_shift() for _ in range(100)], np.uint64)
+    assert (np.bitwise_and.reduce(shifts), np.bitwise_or.reduce(shifts)) == (0, 2**64 - 1)
+
+
 def test_no_selection_or_aggregation_method_branches_on_a_value(count_work, tmp_path):
     """The stores are smaller than a window, so even different values in all rows change no zone."""
     maximums = {"flag": 1, "narrow": 2**14 - 1, "wide": 2**30 - 1}
