@@ -5,7 +5,7 @@
 The scan of 0.4.0 took twice the CPU time of 0.3.0's, and its heavy shapes set the p99.
 [Format 4](timing-linear-work.md) gave up bitmaps for prefixes, and reads postings in every block.
 
-All figures are CPU ms per release on 11 million rows, on a busy Zen 5 with AVX2 forced and cold caches.
+Up to the result, figures are CPU ms per release on 11 million rows, on a busy Zen 5 with AVX2 forced and cold caches.
 The variants ran in random order on each request, twice, and the faster time counts. Their values were
 compared. Runs differ by about 10%, so each line compares within one run.
 
@@ -36,6 +36,29 @@ counts 2.9 million for a count, 7.0 million for a breakdown and 16.7 million for
 18.5 before `d7c4a1c`. Counting a cell takes about 7.5 instructions per AVX2 vector, and a posting 6.
 
 Version 0.3.0 was faster because it counted only where rows matched. A scan that may not do that is left
-with about 25% of overhead for planning, prefetching and loops. Python takes 0.07 ms per release to plan
+with an estimated 25% of overhead for planning, prefetching and loops. Python takes 0.07 ms per release to plan
 with warm caches, and 0.3 ms for everything outside the kernel's loops with cold ones. Caching compiled
 conditions, and a native keystream for the sampler, would each gain under 5%, and were not built.
+
+## Result
+
+The figures are ms per release at one site, on a quiet 32-core AMD EPYC with AVX2 and cold caches, from
+`python -m benchmarks scan --rows 20000000 --releases 500`. The waits time `evaluate_batch` on up to four
+threads, and include the scan's deadline in 0.4.0. Version 0.5.0 alternated three times with each older one.
+By the medians of those pairs, its CPU time is 1.83 times that of 0.3.0 and 0.84 times that of 0.4.0, and
+the timing protection adds 0.8 ms to the scan at p50.
+
+| 20 million rows | 0.3.0 | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Wait for the scan, p50 | 1.2 to 1.4 | 7.2 to 7.3 | 1.9 to 2.7 |
+| The same, p99 | 7.9 to 9.3 | 32 | 13 to 22 |
+| Wait for a baseline table | 6 to 8 | 20 | 11 to 21 |
+| Wait for 2,000 codes | 2.6 to 2.7 | 33 | 11 to 16 |
+| Wait for 20,000 cells | 6.5 to 6.9 | 27 | 10 to 16 |
+| CPU, mix | 1.9 to 2.3 | 3.7 to 4.0 | 3.3 to 3.9 |
+| CPU, count | 1.1 to 1.3 | 1.6 to 1.7 | 1.6 to 1.9 |
+| CPU, means | 2.7 to 3.2 | 6.4 to 6.7 | 4.9 to 6.0 |
+| CPU, baseline table | 21 to 27 | 36 to 37 | 32 to 37 |
+| CPU, 2,000 codes | 5.1 to 6.6 | 8.2 to 10.3 | 17 to 22 |
+| CPU, 20,000 cells | 11 | 43 to 48 | 19 to 24 |
+| CPU, light shapes in batches of 16 | 1.2 to 1.4 | 2.0 to 2.1 | 2.0 to 2.5 |
