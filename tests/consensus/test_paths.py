@@ -90,6 +90,16 @@ def test_site_leader_whose_path_becomes_slow_is_replaced():
     assert network.count_changes() == {"site": 1, "coordinator": 0}
 
 
+def test_uneven_delays_on_a_congested_coordinator_link_move_nothing():
+    network = TwoGroups()
+    leader = network.coordinator.nodes[network.leaders["coordinator"]].replica
+    leader.receive_from_peer(Peer("other-site", "a"), bytes(30_000_000))
+    for delay_ms in (150, 10):
+        network.set_leader_delays(["site"], delay_ms)
+        network.run_for(2000)
+    assert network.count_changes() == {"site": 0, "coordinator": 0}
+
+
 @pytest.mark.parametrize("delay_ms", [150, 400, inf])
 def test_paths_that_are_equally_slow_move_nothing(delay_ms):
     network = TwoGroups()

@@ -200,7 +200,9 @@ class Paths:
         # After a start, the replicas of both groups connect at different times.
         settled_names = [it for it in times_ms if now_ms - times_ms[it] >= WATCH_DURATION_MS]
         if self._raft.leader and watch.answers and settled_names:
-            delays_ms = {replica: watch.get_delay_ms(replica, now_ms) for replica in times_ms}
+            # This replica's own work delays its connections unevenly, so no path counts as faster.
+            min_delay_ms = self._probes.busy_ms
+            delays_ms = {it: max(watch.get_delay_ms(it, now_ms), min_delay_ms) for it in times_ms}
         payload = PATH_PREFIX + msgspec.msgpack.encode(Ping(now_ms, delays_ms))
         for replica in times_ms if self._raft.leader else settled_names:
             self.outbox.append((Peer(name, replica), payload))

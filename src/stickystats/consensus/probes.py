@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 MIN_LINK_BYTES_PER_MS = 2500
 # 100 Mbit/s. The same for the sum of a replica's connections to other groups.
 MIN_MACHINE_BYTES_PER_MS = 12_500
+MAX_TRAFFIC_MS = 5000  # A faster link that has carried much is excused for at most this long.
 MISSED_KEEPALIVE_MS = 40  # after it was due
 SATURATED_SHARE = 0.9  # of one core, which is all that Python code can use
 
@@ -64,9 +65,11 @@ class Probes:
         self._monitor_name = ""  # the follower that gets keepalives until the next probe
         self.links = {name: Link(gap_ms=self._min_interval_ms) for name in raft.peer_names}
         self.deadline_ms = inf
+        self.busy_ms = 0.0  # of the latest report
         self._own_end_ms = self._end_ms = -inf  # of probing; the second includes peers' requests
         self._report_ms = raft.now_ms
-        self._busy_time_ms = self._previous_busy_ms = self._backlog_ms = self._traffic_ms = 0.0
+        self._busy_time_ms = self._previous_busy_ms = self._backlog_ms = 0.0
+        self._traffic_end_ms, self._peak_traffic_ms = raft.now_ms, 0.0
 
     def keep_active(self, duration_ms: float) -> None:
         """Make the whole group probe for at least `duration_ms`."""
@@ -106,10 +109,15 @@ class Probes:
     def record_remote_bytes(self, size_bytes: int) -> None:
         """Count traffic with other groups as own work: it shares the link with the probes."""
         transfer_ms = size_bytes / MIN_MACHINE_BYTES_PER_MS
+        backlog_ms = min(self._get_traffic_backlog_ms() + transfer_ms, MAX_TRAFFIC_MS)
+        self._traffic_end_ms = self._raft.now_ms + backlog_ms
         if self.deadline_ms < inf:
-            self._traffic_ms += transfer_ms
+            self._peak_traffic_ms = max(self._peak_traffic_ms, backlog_ms)
             if transfer_ms > self._min_interval_ms:  # The report must precede such a burst.
                 self.deadline_ms = min(self.deadline_ms, self._raft.now_ms)
+
+    def _get_traffic_backlog_ms(self) -> float:
+        return max(self._traffic_end_ms - self._raft.now_ms, 0)
 
     def record_contact(self, name: str) -> None:
         self.links[name].contact_ms = self._raft.now_ms
@@ -164,7 +172,7 @@ class Probes:
     def create_report(self, stall_ms: float, is_eligible: bool, paths: PathDelays) -> Report:
         """`stall_ms` is how late this call is. No peer is blamed for that time."""
         raft, now_ms, readings = self._raft, self._raft.now_ms, self._read_sensors()
-        busy_ms = self._measure_busy_ms(readings.busy_time_ms, stall_ms)
+        self.busy_ms = busy_ms = self._measure_busy_ms(readings.busy_time_ms, stall_ms)
         # Only more segments can show which end of a connection loses them.
         self._is_urgent |= readings.has_loss
         self._has_idle_cores = readings.usual_cpu_load < 1
@@ -230,6 +238,7 @@ class Probes:
         self._previous_busy_ms = min(share, 1) * (self._min_interval_ms + stall_ms)
         backlog_ms = self._backlog_ms + min(share - SATURATED_SHARE, 0.5) * elapsed_ms
         self._backlog_ms = min(max(backlog_ms, 0), self._raft.settings.election_timeout_ms)
-        traffic_ms = min(self._traffic_ms, self._raft.settings.election_timeout_ms)
-        self._traffic_ms = max(traffic_ms - elapsed_ms, 0)
+        peak_ms, self._peak_traffic_ms = self._peak_traffic_ms, self._get_traffic_backlog_ms()
+        peak_ms = max(peak_ms, self._peak_traffic_ms)
+        traffic_ms = min(peak_ms, self._raft.settings.election_timeout_ms)
         return max(previous_ms, self._previous_busy_ms) + max(self._backlog_ms, traffic_ms)
