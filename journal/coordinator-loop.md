@@ -37,7 +37,12 @@ became slower.
 
 The shedder now copies admission's counts by analyst, and visits only the requests that an outage delayed. A checkpoint waits for
 four times the state's size in new entries. Its size limit is also randomized, like its interval: all replicas reached the
-same limit at the same entry, and 3% of the leader's syncs took over 34 ms. The gains of these three were not timed.
+same limit at the same entry, and 3% of the leader's syncs took over 34 ms.
+
+Afterwards, at 800 a second (`c9cb142`), the recount was under 2% of each loop and the checkpoints at most 3.4%. The backlog was
+smaller too, so that is no controlled comparison. **The target of 1,000 a second was missed:** p50 was 2.0 and 1.5 s in two runs at
+800, and 2.5 s at 1,000, where 8% of the requests were rejected. All three loops were 90 to 100% busy: applying entries took 11 to
+18%, receiving 9 to 16%, sending 9 to 12%, and the event loop's own polls and reads 20 to 32%.
 
 ## Grouping proposals again
 
