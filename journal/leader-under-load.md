@@ -31,6 +31,19 @@ The price is that a second failure within 5 s takes the election timeout. At 40 
 few milliseconds. The gain on separate machines was not measured alone, because the followers began to send
 the calls in the same hour.
 
+## Site leaders at 1,000 sites
+
+On 39 machines of 77 replicas each, at 50 and 100 releases a second, the coordinator's leader stayed in two
+runs. The sites' leaders did not all stay.
+
+- About 220 moved for their `path` in the 30 s after a restart of the coordinator alone. Its congested link
+  delayed its connections unevenly. It now reports no path as faster than its own backlog, and counts that
+  backlog while it is idle too. The final form of this was tested in virtual time only.
+- About 95 moved for their `cpu`. **The guess** was that all machines had equal bursts at different times, so
+  one run doubled the tolerance on busy machines. It still had 62 such changes, besides 9 for `path` and 6
+  others. In the last 14, the leader's machine had 5 to 80 threads per core and a follower's had 1 to 5. The
+  machines really differ, so the change was removed. Whether those moves help the latency was not measured.
+
 ## The probes' cost
 
 A wake-up of an event loop costs 0.25 to 0.3 ms on a busy machine, whatever it carries, so the changes
