@@ -39,6 +39,11 @@ def create_body(dataset: str, statistics: list[dict], probe: Probe) -> dict:
     return body if probe.output == "sites" else body | {"output": probe.output}
 
 
+def write_probe_rows(path: Path, target: dict | None, probe: Probe) -> None:
+    flags = probe.has_distinct_codes, probe.has_limit_codes
+    write_rows(path, target, probe.codes_per_row, probe.row_count, *flags)
+
+
 def get_noise_magnitude(trial: Trial) -> int:
     return abs(json.loads(trial.document)["statistics"][0]["pooled"][0]["estimate"])
 
@@ -65,7 +70,7 @@ def time_builds(cluster: Cluster, probe: Probe, directory: Path, pair_count: int
     """As `time_pairs`, with the medians of each pair of builds."""
     sources = [directory / "with.parquet", directory / "without.parquet"]
     for source, target in zip(sources, [TARGET | probe.target_fields, None], strict=True):
-        write_rows(source, target, probe.codes_per_row, probe.row_count, probe.has_distinct_codes)
+        write_probe_rows(source, target, probe)
     medians = []
     for index in range(BUILD_PAIR_COUNT):
         datasets = random.sample(DATASETS, 2)
@@ -83,10 +88,7 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
         cluster = Cluster(cleanup, directory, arguments.python, probe.output)
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
-        target = TARGET | {"codes": probe.target_codes}
-        write_rows(
-            source := directory / "rows.parquet", target, probe.codes_per_row, probe.row_count
-        )
+        write_probe_rows(source := directory / "rows.parquet", TARGET, probe)
         cluster.publish_snapshot(DATASETS[0], "s0", source)
         return time_pairs(cluster, probe, [DATASETS[0]] * 2, pair_count)
 

@@ -30,8 +30,10 @@ TARGET = {
     "flag_b": True,
     "codes": [f"V{index:03}" for index in range(200)],
 }
-# As many codes and bytes as a row may have by default.
-LIMIT_CODES = [f"V{index // 2:03}{index % 2}".ljust(32, "A") for index in range(2000)]
+# By default, a row may have 2,000 codes of 32 bytes, and 250 of them may be in no other row.
+_OWN_CODES = [f"V{index:03}".ljust(32, "A") for index in range(250)]
+_SHARED_CODES = [f"{letter}S{index:04}".ljust(32, "A") for letter in "VW" for index in range(1750)]
+LIMIT_CODES = _OWN_CODES + _SHARED_CODES[:1750]
 _PREFIXES = [f"C{index:02}*" for index in range(100)]
 
 
@@ -49,7 +51,7 @@ class Probe(NamedTuple):
     codes_per_row: int = 1
     row_count: int = ROW_COUNT  # Without the target.
     has_distinct_codes: bool = False
-    target_codes: list[str] = TARGET["codes"]
+    has_limit_codes: bool = False
     output: str = "sites"
 
 
@@ -75,6 +77,7 @@ def write_rows(
     codes_per_row: int = 1,
     row_count: int = ROW_COUNT,
     has_distinct_codes: bool = False,
+    has_limit_codes: bool = False,
 ) -> None:
     """`target` is the last row, so that it changes no other row's index."""
     generator = np.random.default_rng(1)
@@ -82,6 +85,10 @@ def write_rows(
     codes = generator.choice(vocabulary, (ROW_COUNT, codes_per_row)).tolist()
     for row_codes in codes[:THRESHOLD_ROW_COUNT]:
         row_codes.append("T")
+    if has_limit_codes:
+        target = target and target | {"codes": LIMIT_CODES}
+        for row_codes, code in zip(codes, 2 * _SHARED_CODES, strict=False):
+            row_codes.append(code)
     if has_distinct_codes:
         codes = [[f"{index:06}"] for index in range(ROW_COUNT)]
     table = pa.table(
@@ -214,27 +221,25 @@ def create_probes() -> dict[str, Probe]:
             _create_pooled_work, *by_pressure, rho_prefix="100.0", output="pooled"
         ),
         "own_codes": _pair_requests(
-            _create_code_count, ["V*"], ["W*"], is_light=True, target_codes=LIMIT_CODES
+            _create_code_count, ["V*"], ["W*"], is_light=True, has_limit_codes=True
         ),
         # The search for each prefix reads other cache lines of the target's codes.
         "own_prefixes": _pair_requests(
-            lambda letter: _create_code_count(
-                [f"{letter}{index:03}*" for index in range(0, 1000, 4)]
-            ),
+            lambda letter: _create_code_count([f"{letter}{index:03}*" for index in range(250)]),
             "V",
             "W",
             is_light=True,
-            target_codes=LIMIT_CODES,
+            has_limit_codes=True,
         ),
         # The target's codes have entries in every block's directory, and each prefix reads some.
         "directory": _pair_requests(
             lambda letter: _create_code_count(
-                [f"{letter}{index:03}*" for index in range(0, 1000, 32)]
+                [f"{letter}{index:03}*" for index in range(0, 250, 62)]
             ),
             "V",
             "W",
             is_light=True,
-            target_codes=LIMIT_CODES,
+            has_limit_codes=True,
             row_count=11_000_000,
         ),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
