@@ -173,7 +173,8 @@ def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_block(count_work, tmp
     statistics = create_statistics(schema, {"kind": "count", "where": where})
     ids, means = np.arange(block_count * _scan.BLOCK_ROWS), []
     for index, row in enumerate([codes, ["A", *codes]]):
-        lists = pa.ListArray.from_arrays([0, *[len(row)] * len(ids)], row)
+        offsets = [0, len(row), *[len(row) + len(codes)] * (len(ids) - 1)]
+        lists = pa.ListArray.from_arrays(offsets, row + codes)
         build_store(
             schema, [write_parquet(tmp_path, {"id": ids, "x": lists})], tmp_path / str(index)
         )
