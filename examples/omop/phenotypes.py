@@ -44,8 +44,12 @@ EARLY_PERIOD_DAYS = 365  # Of the columns `early_*`.
 NEVER = [(0, 0), (1, 0)]
 AT_LEAST_ONCE = (2, 1)
 INFINITY = float("inf")
+# Results of `read_windows`.
+CONTAINS_ENTRY = [("start", -INFINITY, 0), ("end", 0, INFINITY)]
+STARTS_DURING_ENTRY = [("start", 0, INFINITY), ("start_from_entry_end", -INFINITY, 0)]
 
 Json = dict[str, Any]
+Event = tuple[str, Json]  # A criterion's domain and attributes.
 
 
 class Inexpressible(Exception):
@@ -75,9 +79,15 @@ class Translator:
             limits.add(definition["QualifiedLimit"]["Type"])
         # If no limit drops an entry event first, a rule on its visit is a part of the event.
         visit_rules = list(filter(self._get_visit_columns, rules)) if limits == {"All"} else []
-        if not (prior_days or visit_rules or "Last" in limits):
+        if limits == {"All"} and not (prior_days or visit_rules):
+            # An event passes a rule that requires that event, so whoever has one enters on it.
+            for rule in list(rules):
+                if is_entry_event_rule(rule, events):
+                    events = [read_criterion(rule["Criteria"])]
+                    rules.remove(rule)
+        if not (prior_days or "Last" in limits):
             # A person's first entry event has no earlier one, so it always passes such a rule.
-            rules = [rule for rule in rules if not is_washout_rule(rule, events)]
+            rules = [rule for rule in rules if not self._is_washout_rule(rule, events, visit_rules)]
         terms = [self._translate_rule(rule) for rule in rules if rule not in visit_rules]
         entry_terms = [self._translate_entry(*event, visit_rules, prior_days) for event in events]
         if self._entry["ObservationWindow"]["PostDays"]:
@@ -101,16 +111,33 @@ class Translator:
             raise Inexpressible("days of observation before the entry")
         return f"({term} AND NOT {self._translate_event(domain, attributes, [], 'early_')})"
 
+    def _is_washout_rule(self, rule: Json, events: list[Event], visit_rules: list[Json]) -> bool:
+        """Return whether `rule` only forbids earlier `events` that pass `visit_rules`."""
+        if "Criteria" not in rule or read_occurrence(rule) not in NEVER:
+            return False
+        domain, attributes = read_criterion(rule["Criteria"])
+        if visit_rules:
+            columns = list(map(self._get_visit_columns, pop_correlated_rules(attributes)))
+            if columns != list(map(self._get_visit_columns, visit_rules)):
+                return False
+        return (domain, attributes) in events and any(
+            date == "start" and last < 0 for date, _, last in read_windows(rule)
+        )
+
     def _get_visit_columns(self, rule: Json) -> list[str]:
         """Return the columns of the diagnoses that pass `rule`, if it requires a current visit."""
         if "Criteria" not in rule or read_occurrence(rule) != AT_LEAST_ONCE:
             return []
-        domain, attributes = read_criterion(rule["Criteria"])
+        if read_windows(rule) != CONTAINS_ENTRY:
+            return []
+        return self._get_diagnosis_columns(*read_criterion(rule["Criteria"]))
+
+    def _get_diagnosis_columns(self, domain: str, attributes: Json) -> list[str]:
+        """Return the columns of the diagnoses that start during such an event, if there are any."""
         if (domain, list(attributes)) != ("VisitOccurrence", ["CodesetId"]):
             return []
         items = self._concept_sets[attributes["CodesetId"]]["items"]
-        is_current = read_windows(rule) == [("start", -INFINITY, 0), ("end", 0, INFINITY)]
-        if not is_current or not all(map(is_whole_subtree, items)):
+        if not all(map(is_whole_subtree, items)):
             return []
         return VISIT_COLUMNS.get(frozenset(item["concept"]["CONCEPT_ID"] for item in items), [])
 
@@ -135,15 +162,19 @@ class Translator:
     ) -> str:
         """Return a filter for the persons who have such an event that passes `rules`."""
         attributes = dict(attributes)
-        if group := attributes.pop("CorrelatedCriteria", None):
-            rules = [*rules, *split_rules([group])]
+        rules = [*rules, *pop_correlated_rules(attributes)]
         if len(attributes) == 1 and attributes.keys() <= SOURCE_ATTRIBUTES:
             prefix, attributes = f"{prefix}source_", {"CodesetId": attributes.popitem()[1]}
         if domain not in COLUMNS or "CodesetId" not in attributes:
             raise Inexpressible(f"any event of {domain}")
         columns = [prefix + COLUMNS[domain]]
         if rules:
-            columns = self._get_visit_columns(rules[0])
+            if is_diagnosis_rule(rules[0]):
+                # Whoever has a visit with the diagnosis has the diagnosis during a visit.
+                columns = self._get_diagnosis_columns(domain, attributes)
+                domain, attributes = read_criterion(rules[0]["Criteria"])
+            else:
+                columns = self._get_visit_columns(rules[0])
             if not columns or len(rules) > 1 or prefix or domain != "ConditionOccurrence":
                 raise Inexpressible("a window around the entry")
         concept_set = self._concept_sets[attributes.pop("CodesetId")]
@@ -182,13 +213,22 @@ def translate_demographics(attributes: Json) -> str:
     return join_terms("OR", [f"sex = '{SEXES[it]}'" for it in sorted(concept_ids)])
 
 
-def is_washout_rule(rule: Json, events: list[tuple[str, Json]]) -> bool:
-    """Return whether `rule` only forbids an earlier event of the kind that starts the cohort."""
+def is_diagnosis_rule(rule: Json) -> bool:
+    """Return whether `rule` only requires a diagnosis that starts during the entry event."""
+    if "Criteria" not in rule or read_occurrence(rule) != AT_LEAST_ONCE:
+        return False
+    domain, attributes = read_criterion(rule["Criteria"])
+    is_diagnosis = (domain, list(attributes)) == ("ConditionOccurrence", ["CodesetId"])
+    return is_diagnosis and read_windows(rule) == STARTS_DURING_ENTRY
+
+
+def is_entry_event_rule(rule: Json, events: list[Event]) -> bool:
+    """Return whether `rule` only requires one of `events` in a window that includes day 0."""
     return (
         "Criteria" in rule
         and read_criterion(rule["Criteria"]) in events
-        and read_occurrence(rule) in NEVER
-        and any(date == "start" and last < 0 for date, _, last in read_windows(rule))
+        and read_occurrence(rule) == AT_LEAST_ONCE
+        and all(date == "start" and first <= 0 <= last for date, first, last in read_windows(rule))
     )
 
 
@@ -204,6 +244,11 @@ def split_rules(rules: list[Json]) -> Iterator[Json]:
         yield from split_rules(members) if is_conjunction else [rule]
 
 
+def pop_correlated_rules(attributes: Json) -> list[Json]:
+    group = attributes.pop("CorrelatedCriteria", None)
+    return list(split_rules([group])) if group else []
+
+
 def list_members(group: Json) -> list[Json]:
     names = ("CriteriaList", "DemographicCriteriaList", "Groups")
     return [member for name in names for member in group.get(name, ())]
@@ -214,7 +259,7 @@ def remove_defaults(attributes: Json) -> Json:
     return {name: value for name, value in attributes.items() if value or type(value) is int}
 
 
-def read_criterion(criterion: Json) -> tuple[str, Json]:
+def read_criterion(criterion: Json) -> Event:
     ((domain, attributes),) = criterion.items()
     return domain, remove_defaults(attributes)
 
@@ -225,7 +270,7 @@ def read_occurrence(rule: Json) -> tuple[int, int] | None:
 
 
 def read_windows(rule: Json) -> list[tuple[str, float, float]]:
-    """Return which date of the event each window bounds, and its days from the entry's start."""
+    """Return which date of the event each window bounds, and its days from the entry."""
     windows = []
     for name in filter(rule.get, ("StartWindow", "EndWindow")):
         window = rule[name]
@@ -234,7 +279,9 @@ def read_windows(rule: Json) -> list[tuple[str, float, float]]:
             for bound in (window["Start"], window["End"])
         )
         date = "end" if window.get("UseEventEnd", name == "EndWindow") else "start"
-        windows.append(("other" if window.get("UseIndexEnd") else date, first, last))
+        windows.append(
+            (f"{date}_from_entry_end" if window.get("UseIndexEnd") else date, first, last)
+        )
     return windows
 
 

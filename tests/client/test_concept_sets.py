@@ -221,6 +221,27 @@ INPATIENT_RULE = create_visit_rule(1)
 INPATIENT_GROUP = {"Type": "ANY", "CriteriaList": [INPATIENT_RULE]}
 MALE_VISIT = {"VisitOccurrence": {"CodesetId": 0, "Gender": [{"CONCEPT_ID": 8507}]}}
 WASHOUT_RULE = create_rule("ConditionOccurrence", count=0, days=(365, -1))
+INPATIENT_WASHOUT_RULE = WASHOUT_RULE | {
+    "Criteria": {"ConditionOccurrence": {"CodesetId": 0, "CorrelatedCriteria": INPATIENT_GROUP}}
+}
+MEASUREMENT_RULE = create_rule("Measurement", days=(0, 30))
+
+
+def create_visit_definition(codeset_id, use_event_end=False, count=1, **attributes):
+    """Return a definition that enters on a visit with `count` diagnoses during it."""
+    window = create_window(None, 0) | {"UseIndexEnd": True, "UseEventEnd": use_event_end}
+    rule = create_rule("ConditionOccurrence", count=count, days=(0, None), EndWindow=window)
+    group = {"Type": "ALL", "CriteriaList": [rule]}
+    return create_definition(
+        domain="VisitOccurrence", CodesetId=codeset_id, CorrelatedCriteria=group, **attributes
+    )
+
+
+def create_two_event_definition(*rules, **options):
+    """Return a definition that enters on a diagnosis or a measurement."""
+    definition = create_definition(*rules, **options)
+    definition["PrimaryCriteria"]["CriteriaList"].append({"Measurement": {"CodesetId": 0}})
+    return definition
 
 
 @pytest.mark.parametrize(
@@ -246,6 +267,10 @@ WASHOUT_RULE = create_rule("ConditionOccurrence", count=0, days=(365, -1))
         (create_definition(create_visit_rule(2)), [4]),
         (create_definition(create_visit_rule(3)), [3, 4]),
         (create_definition(limit="First", CorrelatedCriteria=INPATIENT_GROUP), [3]),
+        (create_definition(INPATIENT_RULE, INPATIENT_WASHOUT_RULE), [3]),
+        (create_visit_definition(1), [3]),
+        (create_visit_definition(3, limit="First"), [3, 4]),
+        (create_two_event_definition(MEASUREMENT_RULE), [2]),
         (create_definition(prior_days=365, First=True), [3]),
         (create_definition(domain="DrugExposure", CodesetId=4), []),
         (create_definition(domain="DrugEra", CodesetId=4), [0]),
@@ -258,6 +283,28 @@ WASHOUT_RULE = create_rule("ConditionOccurrence", count=0, days=(365, -1))
 def test_definition_selects_its_persons(vocabulary, select_persons, definition, expected):
     where = phenotypes.Translator(definition, SCHEMA, vocabulary).translate_definition()
     assert select_persons(f"{where} AND has_code(source_tables, 'measurement')") == expected
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        create_definition(create_visit_rule(2), INPATIENT_WASHOUT_RULE),
+        create_visit_definition(0),
+        create_visit_definition(1, First=True),
+        create_visit_definition(1, use_event_end=True),
+        create_visit_definition(1, count=0),
+        create_visit_definition(1, count=2),
+        create_two_event_definition(MEASUREMENT_RULE, limit="First"),
+        create_two_event_definition(MEASUREMENT_RULE, WASHOUT_RULE),
+        create_two_event_definition(create_rule("Measurement", days=(-1, 30))),
+        create_two_event_definition(
+            MEASUREMENT_RULE, create_rule("ConditionOccurrence", days=(0, 30))
+        ),
+    ],
+)
+def test_definition_that_depends_on_event_dates_is_refused(definition):
+    with pytest.raises(phenotypes.Inexpressible, match="a window around the entry"):
+        phenotypes.Translator(definition, SCHEMA, None).translate_definition()
 
 
 def test_era_of_a_product_is_refused(vocabulary):
