@@ -16,7 +16,7 @@ from stickystats.query.codes import (
     is_null_token,
 )
 from stickystats.query.limits import MAX_CODE_LENGTH
-from stickystats.query.schema import Column, normalize_code
+from stickystats.query.schema import MAX_ROW_CODES, Column, normalize_code
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import (
     convert_float_identifiers,
@@ -37,6 +37,10 @@ from stickystats.store.ingest.values import Conventions
 
 CODE_SEPARATOR = "|"
 TOO_MANY_CODES = "has too many codes"
+TOO_MANY_UNIQUE_CODES = "has too many codes that no other row has"
+ROW_LIMIT_KINDS = (TOO_MANY_CODES, TOO_MANY_UNIQUE_CODES)
+# A code that only one row has enlarges the vocabulary and every block's directory.
+UNIQUE_CODE_DIVISOR = 8
 CODE_UNIT_BYTES = 32  # A longer code counts as several, since a search reads more cache lines.
 
 _OPTIONAL_PUNCTUATION = ".- "
@@ -156,9 +160,24 @@ def find_oversized_rows(columns: dict[str, NormalizedColumn], max_row_codes: int
     return [Problem(name, TOO_MANY_CODES, description, len(indexes), index=indexes[0])]
 
 
+def describe_unique_codes(total_count: int, code_count: int, max_row_codes: int) -> str:
+    return (
+        f"the row has {total_count:,} codes that no other row has, {code_count:,} of them in "
+        f"this column, and the limit is {max_row_codes // UNIQUE_CODE_DIVISOR:,} (max_row_codes / "
+        f"{UNIQUE_CODE_DIVISOR}; a code counts once per {CODE_UNIT_BYTES} bytes); export fewer or "
+        f"coarser codes, or declare max_row_codes = {total_count * UNIQUE_CODE_DIVISOR} or higher "
+        f"in the schema (at most {MAX_ROW_CODES}), with which response times can reveal such a row"
+    )
+
+
+def compute_weights(codes: Iterable[str]) -> list[int]:
+    """Return how many times each code counts towards the limits on a row's codes."""
+    return [-(-len(code.encode()) // CODE_UNIT_BYTES) for code in codes]
+
+
 def _count_row_codes(column: NormalizedColumn) -> npt.NDArray[np.integer]:
     offsets: npt.NDArray[np.integer] = column.array.offsets.to_numpy()
-    weights = [-(-len(code.encode()) // CODE_UNIT_BYTES) for code in column.vocabulary]
+    weights = compute_weights(column.vocabulary)
     if max(weights) > 1:
         totals = np.cumsum(np.take(weights, column.array.flatten().to_numpy()))
         offsets = np.append(0, totals).take(offsets)

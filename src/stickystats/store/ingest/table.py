@@ -146,6 +146,8 @@ def build_table(
         problems,
     )
     problems.add_problems(_find_spelling_problems(table, options))
+    if options.limits_row_codes:
+        problems.add_problems(_find_unique_code_problems(table))
     return table
 
 
@@ -197,6 +199,55 @@ def _find_spelling_problems(table: NormalizedTable, options: LoadOptions) -> Ite
     for name, vocabulary in table.vocabularies.items():
         if name.lower() not in exact_names:
             yield from codes.find_spelling_problems(vocabulary, table.schema.get_column(name))
+
+
+def _find_unique_code_problems(table: NormalizedTable) -> Iterator[Problem]:
+    """Report the rows with too many codes, summed over all columns, that no other row has."""
+    max_row_codes = table.schema.max_row_codes
+    limit = max_row_codes // codes.UNIQUE_CODE_DIVISOR
+    table_weights = {name: _compute_single_run_weights(table, name) for name in table.vocabularies}
+    for run in table.runs:
+        weights = {name: table_weights[name].take(ids) for name, ids in run.code_ids.items()}
+        upper_bound = sum(
+            min(int(array.sum()), int(array.max(initial=0)) * int(run.get_code_counts(name).max()))
+            for name, array in weights.items()
+        )
+        if upper_bound <= limit:
+            continue
+        counts = {name: _count_unique_codes(run, name, array) for name, array in weights.items()}
+        totals = np.sum(list(counts.values()), axis=0)
+        if row_count := int(np.count_nonzero(totals > limit)):
+            row_index = int(totals.argmax())
+            count, name = max((int(array[row_index]), name) for name, array in counts.items())
+            yield Problem(
+                name,
+                codes.TOO_MANY_UNIQUE_CODES,
+                codes.describe_unique_codes(int(totals[row_index]), count, max_row_codes),
+                row_count,
+                index=run.batch[RECORD_COLUMN][row_index].as_py(),
+                source=run.source,
+            )
+
+
+def _compute_single_run_weights(table: NormalizedTable, name: str) -> npt.NDArray[np.uint8]:
+    """Return the weight of each code of the column `name`, or 0 if it occurs in several runs."""
+    run_counts = np.zeros(len(table.vocabularies[name]), np.uint32)
+    for run in table.runs:
+        if name in run.code_ids:
+            run_counts[run.code_ids[name]] += 1
+    weights = np.array(codes.compute_weights(table.vocabularies[name]), np.uint8)
+    weights[run_counts > 1] = 0
+    return weights
+
+
+def _count_unique_codes(
+    run: Run, name: str, weights: npt.NDArray[np.uint8]
+) -> npt.NDArray[np.int64]:
+    """Return, per row, the sum of the `weights` of the codes that no other row of `run` has."""
+    local_ids = run.get_local_ids(name)
+    weights = weights * (np.bincount(local_ids, minlength=len(weights)) == 1)
+    totals = np.append(0, np.cumsum(weights.take(local_ids), dtype=np.int64))
+    return np.diff(totals.take(np.cumsum(run.get_code_counts(name))), prepend=0)
 
 
 def _iterate_tasks(

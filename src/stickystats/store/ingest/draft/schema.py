@@ -21,7 +21,7 @@ from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import DEFAULT_MAX_ROW_CODES, parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
-from stickystats.store.ingest.codes import CODE_SEPARATOR, TOO_MANY_CODES
+from stickystats.store.ingest.codes import CODE_SEPARATOR, ROW_LIMIT_KINDS, UNIQUE_CODE_DIVISOR
 from stickystats.store.ingest.draft import declarations, identifiers
 from stickystats.store.ingest.draft.declarations import NoDeclaration, quote_string
 from stickystats.store.ingest.load import validate_sources
@@ -44,8 +44,9 @@ _HEADER = f"""\
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
 """
 _LARGE_ROWS_WARNING = (
-    f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes; export fewer, or "
-    "declare a higher max_row_codes, with which response times can reveal such a row"
+    f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes, or more than "
+    f"{DEFAULT_MAX_ROW_CODES // UNIQUE_CODE_DIVISOR} in one column that no other row has; export "
+    "fewer, or declare a higher max_row_codes, with which response times can reveal such a row"
 )
 
 _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the draft.
@@ -114,9 +115,9 @@ def draft_schema(
             if any(it.column_name is None or it.kind == AMBIGUOUS_TOKEN for it in error.problems):
                 raise
             problems = [problem for problem in error.problems if problem.column_name != key_name]
-            if not has_large_rows and any(it.kind == TOO_MANY_CODES for it in problems):
+            if not has_large_rows and any(it.kind in ROW_LIMIT_KINDS for it in problems):
                 has_large_rows = True
-                problems = [problem for problem in problems if problem.kind != TOO_MANY_CODES]
+                problems = [problem for problem in problems if problem.kind not in ROW_LIMIT_KINDS]
             elif not problems:
                 warnings.append(f"a load will fail: {error}")
                 return _format_draft(
