@@ -31,3 +31,10 @@ def test_longer_path_is_no_queueing_delay_once_an_attempt_has_run_alone():
     interval = create_interval([500] * 5)
     interval.record_duration(500, is_only_attempt=True)
     assert interval.get_interval_ms(SITE_COUNT) == MIN_INTERVAL_MS
+
+
+def test_interval_stops_growing_once_batches_are_large():
+    interval = create_interval([UNLOADED_MS + 900] * 5)
+    interval.record_start(200, now_ms=0)
+    interval.record_start(200, now_ms=250)
+    assert interval.get_interval_ms(SITE_COUNT) == 80

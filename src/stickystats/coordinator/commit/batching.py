@@ -24,6 +24,8 @@ INTERVAL_MS_PER_SITE = 0.25
 INTERVAL_PER_QUEUEING_DELAY = 0.75
 MAX_QUEUEING_DELAY_MS = 1000.0
 RECENT_BATCH_COUNT = 3
+# A larger batch saves little more. It takes longer by its size alone, which looks like queueing.
+EFFICIENT_BATCH_ATTEMPTS = 64
 BURST_MS = 150.0
 MAX_BATCH_DEFINITION_BYTES = 2**20
 MAX_BATCH_VALUES = MAX_CELLS // 2  # Per site.
@@ -39,6 +41,13 @@ class BatchInterval:
     def __init__(self) -> None:
         self._unloaded_ms = math.inf
         self._delays_ms = deque([0.0], RECENT_BATCH_COUNT)
+        self._last_start_ms = -math.inf
+        self._efficient_interval_ms = math.inf
+
+    def record_start(self, attempt_count: int, now_ms: float) -> None:
+        arrival_gap_ms = (now_ms - self._last_start_ms) / attempt_count
+        self._efficient_interval_ms = EFFICIENT_BATCH_ATTEMPTS * arrival_gap_ms
+        self._last_start_ms = now_ms
 
     def record_duration(self, duration_ms: float, is_only_attempt: bool) -> None:
         if is_only_attempt or duration_ms < self._unloaded_ms:
@@ -49,7 +58,8 @@ class BatchInterval:
         # The minimum ignores a stall, after which the latest batch has hardly been delayed.
         queueing_delay_ms = min(*self._delays_ms, MAX_QUEUEING_DELAY_MS)
         min_interval_ms = BASE_INTERVAL_MS + INTERVAL_MS_PER_SITE * site_count
-        return max(min_interval_ms, INTERVAL_PER_QUEUEING_DELAY * queueing_delay_ms)
+        interval_ms = INTERVAL_PER_QUEUEING_DELAY * queueing_delay_ms
+        return max(min_interval_ms, min(interval_ms, self._efficient_interval_ms))
 
 
 class Batcher:

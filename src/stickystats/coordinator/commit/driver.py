@@ -226,6 +226,8 @@ class Driver:
     def _start_batches(self, batcher: Batcher) -> None:
         attempts = batcher.take_attempts()
         site_count = len(self._get_links(attempts[0].request))
+        if not attempts[0].is_heavy:
+            self._interval.record_start(len(attempts), self.now_ms)
         batcher.record_batch(self._interval.get_interval_ms(site_count), self.now_ms)
         for attempt in attempts:
             attempt.started_ms = self.now_ms
