@@ -37,6 +37,20 @@ The machine's load average rose from 2 to 37 during these runs. On the reference
 the rule adds no wait: 99% of light releases waited at most 8 ms for their batch at 14 a second, and at most
 40 ms at 100 a second.
 
+## A mistake: large batches look like queueing
+
+A large batch takes longer by its size alone, which lengthened the interval further. The interval now stops
+growing at about 64 attempts per batch. These are single runs of 8 s, with 40 sites on 39 machines and
+three coordinator machines. A different machine led in each.
+
+| | 400 a second: p50 / p99, ms | 700 a second: p50 / p99, ms | Wait for a batch, p90 of both, ms |
+|---|---|---|---|
+| No limit | 478 / 733 | 1,133 / 1,630 | 221 |
+| 64 attempts | 495 / 718 | 936 / 1,604 | 101 |
+
+Both rows are slower than `636f0d2`, which gave 423 / 659 at 600 a second. The fastest coordinator machine had been
+replaced since, and the history had grown. The cause was not isolated, so a regression is not ruled out.
+
 ## Limits of the scheduler
 
 - An analyst had one queue. With one heavy release active and another queued, that analyst's light releases

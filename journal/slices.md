@@ -48,6 +48,14 @@ These are the leader's medians, in ms:
 - **A fault found by reading:** a collector kept replies for 3 s before their order. One late site then made
   each follower fail in turn, and left all the work to the leader. The order now leaves with the commit.
 
+## Three replicas and few sites
+
+With one core per coordinator replica and 24 sites, a drain gave 342 to 354 releases a second, against 380 to 437
+in 0.4.0. The two followers were saturated, and the leader was a third idle. So the leader was given the prepares
+of such a network again. Of three alternating pairs of runs at 32 sites, two ran on a contended host: one run
+without the change timed out, and both runs with it were slower at 700 a second. The quiet pair gave 293 releases
+a second without the change and 317 with it. That is too little evidence, and the change was not kept.
+
 ## What bounds 100 a second
 
 The target, a p99 of 1 s, is missed.
