@@ -5,7 +5,6 @@ nobody. Where one row could change how a store is built, the request is the same
 two stores has the target.
 """
 
-import math
 import random
 from pathlib import Path
 from typing import NamedTuple
@@ -105,7 +104,8 @@ def write_rows(
         }
     )
     if row_count > ROW_COUNT:
-        table = pa.concat_tables([table] * math.ceil(row_count / ROW_COUNT))
+        repeated_rows = table[2 * len(_SHARED_CODES) :]
+        table = pa.concat_tables([table] + [repeated_rows] * (row_count // len(repeated_rows)))
         table = table.set_column(0, "id", pa.array(TARGET["id"] + 1 + np.arange(len(table))))
     target_rows = pa.Table.from_pylist([target] if target else [], table.schema)
     pq.write_table(pa.concat_tables([table[:row_count], target_rows]), path)
@@ -180,6 +180,13 @@ def _pair_cohorts(with_target: str, without_target: str, **options) -> Probe:
     return Probe(*requests, codes_per_row=24, **options)
 
 
+def _pair_prefixes(row_count: int) -> Probe:
+    """Most prefixes read other cache lines of the target's codes. The last reads its postings."""
+    suffixes = [*[f"{index:03}*" for index in range(0, len(_OWN_CODES), 8)], "S*"]
+    requests = [_create_code_count([letter + suffix for suffix in suffixes]) for letter in "VW"]
+    return Probe(*requests, is_light=True, has_limit_codes=True, row_count=row_count)
+
+
 def _pair_stores(statistics: list[dict], row_count: int = ROW_COUNT, **target_fields) -> Probe:
     return Probe(statistics, statistics, target_fields, row_count=row_count)
 
@@ -223,25 +230,9 @@ def create_probes() -> dict[str, Probe]:
         "own_codes": _pair_requests(
             _create_code_count, ["V*"], ["W*"], is_light=True, has_limit_codes=True
         ),
-        # The search for each prefix reads other cache lines of the target's codes.
-        "own_prefixes": _pair_requests(
-            lambda letter: _create_code_count([f"{letter}{index:03}*" for index in range(250)]),
-            "V",
-            "W",
-            is_light=True,
-            has_limit_codes=True,
-        ),
-        # The target's codes have entries in every block's directory, and each prefix reads some.
-        "directory": _pair_requests(
-            lambda letter: _create_code_count(
-                [f"{letter}{index:03}*" for index in range(0, 250, 62)]
-            ),
-            "V",
-            "W",
-            is_light=True,
-            has_limit_codes=True,
-            row_count=11_000_000,
-        ),
+        "own_prefixes": _pair_prefixes(ROW_COUNT),
+        # The codes that only the target has also have entries in every block's directory.
+        "directory": _pair_prefixes(11_000_000),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
         "bit_width": _pair_stores(_create_value_work("TRUE", "score", range(3), 1), score=8191),
         "code_bitmap": _pair_stores(_create_code_work("TRUE", ["T"]), codes=["T"]),
