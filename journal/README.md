@@ -10,21 +10,26 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [assembly-overlap.md](assembly-overlap.md) | Fewer passes over a large document, assembly during low load, and batches for workers |
 | [attempt-numbers.md](attempt-numbers.md) | Attempt numbers from an incarnation and a counter, and why `Readmit` stays |
 | [baseline-tables.md](baseline-tables.md) | Canonicalizing, validating and rendering a cohort once per release |
+| [batch-interval.md](batch-interval.md) | A batch interval that follows the queueing delay |
 | [batch-protocol.md](batch-protocol.md) | Batches, two copies of each call, slices, and the roofline per stage |
 | [benchmark.md](benchmark.md) | Synthetic data, traffic, the DuckDB baseline, and checking every answer |
+| [call-copies.md](call-copies.md) | One, two or three copies of a call, by round trip |
 | [canonical-form.md](canonical-form.md) | The `where` parser, and which requests are the same statistic |
 | [choice-of-leader.md](choice-of-leader.md) | Comparing a leader with its peers, and the wrong guesses about overload |
 | [client-replica-choice.md](client-replica-choice.md) | Why the client probes the coordinators, and hedges only to a faster one |
+| [code-spelling.md](code-spelling.md) | Refusing code patterns that match nobody, and the spelling that remains undetectable |
 | [commit-protocol.md](commit-protocol.md) | Attempts, where documents are saved, and dropping a site |
 | [congestion-control.md](congestion-control.md) | Why large replies were slow, and BBR's stall every 10 s |
 | [console-failover.md](console-failover.md) | How a console page finds and uses other replicas, its timeout, and testing in Firefox |
 | [console-spending.md](console-spending.md) | Why the console spends only through one cancellable submission, after a fresh estimate |
 | [console-verification.md](console-verification.md) | What the browser verifies, and why the coordinator derives further intervals |
+| [coordinator-loop.md](coordinator-loop.md) | The profile of the coordinator's saturated loops, and what twice the cores give |
 | [coordinator-processes.md](coordinator-processes.md) | The coordinator's roofline, its fork server and front ends, and the changes that gained nothing |
 | [coordinator-throughput.md](coordinator-throughput.md) | Batching, lost calls, document assembly and fairness |
 | [drift-confirmation.md](drift-confirmation.md) | Why a site's leader asks the source's machine before each vote, and how long it waits |
 | [estimates.md](estimates.md) | Margins, the catalogue, and the console on large documents |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
+| [failover-latency.md](failover-latency.md) | What set the slowest requests during faults, and etcd under the same faults |
 | [fault-tests.md](fault-tests.md) | Recorded runs of real processes under faults, and the bugs that they found |
 | [final-check.md](final-check.md) | Fresh clones, the upgrade, simulator seeds and paired timings of 0.4.0, and an election livelock |
 | [final-measurements.md](final-measurements.md) | Full-size comparisons of versions, and runs of failover, floods, rotation, overload and footprint |
@@ -34,12 +39,16 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [ingest.md](ingest.md) | Parsing values, the fingerprint, and the first store, in DuckDB |
 | [joining.md](joining.md) | Invitations, approvals, erasure and audit |
 | [key-replacement.md](key-replacement.md) | New site keys as a roster change, the three steps for an authority, and the audit trail's actor |
+| [large-documents.md](large-documents.md) | Traces of large releases, where to assemble them, and the bound on signature checks |
+| [leader-under-load.md](leader-under-load.md) | Slowness that follows the leadership, site leaders at 1,000 sites, and the probes' cost |
 | [memory.md](memory.md) | What held memory, idle replicas, and the plateau under load |
 | [noise.md](noise.md) | Exact samplers, intervals and document rendering |
 | [one-reader.md](one-reader.md) | Why a query reads copies made by the load's reader, and the rules for null tokens, codes, keys and drafts |
 | [one-round-commit.md](one-round-commit.md) | A faster commit, removed because a site cannot enforce its cap on losses |
 | [overload.md](overload.md) | Load shedding, site outages and floods of repeats |
+| [packing.md](packing.md) | Smaller replies and log entries, in sizes that depend on no record |
 | [partitions.md](partitions.md) | Hand-overs and elections over long, lossy paths |
+| [phenotype-count.md](phenotype-count.md) | Samples of the PhenotypeLibrary, the comparison with Circe's SQL, and gaps in observation |
 | [pooled-output.md](pooled-output.md) | Pooled output: its mechanism, variance floor and masks, and superseded pooled attempts |
 | [pooled-review.md](pooled-review.md) | A model's review of pooled output: a numerical check of the bound, and a restore that allowed substituted keys |
 | [quotas.md](quotas.md) | What a quota counts, the default quota, tokens after a restore, and policies at admission |
@@ -50,20 +59,25 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
 | [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
-| [wide-network.md](wide-network.md) | What bounds version 0.4.0 at 40, 200 and 1,000 sites on separate machines |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [scan-layouts.md](scan-layouts.md) | The sort index, and the layouts that did not halve the scan |
+| [scan-prefetch.md](scan-prefetch.md) | Tuning the scan of store format 4, each change alone |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning, longer batches, and pausing heavy scans |
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [signatures.md](signatures.md) | Verifying a release's signatures |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
+| [site-delegation.md](site-delegation.md) | What a batch and a release cost a site, and scans on its followers |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
+| [slices.md](slices.md) | Followers that call a slice of the sites each, and what bounds 1,000 sites |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
 | [timing.md](timing.md) | The mask-blind kernel, noisy layout and deadline, and their cost. It supersedes the kernel and layout of the three `scan` entries |
+| [timing-linear-work.md](timing-linear-work.md) | A layout from the schema, random rounding, and limits on a row's codes, in place of noisy counts and the deadline |
 | [timing-review.md](timing-review.md) | A model's review of the timing promise: nine findings, the power of the checks, and what remains |
 | [transport.md](transport.md) | Certificate authorities, TLS, framing, reconnection and partial partitions |
 | [upgrades.md](upgrades.md) | Rolling upgrades, and what differs while a group has two versions |
 | [where-grammar.md](where-grammar.md) | One `where` grammar in place of five, and its cost in parsing and refusal times |
+| [wide-network.md](wide-network.md) | What bounds version 0.4.0 at 40, 200 and 1,000 sites on separate machines |
+| [write-roofline.md](write-roofline.md) | The bound of a replicated write, the native log thread, and the fastest majority |
