@@ -1,8 +1,9 @@
 # How many PhenotypeLibrary definitions the OMOP recipe expresses
 
-The target is 60%. Two held-out, model-transcribed samples together give 158 of 248 (63.7%, 95% Wilson
-interval 57.6% to 69.4%). The estimate is above the target, but the interval does not exclude a miss.
-`python examples/omop/phenotypes.py LIBRARY` on a checkout would settle it.
+The target is 60%. Three model-transcribed random samples give [an estimate](#the-whole-library) of 66.8% of
+the library, with a 95% interval of 63.8% to 69.9%. The 98.3% interval, which allows for the three looks at
+the result, is 63.1% to 70.5%. Both exclude 60%, but they cover only the sampling error.
+`python examples/omop/phenotypes.py LIBRARY` on a checkout would give the exact count.
 
 ## The first sample
 
@@ -18,8 +19,8 @@ it was found. Its files could be read one at a time, so a sample was model-trans
 - No real vocabulary was available, so the limit of 2,000 codes in a filter is unchecked.
 
 The first 60 ids were the development set. The rules were committed before any of the other 100 was read,
-and have not changed since. They accept 53 of the 78 held-out definitions (67.9%, 57.0% to 77.3%), against
-48 in 0.4.0, and 33 of the 42 in the development set, against 30.
+and changed only after the second sample. They accept 53 of the 78 held-out definitions (67.9%, 95% Wilson
+interval 57.0% to 77.3%), against 48 in 0.4.0, and 33 of the 42 in the development set, against 30.
 
 | Result | Development | Held out |
 |---|---|---|
@@ -62,10 +63,64 @@ depended on the first result, and the pooled interval is not adjusted for that.
 | Rejected: a calendar date | 1 | 84 |
 | Rejected: a count of criteria, or an event of any concept | 2 | 36, 844 |
 
-Five of the rejected definitions appear to need no new column: 937 and 979 enter on a visit with a diagnosis
-during it, 1087 and 1089 have a washout on an inpatient diagnosis, and 291 has a rule that one of its entry
-events always passes. That is untested, and they count as rejected. Rules added for them would make this
-sample a development set.
+The two samples together give 158 of 248 (63.7%, 57.6% to 69.4%), which still includes 60%.
+
+## Rules added after the second sample
+
+Five of the rejected definitions need no new column. Commit bf936c7 translates them by three general rules:
+
+| Rule | Ids |
+|---|---|
+| The entry event is a visit during which a diagnosis starts. | 937, 979 |
+| A washout forbids the diagnosis during the same kind of visit that the entry requires. | 1087, 1089 |
+| An inclusion rule requires one of the entry events in a window that includes day 0. | 291 |
+
+These rules accept 163 of the 248, and the same 33 of the development set. The 163 is not a held-out result.
+
+## The third sample
+
+The size of 230 definitions was fixed, and commit bf936c7 was made, before any of them was read. This sample
+was declared the last in advance.
+
+**The script accepts 157 of the 230 (68.3%, 62.0% to 73.9%).** The 98.3% Wilson interval is 60.5% to 75.1%.
+Two of them need the added rules (1080 and 1156), and seven use the `early_*` columns.
+
+- Positions 380 to 666 of the same order contain the 230 definitions, and 57 ids without a file. No file was
+  unreadable. Those 57 were not checked against `inst/sql`.
+- The copies were model-transcribed as before, with no second reader. In a long file, the middle of the
+  concept lists was not read. Thirty-five definitions were copied only as far as a feature that rejects them,
+  some with assumed limits, and the script accepts none of those.
+
+| Result | Count | Ids |
+|---|---|---|
+| Accepted | 157 | 3, 7, 12, 18, 22, 31, 33, 57, 62, 67, 71, 123, 226, 232, 237, 258, 259, 289, 327, 328, 331, 354, 355, 357, 359, 360, 370, 396, 403, 404, 417, 453, 464, 467, 472, 479, 482, 484, 485, 489, 491, 494, 498, 502, 503, 504, 506, 509, 524, 535, 543, 545, 546, 552, 557, 569, 581, 582, 584, 587, 590, 597, 611, 614, 618, 626, 629, 635, 639, 651, 656, 660, 664, 668, 669, 672, 674, 675, 676, 686, 695, 697, 707, 715, 716, 743, 764, 765, 770, 774, 775, 777, 786, 802, 804, 807, 809, 837, 888, 889, 927, 931, 953, 960, 990, 991, 998, 1002, 1003, 1004, 1012, 1035, 1043, 1048, 1075, 1080, 1082, 1090, 1132, 1139, 1152, 1156, 1167, 1174, 1184, 1186, 1187, 1189, 1198, 1200, 1204, 1213, 1219, 1231, 1262, 1264, 1336, 1341, 1349, 1351, 1357, 1359, 1362, 1363, 1371, 1375, 1388, 1389, 1398, 1401, 1402, 1410, 1415, 1417, 1418, 1419, 1420 |
+| Rejected: a window around the entry | 51 | 19, 35, 39, 75, 134, 215, 219, 253, 257, 287, 290, 294, 324, 332, 383, 402, 721, 747, 793, 819, 821, 833, 838, 842, 847, 869, 872, 876, 879, 918, 921, 923, 944, 950, 980, 982, 1010, 1022, 1047, 1052, 1057, 1062, 1065, 1105, 1106, 1163, 1216, 1217, 1274, 1279, 1329 |
+| Rejected: the age at an event | 11 | 874, 1096, 1097, 1289, 1290, 1292, 1294, 1295, 1304, 1311, 1314 |
+| Rejected: a measured value or its unit | 5 | 64, 72, 705, 1179, 1225 |
+| Rejected: a count of criteria, or an event of any concept | 5 | 812, 831, 836, 1033, 1215 |
+| Rejected: observation before the entry | 1 | 830 |
+
+## The whole library
+
+The estimator was chosen before the third sample was read. Of about N = 1,100 definitions, 520 were read, and
+the current rules accept 353 of them (33 + 163 + 157). Only the other U = 580 are predicted, from the n = 478
+held-out results: p = (158 + 157) / 478 = 65.9%. The first 248 count with their results under the earlier
+rules, which biases p slightly downward.
+
+The estimate is (353 + U p) / N = 735 / 1,100 = **66.8%**. The finite-population variance of the predicted
+count is U² p (1 − p) (1/n + 1/U), which gives a standard error of 1.54 percentage points.
+
+| Estimator | Estimate | 95% interval | 98.3% interval |
+|---|---|---|---|
+| **N = 1,100** | **66.8%** | **63.8% to 69.9%** | **63.1% to 70.5%** |
+| N = 1,200 | 66.8% | 63.6% to 69.9% | 62.9% to 70.6% |
+| The held-out results alone (315 of 478), with Wilson intervals | 65.9% | 61.5% to 70.0% | 60.5% to 70.9% |
+
+The level of 98.3% is Bonferroni's correction for three looks. The last row uses the estimator of the first
+two looks. N is approximate: a file exists for 520 of 666 ids, which implies about 1,130 among 1,450.
+
+No interval covers errors of transcription, the mix of commits, or concept sets that exceed 2,000 codes in a
+real vocabulary.
 
 ## Wrong translations
 
@@ -77,6 +132,8 @@ The cohorts had 9 to 379 persons.
 No sampled definition crashed the script or selected other persons: 78 were equal in 0.4.0, and 86 are now.
 A second run added the 105 of the second sample, on a new database of 283,948 events, and all 191 were
 equal. Its cohorts had 9 to 400 persons, and a cohort of all 400 cannot show that a filter selects too many.
+A third run covered all 353 definitions that the current rules accept, on 419,149 events, and all were equal.
+Its cohorts had 9 to 400 persons, and only 707 and 1150 had all 400.
 
 Six of ten definitions constructed to test the rules did differ in 0.4.0:
 
@@ -102,3 +159,6 @@ another one there. An exact result needs the date of the first event of the whol
 
 With the same gap in the second run, 168 of the 191 filters selected extra persons, and none missed one. The
 median excess of the 168 was 4%, and for the same five it was 31% to 200%.
+
+In the third run, 303 of the 353 filters selected extra persons, and none missed one. The median excess of the
+303 was 4%, and for the twelve with prior observation it was 36% to 240%.
