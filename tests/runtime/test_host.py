@@ -5,7 +5,8 @@ import errno
 import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -196,9 +197,21 @@ async def start_new_segments(group):
     return paths
 
 
-async def check_failed_entry(group, device_path, expected_errno):
+def redirect_open_segments(group, device_path):
+    """Replace the file behind each log thread's descriptor with `device_path`."""
+    with open(device_path, "wb") as device:
+        for link in Path("/proc/self/fd").iterdir():
+            with suppress(FileNotFoundError):  # The descriptor was closed after the listing.
+                if link.readlink().match(f"{group.directory.resolve()}/*/data/log/*.log"):
+                    os.dup2(device.fileno(), int(link.name), inheritable=False)
+
+
+async def redirect_new_segments(group, device_path):
     for path in (await start_new_segments(group)).values():
         path.symlink_to(device_path)
+
+
+async def check_failed_entry(group, expected_errno):
     hosts = list(group.hosts.values())
     leader = group.hosts[await group.get_leader()]
     leader.deliver_input(leader.group.propose, b"never synced")
@@ -211,12 +224,22 @@ async def check_failed_entry(group, device_path, expected_errno):
 
 @use_group
 async def test_failed_sync_stops_the_host_before_the_entry_counts(group):
-    await check_failed_entry(group, "/dev/null", errno.EINVAL)  # It accepts writes, but no sync.
+    await start_new_segments(group)
+    await group.commit([b"opens the segment"])
+    redirect_open_segments(group, "/dev/null")  # It accepts writes, but no sync.
+    await check_failed_entry(group, errno.EINVAL)
+
+
+@use_group
+async def test_failed_sync_of_a_new_segment_stops_the_host_before_the_entry_counts(group):
+    await redirect_new_segments(group, "/dev/null")
+    await check_failed_entry(group, errno.EINVAL)
 
 
 @use_group
 async def test_failed_write_stops_the_host_before_the_entry_counts(group):
-    await check_failed_entry(group, "/dev/full", errno.ENOSPC)
+    await redirect_new_segments(group, "/dev/full")
+    await check_failed_entry(group, errno.ENOSPC)
 
 
 @use_group
