@@ -3,7 +3,6 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from stickystats.coordinator.commit import followers
 from stickystats.protocol.document import assemble_document, expand_document
@@ -43,7 +42,7 @@ def publish_histogram(monkeypatch):
         )
         monkeypatch.setitem(fixtures._QUERIES_BY_STATISTIC, statistic, query)
         command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, [query])
-        release_id = coordinator.submit(replace(command, value_count=CELL_COUNT)).release_id
+        release_id = coordinator.submit(command).release_id
         for _ in range(8):
             coordinator.exchange_messages(1000)
         machine = coordinator.application.machine

@@ -14,6 +14,7 @@ from stickystats.privacy.amounts import format_cost, parse_cost
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol.keys import get_member
 from stickystats.protocol.masks import Masker
+from stickystats.protocol.packing import MIN_PACKED_VALUES
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
 from stickystats.query.identity import get_draw_id, get_statistic_id
@@ -83,6 +84,19 @@ def create_query(minimum_age, epsilon="0.1", kind="count", schema_version=1):
     )
 
 
+def create_packed_query(minimum_age):
+    """Return a histogram of ages with just enough cells for its values to be packed."""
+
+    def evaluate(rows):
+        ages = [age for age, _ in rows if age >= minimum_age]
+        return np.bincount(ages, minlength=MIN_PACKED_VALUES).tolist()
+
+    axes = [{"column": "age", "edges": list(range(MIN_PACKED_VALUES + 1))}]
+    fields = {"kind": "histogram", "where": f"age >= {minimum_age}", "by": axes, "epsilon": "0.1"}
+    statistic = canonicalize_statistic(fields, SCHEMA)
+    return Query(statistic, encode_statistic(statistic), Decimal("0.1"), False, evaluate, 1)
+
+
 def create_pooled_query(query, mechanism=ANY_MECHANISM):
     """Return `query` with pooled output, at the same cost under a budget in rho."""
     cost = parse_cost(f"rho={query.get_cost('rho')}")
@@ -107,6 +121,7 @@ PROBE_QUERIES = [create_query(age) for age in range(60, 68)]
 SCALED_QUERIES = [create_query(70, f"0.00001{digit}") for digit in range(1, 10)]
 NEW_COLUMN_QUERIES = [create_query(weight, schema_version=2) for weight in (10, 20, 30)]
 POOLED_QUERIES = list(map(create_pooled_query, WORKLOAD_QUERIES))
+PACKED_QUERIES = list(map(create_packed_query, range(1, 13)))
 QUERIES = _Queries(
     (query.definition, query)
     for query in WORKLOAD_QUERIES
@@ -114,6 +129,7 @@ QUERIES = _Queries(
     + SCALED_QUERIES
     + NEW_COLUMN_QUERIES
     + POOLED_QUERIES
+    + PACKED_QUERIES
 )
 _QUERIES_BY_STATISTIC = {query.statistic: query for query in QUERIES.values()}
 
@@ -221,6 +237,6 @@ def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None,
     definitions = tuple(query.definition for query in queries)
     costs = tuple(format_cost(query.statistic.cost) for query in queries)
     columns = tuple(sorted({name for query in queries for name in get_columns(query.statistic)}))
-    return coordinator_commands.Admit(
-        analyst, dataset, pinned_id, 1, definitions, costs, "", idempotency_key, columns=columns
-    )
+    fields = (analyst, dataset, pinned_id, 1, definitions, costs, "", idempotency_key)
+    value_count = sum(query.statistic.value_count for query in queries)
+    return coordinator_commands.Admit(*fields, columns=columns, value_count=value_count)

@@ -8,6 +8,7 @@ from stickystats.coordinator.state.archive import RefusedRelease
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
+from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.site.commit.drift import PROMPT_CHECK_MS
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
@@ -18,6 +19,18 @@ from tests.simulation.scheduler import require
 from tests.simulation.site_services import SiteServices
 
 DRIFT_POLL_INTERVAL_MS = 300
+
+
+def assemble_unless_overflowed(job):
+    """Return b"" if a site's values overflowed their packed size. Any other error is raised."""
+    try:
+        return assemble_document(job)
+    except InvalidReply as error:
+        row_bytes = len(job.signed_values) // len(job.roster.members)
+        offset = row_bytes * job.roster.site_names.index(error.sites[0])
+        if any(job.signed_values[offset + SIGNATURE_SIZE_BYTES : offset + row_bytes]):
+            raise
+        return b""
 
 
 class SiteGroup(Group):
@@ -160,7 +173,7 @@ class CoordinatorGroup(Group):
         for index, release in enumerate(open_batch(job)):
             has_failed = world.is_faulty and world.random.random() < world.profile.failure_rate / 2
             world.counters["assembly failed"] += has_failed
-            documents[index] = b"" if has_failed else assemble_document(release)
+            documents[index] = b"" if has_failed else assemble_unless_overflowed(release)
         is_split = world.random.random() < 0.5
         for part in [dict([item]) for item in documents.items()] if is_split else [documents]:
             finish_assembly = node.application.finish_assembly

@@ -335,8 +335,11 @@ class Model:
             return list(map(encode_reply_values, rows, packed_sizes))
 
         ciphertext = get_ciphertext(sealed, len(site_names))
-        is_plaintext = any(part in ciphertext for part in get_expected_parts(site, sizes))
-        require(not is_plaintext, f"P1: the reply of {site} holds its values in plaintext")
+        for size_bytes, part in zip(sizes, get_expected_parts(site, sizes), strict=True):
+            is_plaintext = part in ciphertext
+            require(not is_plaintext, f"P1: the reply of {site} holds its values in plaintext")
+            if size_bytes:
+                self._counters["reply packed" if any(part) else "packed reply overflowed"] += 1
         if len(replies) < len(site_names):
             self._counters["partial opening tried"] += 1
             opened = open_partial_batch(site_names, release_ids, replies, self._latest_replies)

@@ -8,11 +8,13 @@ from pathlib import Path
 import pytest
 
 from stickystats.coordinator.commit import batching, followers, links, publisher, scheduler
+from stickystats.protocol import packing
 from stickystats.query import weight
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands
+from tests.simulation import analysts, fixtures
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
 from tests.simulation.planted_bugs import PLANTED_BUGS
@@ -109,6 +111,18 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, 
     monkeypatch.setattr(publisher, "PART_BYTES", 150)
     monkeypatch.setattr(publisher, "MAX_PUBLISHED_BYTES", 300)
     assert {"follower assembled", "document part"} <= run_passing_seeds(range(60)).keys()
+
+
+@pytest.mark.parametrize("expected", ["reply packed", "packed reply overflowed"])
+def test_swarm_keeps_every_promise_with_packed_values(monkeypatch, expected):
+    queries = list(fixtures.WORKLOAD_QUERIES)
+    queries[::3] = fixtures.PACKED_QUERIES
+    monkeypatch.setattr(analysts, "WORKLOAD_QUERIES", queries)
+    if expected == "packed reply overflowed":  # Only some draws fit such a small allowance.
+        monkeypatch.setattr(packing, "USUAL_MAX_ROW_COUNT", 0)
+        monkeypatch.setitem(packing._TAIL_SCALES, "epsilon", 5)
+    counters = run_passing_seeds(range(30))
+    assert all(counters[name] for name in (expected, "reply packed", "follower assembled"))
 
 
 @pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])
