@@ -37,7 +37,9 @@ def is_lost(client: Client, history: History, release: Release) -> bool:
     except NotFound:
         return True
     except Refused:
-        if len(history.posts[release.statistic_ids]) < 2:  # Only another POST can publish it.
+        # One POST was refused, so it got no document, and only another can publish the release.
+        posts = history.posts[release.statistic_ids]
+        if len(posts) < 2 or all(call.status == 200 for call in posts):
             raise
         return True
     return False

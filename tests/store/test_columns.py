@@ -265,6 +265,8 @@ def test_fractional_float_is_no_code(tmp_path):
     ],
 )
 def test_spellings_of_one_code_are_refused(tmp_path, codes, expected):
+    with pytest.raises(LoadError, match=f"{expected}|export upper case"):
+        load_column(tmp_path, 'type = "codes"', codes)
     declaration = 'type = "codes", pattern = "[A-Za-z0-9.-]+"'
     with pytest.raises(LoadError, match=expected):
         load_column(tmp_path, declaration, codes)

@@ -134,8 +134,9 @@ def test_one_row_changes_only_the_work_on_its_own_postings(count_work, stores, p
         # Any other row moves the last row of each later block, with its one code, to the next.
         work, expected = works["ordinary"], works["absent"]
         assert work == expected or patterns
-        bound = MAX_BLOCKS_PER_CODE * (probes.ROW_COUNT // _scan.BLOCK_ROWS)
-        assert abs(work.basic_block_count - expected.basic_block_count) <= bound
+        may_match_moved_code = any(pattern.startswith("C") for pattern in patterns)
+        assert work.path_hash == expected.path_hash or may_match_moved_code
+        assert work.basic_block_count == expected.basic_block_count
 
 
 @pytest.mark.parametrize("call_count", [1, 256])

@@ -182,7 +182,16 @@ def test_few_cells_match_the_oracle_at_each_density(site, bound):
     check_kernels(*site, requests)
 
 
-def test_long_lists_and_large_histograms_match_the_oracle(site):
+def has_code_bitmaps(store):
+    """Read the directory of the first block. See CodesColumn."""
+    column = read_store_layout(store).codes_columns["codes"]
+    content = (store.directory / ROWS_NAME).read_bytes()
+    offset = np.frombuffer(content, np.uint64, 1, column.block_offsets_offset).item()
+    return np.frombuffer(content, np.uint32, 4 * (column.code_count // 32 + 1), offset)[2::4].any()
+
+
+def test_long_lists_and_large_histograms_match_the_oracle(site, request):
+    assert has_code_bitmaps(site[0]) == (request.node.callspec.params["site"] != "postings")
     check_kernels(*site, list_requests())
 
 
