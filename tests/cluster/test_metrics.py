@@ -17,7 +17,7 @@ from stickystats.cluster.ports import allocate_ports
 from stickystats.cluster.wsgi_server import ServerCredentials
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
 from tests.support import ages
-from tests.support.network import run_command
+from tests.support.network import run_command, wait_until
 
 ROW_COUNT = 73_519
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -51,8 +51,11 @@ def test_exporter_reports_every_metric_and_no_count_leaves_the_site(network):
     statistic = ages.create_new_count()
     assert ages.get_counts(network.request_release([statistic])) == {"site-01": ("s1", ROW_COUNT)}
     network.call_api("GET", "/chosen-by-the-client")
+    # A front end reports its responses to the replica only every REPORT_INTERVAL_S.
+    wait_until(lambda: 'status="404"' in metrics.format_metrics(network.directory))
     follower = network.get_followers("site-01")[0]
     network.kill_node(follower)
+    network.get_leader("site-01")  # `follower` can become the leader before it is killed.
     (port,) = allocate_ports(1)
     command = [sys.executable, "-m", "stickystats", "cluster", "metrics", network.directory]
     with subprocess.Popen(
@@ -64,8 +67,8 @@ def test_exporter_reports_every_metric_and_no_count_leaves_the_site(network):
         finally:
             exporter.terminate()
 
-    assert all(get_values(samples, name) for name in metrics.GAUGES)
-    assert all(get_values(samples, f"{name}_total") for name in metrics.COUNTERS)
+    names = [*metrics.GAUGES, *(f"{name}_total" for name in metrics.COUNTERS)]
+    assert [name for name in names if not get_values(samples, name)] == []
     assert get_values(samples, "up", replica=follower) == [0]
     assert sum(get_values(samples, "is_leader")) == 2
     assert get_values(samples, "budget_charged", site="site-01") == [float(statistic["epsilon"])]
