@@ -137,7 +137,7 @@ class Commit(Message, frozen=True, tag=2):
     # In bytes, by attempt. The values of the other attempts are sent as int64.
     packed_sizes: dict[Number, Number] = msgspec.field(default_factory=dict)
     # The coordinator replicas that get the sealed replies instead of the caller, a slice of the
-    # sites each. The first one assembles the documents.
+    # sites each. They share the assembly of the documents.
     collectors: tuple[Name, ...] = ()
 
 

@@ -1,7 +1,7 @@
 /* A thread that writes and syncs without the GIL, and reports each result through an eventfd.
  *
  * A Python thread takes the GIL four times per write, and each time it or the event loop sleeps.
- * See journal/replicated-write.md. */
+ * See journal/write-roofline.md. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>

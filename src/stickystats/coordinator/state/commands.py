@@ -28,7 +28,7 @@ class Admit(Message, frozen=True, tag=1):
     purpose: str = ""
     idempotency_key: str | None = None
     site_count: int = 0  # For which margins were resolved to costs; 0 fits any roster.
-    value_count: int = 0  # Per site, over all definitions. Used for scheduling only.
+    value_count: int = 0  # Per site, over all definitions. Only for scheduling and packing.
     token_hash: bytes | None = None  # If set, it must be active when this is applied.
     body_tag: int = 0  # Only in logs of version 0.3.0 or earlier.
     # Those that the definitions read. An entry that version 0.3.0 or an earlier one logged has

@@ -130,7 +130,7 @@ class Request(msgspec.Struct):
     reserved_quota: int = 0
     supersedes: list[int] = []
     attempt_index: int = 0  # Counts the attempts of the dataset, with no gaps.
-    value_count: int = 0  # Per site. Used for scheduling only.
+    value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
     document_part_keys: list[bytes] = []  # Saved, but not yet published.
     is_quota_per_site: bool = False  # False if admitted by version 0.3.0 or an earlier one.
 

@@ -1,8 +1,9 @@
 """Passes the calls that reach any replica to the site's leader, and its replies back.
 
-The coordinator sends each small call to the leader and to a follower. Each copy returns on the
-connection that it came by, so one lost or delayed message costs nothing. A replica also keeps a
-call until it is answered, and passes it to a new leader, which resumes without a WAN round trip.
+Over a WAN, the coordinator sends each small call to the leader and to one or two followers. Each
+copy returns on the connection that it came by, so one lost or delayed message costs nothing. A
+replica also keeps a call until it is answered, and passes it to a new leader, which resumes without
+a WAN round trip.
 """
 
 from collections.abc import Callable
