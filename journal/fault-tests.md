@@ -557,3 +557,93 @@ It is by a model that wrote none of these changes.
 | A count's interval is checked against the exact variance of small discrete Gaussian noise (151cbd3). | Yes. The old check was wrong. Exact 95% margins were computed by convolution for 300 cases, with 1 to 1,000 sites and rho from 0.3 to 200. The old bounds reject 110 of them, and the new bounds none. The accepted range moves down and never widens. Nothing changes for epsilon, or for a variance of 1 or more. |
 | A console test waits for an error message's removal before a click (c776264). | Stricter. It adds an assertion and removes none. It no longer clicks while the button moves. |
 | `run_load` prints its errors when it fails (c776264). | Yes. The condition is the same. |
+
+## The sixth check
+
+Since 0.4.0, the coordinator's followers call the sites, a site's followers scan, large replies are packed, a native
+thread writes the log, and stores have a new layout. A model that wrote none of that code listed P1 to P9 again from
+the design and `docs/guarantees.md`. The list equals the [fifth check's](#runs-on-separate-machines), and the checker
+has every check that the page names. P9, and what the coordinator's operator can see, are still not in the record.
+
+### Findings
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| **P4:** an analyst's quota charge from 0.3.0 counted only at the sites in the roster of that analyst's first release after the upgrade. At a site that returned later, it started from 0. Version 0.4.0 has this bug too. Site budgets were not affected. | AW, seed 6025: 315.075 was charged, of at least 315.625 | Fixed in f16ff5f. An account that 0.4.0 already converted cannot be repaired. |
+| **P1:** packing returned early for values that overflow, and the coordinator chooses the size. By timing repeated commits at one site, it could have searched for the sum of that site's noisy values before the others committed. | Reading the code; not measured | Fixed in 7434b04 and 3da868d. The fix was not timed here. |
+| An earlier snapshot with codes such as `e11.9` or `E11.x` migrates, and its saved and pending releases finish. But after a restore from a backup, publishing the same file under the same id is refused by the new checks of codes. | BD | Open at e991936. Whether a new `pattern` lets the old id be published again was not tested. |
+| `lost_releases` raised if the backup held an earlier refusal of a release that was published after it. | AV | The check was wrong. It counts that release as lost, and still requires the same bytes and no charge when it is requested again. |
+
+### Runs before the source was final
+
+Each ran once. AU to AW were on one busy 32-core machine.
+
+| | Source | Setup; seeds | Calls | Documents | Result |
+|---|---|---|---|---|---|
+| AU | 90070ba, 430a1b9, b10eceb | 4, 4 and 7 sites at 12, 100 and 40 sessions a second, with all 24 faults; 6001 to 6003 | 19,768 | 7,247 | All 3 held |
+| AV | 636f0d2 | Two networks of 6 sites on loopback addresses, to rehearse AZ and BA; 6011 and 6012 | 1,834 | 842 | Both held. **The check of the coordinator's restore raised**: see above. |
+| AW | 636f0d2 | Upgrades under load from 0.3.0 and 0.4.0, with SIGTERM and SIGKILL; 6023 to 6026 | 2,733 | 986 | 3 held. **Seed 6025 violated P4.** It held on 20ca9ef, after the fix, but a seed does not fix the timing of roster changes. |
+| AX | bdb85ba | As AZ to BB | 0 | 0 | **No result.** A coordinator machine was lost before the first start, so no leader was elected. |
+| AY | 1dfab36 | As AZ to BB | | | **No result.** The set-up had not synced its copies of the configuration, so the power losses emptied them and replicas could not restart. One site machine was also lost. |
+
+The simulator passed 55,000 seeds from 60,000,000, each 1,000 on the newest commit, from 90070ba to e991936.
+
+### Runs on the final source
+
+All ran once, on **e991936**. AZ to BB ran at the same time, on 43 virtual machines of 8 cores with an MTU of 1,500.
+AZ and BA shared 3 coordinator machines, 9 site machines and a recorder's machine. BB had 5 coordinator replicas, on
+those 3 machines and 2 more, 27 site machines, and a recorder in the middle zone. The zones were at round trips of 20, 50
+and 80 ms from the coordinator. Each site had 3 replicas, and two more sites joined from each recorder's machine.
+
+| Seconds | Faults |
+|---|---|
+| 2 to 30 | Delays of 100 and 200 ms, 10% packet loss, a disk at 100 IOPS, 2 machines with busy processors, and 14 throttled machines |
+| 35 to 70 | Four partitions, which also cut two of BB's coordinator replicas off from sites or from each other. During them, three sites of AZ drifted, on three, one and two of their machines. |
+| 75 to 91 | A full, a partial and a one-way partition of a coordinator machine, and a zone's partition |
+| 95 to 130 | The disks of all 36 site machines and of 3 coordinator machines replaced, one replica of each group at a time; none was skipped |
+| 136 to 172 | Power losses that dropped unsynced writes: one machine, a zone, all coordinator machines, and a partitioned zone |
+
+| | Sites; seed; sessions a second | Also | Calls | Documents | Replicas' disks | Result |
+|---|---|---|---|---|---|---|
+| AZ | 40 + 2; 6101; 14 | 16 roster changes, 10 drops, 92 publications and 212 pooled POSTs. At the sites that joined, all 24 faults, with a restore from a backup, a rollback and a key replacement. | 4,712 | 1,623 | 129 | Held |
+| BA | 40 + 2; 6102; 3 | 74 publications and 44 pooled POSTs | 845 | 298 | 129 | Held, and so did a coordinator's restore that lost 81 releases. |
+| BB | 260 + 2; 6103; 6 | 7 roster changes, 4 drops, 315 publications and 83 pooled POSTs. At the sites that joined, drift, 4 restores from a backup and 3 rollbacks. | 3,821 | 543 | 791 | Held |
+
+BB is the first run with enough sites for slices: from two active attempts on, it has three. Nothing counts sliced
+rounds, but all five coordinator replicas assembled documents after their last restart, 24 to 93 each.
+
+The longest intervals without a new document were 11 s, 7 s and 23 s. The last was during a site's restore from a backup.
+The three sites that drifted during partitions are named in 248, 67 and 49 `data_drift` responses. The logs were kept
+on another file system, so the power losses discarded none. Their only traceback is the exit on the injected full disk.
+
+| | On one machine | Result |
+|---|---|---|
+| BC | `tests.faults.upgrade` from 0.3.0 and 0.4.0, each with SIGTERM and SIGKILL; seeds 6203 to 6206; 1 to 3 releases pending at the stop | All 4 held: 3,024 calls and 1,206 documents |
+| BD | The changelog's steps, with each version's own commands, from 0.3.0 with 3 pending releases and from 0.4.0 with 5. Then one site was restored from the old version's backup. | Every document and budget equalled those of a copy that stayed on the old version. That also held with a row of 3,000 codes. With the codes `e11.9` and `E11.x`, **publishing after the restore failed**: see above. |
+| BE | `tests/compatibility`: clusters stored by 0.1.0 to 0.4.0, old stores and open attempts | 17 tests passed |
+| BF | `tests.faults.upgrade_replay`, 150 seeds each of 0.3.0 and 0.4.0 | No record differed in 30,042 entries. |
+| BG | The `stickystats` commands and the Python code of 0.3.0's README and tutorial, unchanged; not their `make` and `pip` lines | All ran, and the study cost the stated rho 0.00926. |
+| BH | `tests.faults.run` with 4 and 3 sites at 100 and 200 sessions a second; seeds 6004 and 6005 | Both held: 24,663 calls and 8,508 documents |
+
+The simulator passed all 56,000 new seeds from 61,000,000 on e991936, in 12 processes: 40,000 default seeds, and 1,000
+of each of 16 presets. That is far short of 1,000,000. Those seeds have no packed reply, so 4,000 more from 62,000,000
+ran with packed queries, half with overflows, and passed. They ran on fa9a1de, whose source differs only in comments.
+
+Not covered: everything that the fifth check lists as outside the record, more than 262 sites, and upgrades on separate
+machines. Sites were restored and rolled back only on the recorders' machines. No run on real processes counted the
+scans of a site's followers, which need over 500 statistics a second; the simulator forces them in two seeds of three.
+
+### Changed checks
+
+A model that wrote none of the first six changes reviewed them.
+
+| Change | As strict? |
+|---|---|
+| The simulator's model expects packed replies, and parts of a seal. | Yes. It uses the product's encoder for the expected bytes, but documents are still compared with the model's own values. |
+| `charge repaired` is no longer required of the first 150 seeds, and has a test of 60 `coordinator_restores` seeds (f30c596). | **Slightly weaker** as a coverage test, and not changed. The default seeds still reach the branch: 7 to 40 times in each of 36 sweeps of 1,000, against 21 per 1,000 in 0.4.0. |
+| The simulator turns `InvalidReply` into a failed assembly. | Yes. It does so only for the zeros of an overflow, and raises otherwise. |
+| WAN tests expect three copies of a call instead of two. | Yes. The counts are exact, and the bounds on waits are unchanged. |
+| With a paused collector, analysts call only the other replicas. | Yes. A call to the paused replica would measure the pause. |
+| The planted bug `reply_width_depends_on_values` appends a byte. | Yes. Replies no longer have widths, and a difference of one byte is harder to detect. |
+| `tests.faults.upgrade` also starts from 0.4.0, without the quota bounds for 0.3.0. The final audits use up to 32 processes. | The checker's own changes. They remove no assertion. |
+| `is_lost` accepts an earlier refusal. | The checker's own change. Another model narrowed it after BA: it now also requires a POST that got no document. |
