@@ -86,6 +86,11 @@ class ReplyCollector:
             collection.order, collection.deadline_ms = order, deadline_ms
         if collection or order.call_id in self._first_indexes:
             return
+        # The leader repeats a release's commit only after it has abandoned the earlier round.
+        release_ids = {release.release_id for release in order.releases}
+        for call_id, earlier in list(self._collections.items()):
+            if any(release.release_id in release_ids for release in earlier.order.releases):
+                del self._collections[call_id]
         [own_name] = set(order.collectors).difference(self._group.peer_names)
         archive = self._get_archive()
         network_ids = [release.network_snapshot_id for release in order.releases]
