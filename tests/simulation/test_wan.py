@@ -262,6 +262,26 @@ def test_postponed_votes_are_asked_for_again_in_one_batch(world):
     assert 0 < world.counts[name, Prepare] / 3 <= 2 + 1000 / RETRY_DELAY_MS
 
 
+def test_followers_keep_no_replies_of_abandoned_commit_rounds(delegating_world, monkeypatch):
+    world, save_reply, collection_counts = delegating_world, replies.ReplySender.save_reply, []
+    cheating_name = next(iter(world.sites.values())).get_leader().replica.leader_name
+
+    def deny_commit(sender, call_id, position, answer, *arguments):
+        is_cheating = sender._forwarder._group.leader_name == cheating_name
+        if is_cheating and isinstance(answer, Committed) and not collection_counts:
+            answer = messages.NotPrepared()
+        save_reply(sender, call_id, position, answer, *arguments)
+
+    def count_collections():
+        for node in world.coordinator.nodes:
+            collection_counts.append(len(node.application._collector._collections))
+
+    monkeypatch.setattr(replies.ReplySender, "save_reply", deny_commit)
+    world.scheduler.schedule(10_000, count_collections)
+    world.time_releases()
+    assert max(collection_counts) == 1
+
+
 def test_statuses_of_idle_sites_arrive_together(world):
     world.run_for(3000)
     links = map(world.coordinator.get_leader().application.get_link, world.sites)
