@@ -1,6 +1,6 @@
 # Final measurements
 
-The full-size runs of versions 0.1.0 to [0.3.0](#version-030), oldest first.
+The full-size runs of versions 0.1.0 to [0.5.0](#version-050), oldest first.
 [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## Method of the comparisons
@@ -587,5 +587,117 @@ Idle replicas of 0.4.0 were sampled once, over 20 s, from about 5 s after the ch
 | Site follower (80) | 41 to 43 | 0.25, 0.35, 0.90 |
 | Coordinator leader | 62 | 1.00 |
 | Coordinator follower (2) | 60 to 61 | 0.75 and 0.80 |
+
+`interfaces`, `repeats`, `flood` and `slow_machines` were not run in this comparison.
+
+## Version 0.5.0
+
+**On one machine, 0.5.0 is slower than 0.3.0.** By medians, p50 is 1.37 times as long and p99 1.85 times. The
+highest passing rate is 0.61 times as high and the drain rate 0.78 times. A release in the drain takes 1.66 times
+the site CPU time, and a scan 1.61 times. None of these ranges overlap. Every shape is slower, both at the peak
+rate and in the scan. The coordinators take less CPU time in the drain: 0.85 times as much, and 0.62 times in the
+leader's loop.
+
+`first-version` (`05dd319`), 0.3.0 (`2de056b`) and 0.5.0 (`e991936`) ran in that order three times, with seeds 1,
+2 and 3, on a new, otherwise idle AMD EPYC virtual machine (32 virtual CPUs, Zen 3, AVX2, Linux 6.18, Python 3.11.7).
+Every run of the comparison is here. The commands and the method are those of [0.4.0](#version-040), including the
+hard links between store files and `first-version` in `/dev/shm`. A peak phase had 100 requests, so p99 is the
+second slowest. Commits after `e991936` were not measured.
+
+| | 0.5.0 | 0.3.0 | `first-version` |
+|---|---|---|---|
+| Peak: p50, ms | 47.1, 44.2, 45.8 | 33.2, 33.8, 33.5 | 2,677, 4,973, 1,111 |
+| p99, ms | 95.3, 124.1, 131.9 | 62.9, 67.1, 68.6 | 17,007, 35,244, 6,259 |
+| Maximum, ms | 138.0, 128.8, 137.2 | 91.7, 82.1, 111.5 | 17,323, 36,368, 9,137 |
+| Highest passing rate | 111.7, 113.7, 113.9 | 174.3, 200.8, 185.1 | Not measured |
+| At that rate: site CPU, ms | 228.7, 225.5, 219.0 | 138.9, 127.1, 136.1 | |
+| At that rate: coordinator CPU, ms | 19.2, 18.7, 19.0 | 14.8, 13.5, 13.7 | |
+| Drain, releases a second | 129.9, 142.1, 142.3 | 189.4, 179.6, 183.3 | 1.28, 1.36, 1.53 |
+| Drain: requests | 400, 800, 500 | 700, 600, 1,000 | 25 |
+| Drain: site CPU, ms | 200.5, 191.0, 194.5 | 117.4, 114.1, 121.8 | 19,328, 17,241, 14,951 |
+| Drain: coordinator CPU, ms | 13.9, 12.7, 12.0 | 15.0, 15.9, 13.4 | 98.4, 90.0, 88.8 |
+| Drain: leader's loop CPU, ms | 1.98, 1.90, 1.76 | 2.90, 3.05, 3.12 | |
+| Elections in the phases | 0, 0, 0 | 0, 0, 0 | Not counted |
+| Releases checked | 5,223, 6,396, 5,702 | 7,942, 8,644, 8,600 | 135 |
+| Values compared | 2,237,834, 2,773,350, 2,514,110 | 3,423,892, 3,723,264, 3,756,256 | 21,590, 21,955, 41,927 |
+| Host wait, s | 19, 14, 21 | 177, 33, 15, for both older versions | |
+
+No request and no check failed. Values were compared at 2 sites per release, in rotation; `first-version`
+compares them at one of the 3 smallest sites. Structure and ledgers covered all 40.
+
+| | Ideal DuckDB fan-out, in the runs of 0.5.0 | Ratio | Target |
+|---|---|---|---|
+| p50, ms | 279.1, 203.8, 257.0 | 5.9, 4.6, 5.6 | 10: missed |
+| p99, ms | 1,558, 1,646, 1,583 | 16.3, 13.3, 12.0 | 50: missed |
+| Maximum, ms | 2,202, 2,166, 1,880 | | |
+| Releases a second, against the highest passing rate | 2.40, 3.10, 2.69 | 46.5, 36.7, 42.3 | 100: missed |
+| The same, against the drain | | 54.1, 45.8, 52.9 | |
+
+| Shape | Requests | 0.5.0: p50, ms | Maximum, ms | 0.3.0: p50, ms | Maximum, ms | `first-version`: p50, s | Maximum, s |
+|---|---|---|---|---|---|---|---|
+| Count | 45 | 44.2, 41.8, 42.8 | 82.0, 74.8, 80.4 | 30.6, 31.0, 32.2 | 46.5, 51.2, 46.4 | 1.1, 2.1, 0.8 | 6.8, 9.9, 2.0 |
+| Breakdown | 30 | 48.8, 45.4, 45.1 | 72.7, 94.1, 74.6 | 33.4, 34.1, 34.2 | 50.4, 45.7, 46.3 | 4.2, 6.8, 1.4 | 17.0, 24.2, 5.5 |
+| Histogram | 10 | 50.7, 48.0, 45.1 | 77.6, 91.9, 74.9 | 34.0, 36.7, 34.2 | 45.5, 46.8, 41.5 | 4.5, 7.2, 2.1 | 14.5, 14.7, 3.4 |
+| Means | 10 | 50.8, 43.0, 55.4 | 66.0, 84.9, 88.3 | 38.8, 35.1, 36.5 | 47.0, 57.1, 47.0 | 7.7, 4.2, 1.7 | 17.0, 18.9, 4.1 |
+| Attrition | 1 | 84.5, 89.1, 78.9 | | 41.0, 41.8, 29.3 | | 11.0, 13.5, 2.8 | |
+| Baseline table | 2 | 83.1, 124.0, 130.6 | 95.3, 124.1, 137.2 | 49.9, 58.3, 68.3 | 62.9, 67.1, 68.6 | 12.2, 35.2, 6.3 | 17.3, 36.4, 9.1 |
+| 2,000 codes | 1 | 81.0, 91.9, 85.0 | | 39.0, 48.2, 43.9 | | 9.0, 10.1, 4.0 | |
+| 20,000 cells | 1 | 138.0, 128.8, 131.9 | | 91.7, 82.1, 111.5 | | 4.1, 7.7, 1.5 | |
+
+| Version, run | Steps in order, as rate: p50 / p99 in ms / backlog growth / site CPU in ms |
+|---|---|
+| 0.3.0, 1 | 151.5: 307 / 595 / -0.01 / 152; 197.0: 831 / 1,237 / 0.04 / 129; 174.3: 389 / 709 / -0.03 / 139; 185.6: 946 / 1,332 / 0.03 / 137; 179.9: 796 / 1,105 / 0.01 / 138 |
+| 0.3.0, 2 | 143.7: 230 / 463 / -0.01 / 156; 186.8: 475 / 769 / 0.02 / 134; 242.8: 1,313 / 3,027 / 0.13 / 118; 214.8: 742 / 1,265 / -0.05 / 123; 200.8: 649 / 971 / 0.02 / 127 |
+| 0.3.0, 3 | 146.6: 266 / 474 / 0.00 / 155; 190.6: 561 / 838 / 0.04 / 134; 168.6: 419 / 664 / 0.01 / 143; 179.6: 521 / 826 / 0.02 / 137; 185.1: 480 / 689 / 0.00 / 136 |
+| 0.5.0, 1 | 103.9: 360 / 926 / 0.00 / 238; 135.1: 785 / 1,630 / -0.03 / 203; 119.5: 576 / 1,214 / 0.02 / 220; 111.7: 412 / 924 / 0.03 / 229; 115.6: 514 / 1,185 / -0.01 / 222 |
+| 0.5.0, 2 | 113.7: 415 / 933 / -0.02 / 226; 147.8: 979 / 2,398 / 0.01 / 194; 130.8: 497 / 1,189 / -0.01 / 204; 122.2: 500 / 1,276 / -0.03 / 211; 118.0: 415 / 1,076 / 0.01 / 220 |
+| 0.5.0, 3 | 113.9: 327 / 797 / 0.01 / 219; 148.0: 1,425 / 3,655 / 0.07 / 199; 131.0: 856 / 1,870 / 0.05 / 214; 122.4: 620 / 1,751 / 0.03 / 221; 118.1: 620 / 1,625 / -0.04 / 224 |
+
+In run 1 of 0.5.0, 111.7 a second passed with a backlog growth just under the limit of 0.03. All eleven steps of
+0.5.0 above 115 a second had a p99 over 1 s.
+
+The scan ran after each run, with the network stopped, on one site of 11 million rows. The timed scans were not
+compared with the oracle.
+
+| Mean CPU time, ms | 0.5.0 | 0.3.0 |
+|---|---|---|
+| Count | 0.91, 0.89, 0.81 | 0.75, 0.59, 0.57 |
+| Breakdown | 1.38, 1.33, 1.35 | 1.02, 0.83, 0.85 |
+| Histogram | 2.65, 1.92, 2.15 | 1.49, 1.10, 1.32 |
+| Means | 2.67, 2.44, 2.30 | 2.07, 1.49, 1.31 |
+| Attrition | 4.94, 5.93, 4.59 | 3.05, 2.25, 2.08 |
+| Baseline table | 17.4, 15.1, 15.8 | 13.4, 8.0, 10.2 |
+| 2,000 codes | 9.71, 9.26, 10.21 | 2.01, 2.51, 3.32 |
+| 20,000 cells | 9.6, 9.6, 9.3 | 7.5, 5.2, 7.8 |
+| All | 1.95, 1.79, 1.77 | 1.39, 1.03, 1.11 |
+| Store, bytes a row | 32.3 | 30.1 |
+
+At 40 sites, the slower scan accounts for about 27 of the 77 ms that a release costs more in the drain. This
+comparison does not isolate the cause of the rest.
+
+0.4.0 was not run on this machine, so the two versions can be compared only through their ratios to 0.3.0. By
+those, 0.5.0 has a higher passing rate than 0.4.0, but a longer p99 and a lower drain rate. The two versions' own
+ranges overlap for p50, p99, the drain rate, the drain's site CPU time and the scan of all shapes.
+
+| Median over the median of 0.3.0 on the same machine | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Peak: p50 | 1.44 | 1.37 |
+| Peak: p99 | 1.28 | 1.85 |
+| Highest passing rate | 0.45 | 0.61 |
+| Drain rate | 0.86 | 0.78 |
+| Drain: site CPU | 1.51 | 1.66 |
+| Scan: all shapes | 1.66 | 1.61 |
+| Scan: 2,000 codes | 2.0 | 3.9 |
+| Scan: 20,000 cells | 2.8 | 1.3 |
+
+Idle replicas of 0.5.0 were sampled once, over 20 s, from about 5 s after the checks of run 1. Memory is
+`RssAnon`; child processes are excluded.
+
+| Replica | MB | % of a core: minimum, median, maximum |
+|---|---|---|
+| Site leader (40) | 60 to 70 | 0.40, 0.50, 1.00 |
+| Site follower (80) | 45 to 49 | 0.20, 0.30, 0.80 |
+| Coordinator leader | 65 | 1.10 |
+| Coordinator follower (2) | 64 to 65 | 0.75 and 0.85 |
 
 `interfaces`, `repeats`, `flood` and `slow_machines` were not run in this comparison.
