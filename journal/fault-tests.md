@@ -571,10 +571,10 @@ has every check that the page names. P9, and what the coordinator's operator can
 |---|---|---|
 | **P4:** an analyst's quota charge from 0.3.0 counted only at the sites in the roster of that analyst's first release after the upgrade. At a site that returned later, it started from 0. Version 0.4.0 has this bug too. Site budgets were not affected. | AW, seed 6025: 315.075 was charged, of at least 315.625 | Fixed in f16ff5f. An account that 0.4.0 already converted cannot be repaired. |
 | **P1:** packing returned early for values that overflow, and the coordinator chooses the size. By timing repeated commits at one site, it could have searched for the sum of that site's noisy values before the others committed. | Reading the code; not measured | Fixed in 7434b04 and 3da868d. The fix was not timed here. |
-| An earlier snapshot with codes such as `e11.9` or `E11.x` migrates, and its saved and pending releases finish. But after a restore from a backup, publishing the same file under the same id is refused by the new checks of codes. | BD | Open at e991936. Whether a new `pattern` lets the old id be published again was not tested. |
+| An earlier snapshot with codes such as `e11.9` or `E11.x` migrates, and its saved and pending releases finish. But after a restore from a backup, publishing the same file under the same id is refused by the new checks of codes. | BD | Open. Whether a new `pattern` lets the old id be published again was not tested. |
 | `lost_releases` raised if the backup held an earlier refusal of a release that was published after it. | AV | The check was wrong. It counts that release as lost, and still requires the same bytes and no charge when it is requested again. |
 
-### Runs before the source was final
+### Runs while the source was changing
 
 Each ran once. AU to AW were on one busy 32-core machine.
 
@@ -588,7 +588,7 @@ Each ran once. AU to AW were on one busy 32-core machine.
 
 The simulator passed 55,000 seeds from 60,000,000, each 1,000 on the newest commit, from 90070ba to e991936.
 
-### Runs on the final source
+### Runs before the last fix
 
 All ran once, on **e991936**. AZ to BB ran at the same time, on 43 virtual machines of 8 cores with an MTU of 1,500.
 AZ and BA shared 3 coordinator machines, 9 site machines and a recorder's machine. BB had 5 coordinator replicas, on
@@ -625,9 +625,30 @@ on another file system, so the power losses discarded none. Their only traceback
 | BG | The `stickystats` commands and the Python code of 0.3.0's README and tutorial, unchanged; not their `make` and `pip` lines | All ran, and the study cost the stated rho 0.00926. |
 | BH | `tests.faults.run` with 4 and 3 sites at 100 and 200 sessions a second; seeds 6004 and 6005 | Both held: 24,663 calls and 8,508 documents |
 
-The simulator passed all 56,000 new seeds from 61,000,000 on e991936, in 12 processes: 40,000 default seeds, and 1,000
+The simulator passed all 61,000 new seeds from 61,000,000 on e991936, in 12 processes: 45,000 default seeds, and 1,000
 of each of 16 presets. That is far short of 1,000,000. Those seeds have no packed reply, so 4,000 more from 62,000,000
 ran with packed queries, half with overflows, and passed. They ran on fa9a1de, whose source differs only in comments.
+
+### Repeat on the final source
+
+A review then found that a follower kept the replies of abandoned rounds, which no run had detected. These runs are
+on its fix, **5cac5f9**. Each ran once. BI to BK have the machines, seeds, rates and faults of AZ to BB.
+
+| | Repeats | Roster changes; publications; pooled POSTs | Calls | Documents | Replicas' disks | Result |
+|---|---|---|---|---|---|---|
+| BI | AZ | 16; 93; 348 | 5,428 | 2,098 | 129 | Held |
+| BJ | BA | 1; 74; 64 | 856 | 329 | 129 | Held, and so did a coordinator's restore that lost 84 releases. |
+| BK | BB | 9; 305; 68 | 4,888 | 494 | 791 | Held |
+| BL | BC, with seeds 6303 to 6306 | | 2,770 | 1,104 | 48 | All 4 held |
+
+BD with ordinary codes, BE (18 tests), BF (29,776 entries) and BG also passed again. BH and the seeds with packed
+replies were not repeated. The simulator passed 91,000 new seeds from 63,000,000: 75,000 default seeds, and 1,000
+of each of 16 presets. The only traceback in the logs of BI to BK is again the injected full disk.
+
+The longest intervals without a new document were 11 s, 9 s and **47 s**. The last spans three power losses, the end of
+two site restores, and a site's reboot that ended 1 s before it did. Within it, BK's coordinator went from term 11 to
+term 16 in about 5 s, with a backlog and no fault on its machines. Followers found two of those leaders slow.
+That costs time and breaks no promise. Its cause is open.
 
 Not covered: everything that the fifth check lists as outside the record, more than 262 sites, and upgrades on separate
 machines. Sites were restored and rolled back only on the recorders' machines. No run on real processes counted the
