@@ -31,7 +31,7 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
 | [failover-latency.md](failover-latency.md) | What set the slowest requests during faults, and etcd under the same faults |
 | [fault-tests.md](fault-tests.md) | Recorded runs of real processes under faults, and the bugs that they found |
-| [final-check.md](final-check.md) | Fresh clones, the upgrade, simulator seeds and paired timings of 0.4.0, and an election livelock |
+| [final-check.md](final-check.md) | Fresh clones, the upgrade, simulator seeds and paired timings of 0.4.0 and 0.5.0, and an election livelock |
 | [final-measurements.md](final-measurements.md) | Full-size comparisons of versions, and runs of failover, floods, rotation, overload and footprint |
 | [first-version.md](first-version.md) | The figures of commit `05dd319`, the reference for speed claims |
 | [history.md](history.md) | Latency, disk, memory and tools at a million saved releases |
@@ -79,5 +79,5 @@ describe the code at the time; [docs/performance.md](../docs/performance.md) has
 | [transport.md](transport.md) | Certificate authorities, TLS, framing, reconnection and partial partitions |
 | [upgrades.md](upgrades.md) | Rolling upgrades, and what differs while a group has two versions |
 | [where-grammar.md](where-grammar.md) | One `where` grammar in place of five, and its cost in parsing and refusal times |
-| [wide-network.md](wide-network.md) | What bounds version 0.4.0 at 40, 200 and 1,000 sites on separate machines |
+| [wide-network.md](wide-network.md) | What bounds the rate at 40, 200 and 1,000 sites on separate machines |
 | [write-roofline.md](write-roofline.md) | The bound of a replicated write, the native log thread, and the fastest majority |

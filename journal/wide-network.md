@@ -1,9 +1,9 @@
-# Version 0.4.0 on 45 machines: what bounds the rate
+# What bounds the rate on 45 machines
 
 39 site machines, up to 5 coordinator machines and one for the load, each a shared virtual machine of 8
 cores, at round trips of 20, 50 and 80 ms and an MTU of 1,500. Traffic passed through tunnels that use
-the machine's own cores. Plain HTTP, one run per cell, no check of values. The last runs, of `c776264`, are
-in [docs/performance.md](../docs/performance.md#scale).
+the machine's own cores. Plain HTTP, one run per cell, no check of values. The first three sections are of
+version 0.4.0, and the last of 0.5.0.
 
 ## 40 sites
 
@@ -51,3 +51,31 @@ calls, limiting the batches in flight, and tolerating a slow leader once its suc
 
 The target was a p99 of 500 ms at 100 a second; the runs gave 883 and 1,062 ms. Histograms of 20,000 cells
 are 1% of the traffic and took 1.1 s at p50, so they set that percentile.
+
+## Version 0.5.0
+
+The last runs, of `5cac5f9`, are in [docs/performance.md](../docs/performance.md#scale). 1,000 sites no longer
+collapse. 200 sites did not improve: p99 was 967 and 968 ms, and p50 rose from about 485 to 541 and 595 ms.
+
+**At 40 sites, the last runs are worse than an earlier commit's, and than 0.4.0's.** These runs used one
+network, in this order, and were not alternated.
+
+| Commit | Rate: p50 / p99, ms |
+|---|---|
+| `636f0d2`, just after publishing | 300: 312 / 456; 600: 423 / 659; 900: 1,128 / 1,806 |
+| `c9cb142`, after a coordinator machine was lost and replaced | 800: p50 2,019; 1,000: p50 2,531, 8% rejected |
+| `5cac5f9`, after a site machine was replaced too | 300: 578 / 1,366; 500: 821 / 1,726; 650: 1,448 / 2,221; 800: 5% rejected; 1,000: 16% rejected |
+| The same | 300: 371 / 583; 450: 528 / 1,294 |
+| The same | 300: 555 / 1,474; 400: 596 / 1,559 |
+| The same, with 13 site leaders sampled without pauses | 300: 458 / 1,715 |
+| The same, with one site leader paused by a profiler | 300: 815 / 2,695 |
+
+The cause was not isolated. The code, two machines, the history (over 50,000 releases) and the hosts' other load
+all changed. At 300 a second, every site machine was at least 54% idle, two had 13 to 14% steal time, and each
+coordinator replica's process used 72 to 84% of a core. The slowest coordinator machine ran a Python loop at half
+the fastest one's speed. The next step is to alternate the two commits on fresh networks.
+
+**A wrong reading:** `top -H` showed site leaders' main threads at 76 to 100%. For one of them,
+`/proc/PID/task/PID/stat` gave a quarter of the process's time to that thread. That version of `top` prints
+the whole process's time in the main thread's row. Loop utilizations in this journal that came from `top`, those
+in the first section included, are therefore too high.
