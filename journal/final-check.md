@@ -1,4 +1,6 @@
-# Final checks of version 0.4.0 on one machine
+# Final checks
+
+The last section is of version 0.5.0, and the others are of 0.4.0.
 
 Unless stated, each check ran once, on commit `c776264`. They ran at the same time, on separate cores of a
 32-core AMD EPYC, in fresh clones without the sample data.
@@ -67,3 +69,22 @@ The vote of `scatter` had a median of -0.41 ms in both runs, so that probe was r
 The difference came from the requests, since it remains without the patient. The likely cause is that
 Python allocates no object for an integer up to 256. The probe now uses the last row's values, and still
 finds a leak of 4.7 ms in version 0.3.0.
+
+## Version 0.5.0
+
+[fault-tests.md](fault-tests.md) has the checks on separate machines, the upgrades and the simulator's seeds, and
+[timing-review.md](timing-review.md) the paired timings. The following ran on the source of `e991936`. One source
+change followed it, in `5cac5f9`: followers drop the replies of an abandoned commit round.
+
+In a fresh clone on 2 cores, `make demo ARGS=--exit` passed, and `make test` passed 3,098 tests and skipped 7 in
+34 minutes. The wheel's demo passed outside the checkout.
+
+On the reference network, the healthy run and the fault run had every value checked at every site: 112 million
+values of 12,930 releases. No check failed in them.
+
+**The ledger check failed in the runs of 100 a second.** Every site had charged rho 2,066.290 where the benchmark
+expected 2,069.780. That run used another `--directory` than the network's earlier runs, so its traffic did not
+avoid their cohorts. Canonicalizing the requests of both showed 14 statistics that had been paid for already,
+and they cost exactly the missing 3.490. So the charges were right. Those runs also had 12 elections. They began a
+minute after the last fault, when three machines had held no leaders, and afterwards the leaders were distributed
+as before the faults.

@@ -73,7 +73,20 @@ network, in this order, and were not alternated.
 The cause was not isolated. The code, two machines, the history (over 50,000 releases) and the hosts' other load
 all changed. At 300 a second, every site machine was at least 54% idle, two had 13 to 14% steal time, and each
 coordinator replica's process used 72 to 84% of a core. The slowest coordinator machine ran a Python loop at half
-the fastest one's speed. The next step is to alternate the two commits on fresh networks.
+the fastest one's speed.
+
+The two commits then alternated on copies of one fresh network. Each run began about 15 s after a restart, with
+7 s per rate.
+
+| Commit | 300 a second: p50 / p99, ms | 550 a second |
+|---|---|---|
+| `636f0d2` | 475 / 1,099; 395 / 727; 404 / 1,197 | 1,171 / 1,881; 629 / 926; 610 / 991 |
+| `5cac5f9` | 350 / 524; 641 / 1,000; 706 / 1,238 | 561 / 934; 897 / 2,317; 577 / 1,229 |
+
+The earlier commit did not repeat its first figures, and the ranges overlap. So the machines explain much of the
+difference, and these runs neither show nor exclude a regression. History alone does not explain it: on one busy
+machine with three small sites, p99 stayed between 140 and 188 ms over 80,000 releases at 500 a second. A machine's
+death under load was not timed again.
 
 **A wrong reading:** `top -H` showed site leaders' main threads at 76 to 100%. For one of them,
 `/proc/PID/task/PID/stat` gave a quarter of the process's time to that thread. That version of `top` prints
