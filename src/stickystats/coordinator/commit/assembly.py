@@ -117,8 +117,10 @@ class Assemblies:
         return counts
 
     def start_collection(self, commit_round: Round) -> None:
-        for name in commit_round.followers:
-            self._followers.send_message(name, _create_order(commit_round))
+        if commit_round.followers:
+            order = _create_order(commit_round)
+            for name in order.collectors:
+                self._followers.send_message(name, order)
 
     def start_assembly(
         self, commit_round: Round, positions: dict[str, Position], now_ms: float
