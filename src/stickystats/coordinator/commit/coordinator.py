@@ -23,7 +23,7 @@ from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceR
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.state import commands, numbering, settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Outcome, Request
+from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
@@ -165,7 +165,7 @@ class Coordinator:
             return
         machine = self.machine
         if not machine.state.is_initialized:
-            self._propose(commands.Genesis(self._genesis))
+            self._propose(commands.Genesis(self._genesis, RULES_VERSION))
         self._start_incarnation(0)
         for link in self._links.values():
             link.last_acknowledgement = None

@@ -187,6 +187,7 @@ Command = (
 
 class Genesis(Message, frozen=True, tag=1):
     commands: tuple[Command, ...]
+    rules_version: int = 0  # See `CoordinatorState`.
 
 
 class Submission(Message, frozen=True, tag=2):
@@ -260,6 +261,7 @@ class StartIncarnation(Message, frozen=True, tag=31):
     highest_attempt: int
     step: int
     keeps_legacy_charges: bool = False  # False in logs of version 0.4.0.
+    rules_version: int = 0  # See `CoordinatorState`.
 
 
 class SkipAttempts(Message, frozen=True, tag=21):

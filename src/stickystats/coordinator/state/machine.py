@@ -67,6 +67,7 @@ class CoordinatorMachine:
                 self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:
                 self.state.is_initialized = True
+                self.state.rules_version = entry.rules_version
                 for command in entry.commands:
                     self.registry.apply(command)
 

@@ -10,6 +10,7 @@ from stickystats.protocol.roster import Member
 
 MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
+RULES_VERSION = 1  # See `CoordinatorState.rules_version`.
 
 QuotaLimit = int | Literal["default"] | None  # `None` is no limit.
 
@@ -169,6 +170,9 @@ class CoordinatorState(msgspec.Struct):
     requests: dict[bytes, Request] = {}  # By release id, in order of admission.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
     keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
+    # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
+    # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
+    rules_version: int = 0
 
 
 def describe_sites(details: list[str]) -> str:

@@ -7,7 +7,7 @@ reuse the numbers of the history that it lost, even before the sites have report
 """
 
 from stickystats.coordinator.state.commands import StartIncarnation, Submission
-from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.model import RULES_VERSION, CoordinatorState
 
 COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
@@ -16,13 +16,16 @@ MAX_INCARNATION_STEP = 4096
 def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
     """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
-    return StartIncarnation(term, highest_attempt, step, keeps_legacy_charges=True)
+    return StartIncarnation(
+        term, highest_attempt, step, keeps_legacy_charges=True, rules_version=RULES_VERSION
+    )
 
 
 def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
     incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
     state.last_attempt = (incarnation + entry.step) << COUNTER_BITS
     state.incarnation_term = max(state.incarnation_term, entry.term)
+    state.rules_version = max(state.rules_version, entry.rules_version)
 
 
 def allocate_attempt_number(state: CoordinatorState) -> int:
