@@ -19,6 +19,7 @@ from stickystats.query.identity import get_draw_id, get_statistic_id, hash_field
 from stickystats.query.schema import check_schema_extension, decode_schema
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditTrail
+from stickystats.site.state.drift import unwatch_sources
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, restore_policy, update_policy
@@ -106,6 +107,8 @@ class Administration:
                 kind, detail = "publish", self._publish(dataset, command)
             case commands.RetireSnapshot():
                 kind, detail = "retire", self._retire_snapshot(dataset, command.snapshot)
+            case commands.UnwatchSources():
+                kind, detail = "unwatch", unwatch_sources(dataset, command)
             case commands.RestoreCharges():
                 return self._restore_charges(dataset, command)
         self._audit.append_steward_event(kind, command.dataset, detail)
@@ -228,7 +231,8 @@ class Administration:
         )
         snapshot.fingerprint = command.fingerprint
         self._set_current(dataset, command.snapshot)
-        dataset.sources = command.sources
+        dataset.sources, dataset.is_unwatched = command.sources, command.is_unwatched
+        dataset.source_reports = {report.host: report for report in command.source_reports}
         detail = f"snapshot {command.snapshot}, binding {binding.hex()}"
         if command.retire_previous:
             dataset.erasure_count += 1
@@ -243,7 +247,7 @@ class Administration:
         dataset.sources = ()
         dataset.source_version += 1
         dataset.drifted_hosts = []
-        dataset.source_hosts = {}
+        dataset.source_hosts, dataset.source_reports, dataset.is_unwatched = {}, {}, False
 
     def _retire_snapshot(self, dataset: Dataset, name: str) -> str:
         if name not in dataset.snapshots:

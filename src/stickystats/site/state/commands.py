@@ -16,6 +16,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import Member, Roster
 from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
 
 
 class CreateDataset(Message, frozen=True, tag=1):
@@ -58,6 +59,15 @@ class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
     sources: tuple[SourceFile, ...]
     retire_previous: bool = False
     erasure_count: int | None = None  # The dataset's, before the store was uploaded.
+    source_reports: tuple[SourceReport, ...] = ()  # Of the hosts that checked `sources` before.
+    is_unwatched: bool = False  # The steward chose to bind no `sources`.
+
+
+class UnwatchSources(DatasetCommand, frozen=True, tag=30):
+    """Forget what `host` reported about the sources, or without a `host` stop checking them."""
+
+    snapshot: str  # Must be the current one.
+    host: str | None = None
 
 
 class RetireSnapshot(DatasetCommand, frozen=True, tag=7):
@@ -118,6 +128,7 @@ StewardCommand = (
     | UpdatePolicy
     | PublishSnapshot
     | RetireSnapshot
+    | UnwatchSources
     | RestoreCharges
     | Resume
     | ReplaceKeys
@@ -191,6 +202,7 @@ class RecordSourceCheck(Entry, frozen=True, tag=6):
     host: str
     is_drifted: bool
     changed_indexes: tuple[int, ...] = ()  # Into `Dataset.sources`. Version 0.3.0 recorded none.
+    report: SourceReport | None = None  # Versions up to 0.5.0 recorded none.
 
 
 class CheckPosition(Entry, frozen=True, tag=7):

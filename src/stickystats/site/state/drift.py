@@ -1,15 +1,19 @@
 """The replicated record of which hosts read a dataset's sources, and what changed there."""
 
+from stickystats.protocol.source_report import SourceReport
 from stickystats.site.state.audit import AuditEvent, AuditTrail
-from stickystats.site.state.commands import RecordSourceCheck
-from stickystats.site.state.model import SiteState
+from stickystats.site.state.commands import RecordSourceCheck, UnwatchSources
+from stickystats.site.state.model import Dataset, SiteState
 
 
 def record_source_check(state: SiteState, audit: AuditTrail, entry: RecordSourceCheck) -> None:
     dataset = state.datasets.get(entry.dataset)
     if dataset is None or dataset.source_version != entry.source_version:
         return
-    dataset.source_hosts[entry.host] = entry.changed_indexes
+    if entry.report is None:
+        dataset.source_hosts[entry.host] = entry.changed_indexes
+    else:
+        dataset.source_reports[entry.host] = entry.report
     if entry.is_drifted == (entry.host in dataset.drifted_hosts):
         return
     if entry.is_drifted:
@@ -19,3 +23,17 @@ def record_source_check(state: SiteState, audit: AuditTrail, entry: RecordSource
     kind = "drift_detected" if entry.is_drifted else "drift_cleared"
     detail = f"snapshot {dataset.current_snapshot} on host {entry.host}"
     audit.append(AuditEvent(kind, entry.time_ms, entry.dataset, detail))
+
+
+def unwatch_sources(dataset: Dataset, command: UnwatchSources) -> str:
+    """Return the detail for the audit trail. Raises ValueError before it changes anything."""
+    if command.snapshot != dataset.current_snapshot:
+        raise ValueError(f"snapshot {command.snapshot} is not the current snapshot")
+    dataset.source_version += 1  # Discards the checks that are in progress.
+    if (host := command.host) is None:
+        dataset.sources, dataset.is_unwatched = (), True
+        dataset.drifted_hosts, dataset.source_hosts, dataset.source_reports = [], {}, {}
+        return f"snapshot {command.snapshot} on every host"
+    dataset.source_reports[host] = SourceReport(host, b"")
+    dataset.drifted_hosts = [other for other in dataset.drifted_hosts if other != host]
+    return f"snapshot {command.snapshot} on host {host}"

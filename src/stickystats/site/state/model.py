@@ -15,6 +15,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import Member
 from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
 from stickystats.site.state.transitions import AttemptState
 
 MILLISECONDS_PER_DAY = 86_400_000
@@ -56,7 +57,7 @@ class Dataset(msgspec.Struct):
     sources: tuple[SourceFile, ...] = ()  # Of the current snapshot.
     source_version: int = 0
     drifted_hosts: list[str] = []
-    # Every host that has read `sources`, with the indexes of those that are changed there.
+    # From versions up to 0.5.0: the hosts that have read `sources`, with the changed indexes.
     source_hosts: dict[str, tuple[int, ...]] = {}
     erasure_count: int = 0  # Publications with `retire_previous`; see uploads.py.
     floor: int = 0
@@ -69,6 +70,8 @@ class Dataset(msgspec.Struct):
     # A restore pinned a roster from the coordinator. A later approval does not clear this, since
     # an offer marks only the keys that differ from that roster's.
     has_unconfirmed_roster: bool = False
+    source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
+    is_unwatched: bool = False  # The steward chose to have no `sources` checked.
 
     def is_closed(self, number: int) -> bool:
         return number < self.floor or self.is_closed_by_restore(number)
