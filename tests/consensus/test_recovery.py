@@ -5,13 +5,13 @@ from random import Random
 import pytest
 
 from stickystats.consensus import segments
-from stickystats.consensus.errors import UnrecoverableState, UnsupportedFormat
+from stickystats.consensus.errors import DamagedState, UnrecoverableState, UnsupportedFormat
 from stickystats.consensus.messages import ReadReply
 from stickystats.consensus.reads import Reads
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.witness import WITNESS_VERSION
-from tests.support.memory_disk import Files, MemoryDisk
+from tests.support.memory_disk import Files, MemoryDisk, MemorySegments
 from tests.support.raft_cluster import start_group
 
 
@@ -203,3 +203,16 @@ def test_required_index_keeps_its_term_if_damage_interrupts_the_catch_up():
     disk.open().database.mark_damaged()
     recovery = Recovery(disk.open(), Settings(), True, False)
     assert (recovery.required_term, recovery.required_index) == (2, 16)
+
+
+def test_group_with_every_log_unreadable_halts(monkeypatch):
+    def fail_read(self, number):
+        raise DamagedState("cannot read the segment")
+
+    cluster = start_loaded_group()
+    with monkeypatch.context() as patch:
+        patch.setattr(MemorySegments, "read", fail_read)
+        for name in cluster.nodes:
+            cluster.restart(name)
+    cluster.restart("a")
+    assert not cluster.run_until(cluster.get_leader)

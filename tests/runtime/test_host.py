@@ -14,13 +14,16 @@ import uvloop
 
 from stickystats.cluster.groups import create_site_directory
 from stickystats.cluster.ports import allocate_ports
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DamagedState, RestartRequired
 from stickystats.consensus.settings import Settings
+from stickystats.runtime import host as host_module
 from stickystats.runtime.config import load_group_config, load_node_config
 from stickystats.runtime.host import Host
 from stickystats.runtime.net.certificates import create_authority
 from stickystats.runtime.net.rpc import GroupClient
 from stickystats.runtime.net.transport import Transport
+from stickystats.runtime.records import record_reader
+from stickystats.runtime.records.record_blocks import CorruptData
 from tests.support.raft_cluster import HashChain
 
 SETTINGS = Settings(checkpoint_bytes=20_000, retained_log_bytes=2000, segment_bytes=10_000)
@@ -305,3 +308,83 @@ async def test_idle_group_drops_its_retained_log_and_a_stopped_follower_catches_
         )
     group.start(name)
     await group.commit([b"after the outage"])
+
+
+async def stop_group(group):
+    for name in group.configs:
+        await group.stop(name)
+
+
+def fail_reads(patch, directories):
+    """Make every read of a log segment below `directories` fail with EIO."""
+    read_bytes = Path.read_bytes
+
+    def read_or_fail(path):
+        if path.suffix == ".log" and any(map(path.is_relative_to, directories)):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_bytes(path)
+
+    patch.setattr(Path, "read_bytes", read_or_fail)
+
+
+def raise_corruption(*arguments):
+    raise CorruptData("database disk image is malformed")
+
+
+@use_group
+async def test_one_failed_read_in_every_replica_sets_nothing_aside(group):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(record_reader, "read_block", raise_corruption)
+        for host in group.hosts.values():
+            with pytest.raises(DamagedState):
+                host.application.get_commands()
+    for name, config in group.configs.items():
+        with pytest.raises(DamagedState):
+            await group.wait_for_failure(name)
+        group.start(name)
+        assert group.hosts[name].get_state() == "follower"
+        assert not (config.data_directory / "damaged").exists()
+    await group.commit([b"after the read errors"])
+
+
+@use_group
+async def test_intact_files_that_every_replica_set_aside_return_at_the_next_boot(group):
+    await stop_group(group)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(record_reader, "read_block", raise_corruption)
+        for name, config in group.configs.items():
+            (config.data_directory / "records.damaged").touch()
+            group.start(name)
+            assert group.hosts[name].get_status()["last_index"] == 0
+    await asyncio.sleep(0)  # A task that never started would not close its files.
+    await stop_group(group)
+    for name in group.configs:
+        group.start(name)
+        assert group.hosts[name].get_state() == "recovering"
+    await group.commit([b"after the outage"])
+
+
+@use_group
+async def test_group_resumes_by_itself_after_an_outage_that_outlasts_its_boot(group):
+    await stop_group(group)
+    with pytest.MonkeyPatch.context() as delay_patch:
+        delay_patch.setattr(host_module, "RECHECK_DELAY_RANGE_S", (0.01, 0.01))
+        with pytest.MonkeyPatch.context() as patch:
+            fail_reads(patch, [group.directory])
+            for name in group.configs:
+                group.start(name)
+        for name in group.configs:
+            with pytest.raises(RestartRequired):
+                await group.wait_for_failure(name)
+            group.start(name)
+    await group.commit([b"after the outage"])
+
+
+@use_group
+async def test_unreadable_log_is_replaced_from_the_group(group):
+    await group.stop("a")
+    with pytest.MonkeyPatch.context() as patch:
+        fail_reads(patch, [group.configs["a"].data_directory])
+        group.start("a")
+        assert group.hosts["a"].get_state() == "recovering"
+        await group.commit([b"after the bad sector"])

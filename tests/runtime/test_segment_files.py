@@ -15,6 +15,7 @@ import pytest
 
 from stickystats.runtime import segment_files
 from stickystats.runtime.segment_files import SegmentFiles
+from stickystats.runtime.witness import WitnessFile
 
 SyncHook = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int)
 SYNC_HOOK_SOURCE = """
@@ -87,3 +88,28 @@ def test_signal_does_not_end_the_wait_for_a_write(segments, tmp_path):
         threading.Timer(0.05, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
         with pytest.raises(OSError, match=os.strerror(errno.ESPIPE)):
             segments.write(1, 0, b"x")
+
+
+def test_read_returns_the_device_content_after_a_failed_sync(segments, tmp_path, monkeypatch):
+    segments.write(1, 0, b"synced, and only in the page cache")
+
+    def evict_pages(descriptor, offset, size_bytes, advice):
+        assert (offset, size_bytes, advice) == (0, 0, os.POSIX_FADV_DONTNEED)
+        Path(f"/proc/self/fd/{descriptor}").write_bytes(b"synced")
+
+    monkeypatch.setattr(os, "posix_fadvise", evict_pages)
+    assert segments.read(1) == b"synced"
+
+
+def test_unlistable_directory_is_not_an_empty_log(tmp_path):
+    with closing(SegmentFiles(tmp_path / "log", tmp_path / "damaged")) as segments:
+        (tmp_path / "log").rmdir()
+        with pytest.raises(OSError):
+            segments.list_numbers()
+
+
+def test_cleared_witness_has_no_earlier_record(tmp_path):
+    with closing(WitnessFile(tmp_path / "witness", b"identity")) as witness:
+        witness.write(b"trusted")
+        witness.write(b"")
+        assert witness.read() == b""

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING
 
 import uvloop
 
-from stickystats.consensus.errors import DamagedState, UnsupportedFormat
+from stickystats.consensus.errors import DamagedState, RestartRequired, UnsupportedFormat
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config, parse_address
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
@@ -84,8 +84,8 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
     try:
         next_override = uvloop.run(_run_service(config_path, config, overrides_quorum))
-    except DamagedState as error:
-        logger.error("restarting to recover from the group: %s", error)
+    except (DamagedState, RestartRequired) as error:
+        logger.error("restarting to recover: %s", error)
         time.sleep(RESTART_DELAY_S)
         next_override = False
     except Exception as error:

@@ -42,7 +42,10 @@ class Segments(Protocol):
         """Return the segment numbers in ascending order."""
 
     def read(self, number: int) -> bytes:
-        """Sync and return a segment. Zero bytes may follow what was written."""
+        """Sync a segment and return what the device holds. Zero bytes may follow what was written.
+
+        Raises `DamagedState` if the device cannot read it.
+        """
 
     def write(self, number: int, offset: int, data: bytes) -> None:
         """Append `data` at `offset`. Offset 0 creates the segment."""

@@ -9,6 +9,7 @@ from stickystats.consensus.messages import (
     VoteGrant,
     VoteRequest,
 )
+from stickystats.consensus.recovery import UNKNOWN_INDEX
 
 if TYPE_CHECKING:
     from stickystats.consensus.raft import Raft
@@ -96,7 +97,10 @@ class Election:
         return is_current and self._has_required_entries(*position)
 
     def _has_required_entries(self, last_term: int, last_index: int) -> bool:
-        return last_index >= self._raft.required_index or last_term > self._raft.required_term
+        raft = self._raft
+        return raft.required_index != UNKNOWN_INDEX and (
+            last_index >= raft.required_index or last_term > raft.required_term
+        )
 
     def receive_pre_vote_request(self, sender: str, request: PreVoteRequest) -> None:
         raft = self._raft

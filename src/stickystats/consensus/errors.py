@@ -6,7 +6,15 @@ class UnsupportedFormat(Exception):
 
 
 class DamagedState(Exception):
-    """The local state is corrupt or has diverged. The next boot sets it aside and recovers."""
+    """The state seems corrupt. If the next boot finds that too, it recovers from the group."""
+
+
+class DivergedState(DamagedState):
+    """The local history is not the group's. No verification of the local files can refute that."""
+
+
+class RestartRequired(Exception):
+    """The process should start again. Its files are not suspect."""
 
 
 class UnrecoverableState(Exception):

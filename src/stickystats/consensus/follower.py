@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DivergedState
 from stickystats.consensus.messages import Acknowledgement, Append, Rejection
 
 if TYPE_CHECKING:
@@ -50,7 +50,7 @@ class Follower:
         is_present = term <= log.base_term if index < log.base_index else log.contains(index, term)
         if not is_present and index <= self._raft.commit_index:
             # Possible only after a quorum override, or the loss of a majority of the disks.
-            raise DamagedState(f"committed entry {index} differs from the leader's (term {term})")
+            raise DivergedState(f"committed entry {index} differs from the leader's (term {term})")
         return is_present
 
     def _reject_append(self, message: Append) -> None:

@@ -1,6 +1,6 @@
 """The applied state: the application, its records and the bookkeeping that a checkpoint carries."""
 
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DivergedState
 from stickystats.consensus.interface import Application
 from stickystats.consensus.messages import Checkpoint, Entry
 from stickystats.consensus.overlay import Overlay
@@ -47,14 +47,14 @@ class Machine:
         self._application.restore(checkpoint.state)
 
     def check_ancestry(self, checkpoint: Checkpoint) -> None:
-        """Raise `DamagedState` unless the later `checkpoint` extends the applied state.
+        """Raise `DivergedState` unless the later `checkpoint` extends the applied state.
 
         An incremental transfer keeps the local records, which is wrong if a quorum override has
         discarded the entries that wrote them.
         """
         terms = [term for index, term in checkpoint.term_starts if index <= self.applied_index]
         if self.applied_index and terms[-1:] != [self.applied_term]:
-            raise DamagedState(
+            raise DivergedState(
                 f"applied entry {self.applied_index} (term {self.applied_term}) is not in the "
                 "leader's history"
             )

@@ -32,7 +32,7 @@ from stickystats.consensus.messages import (
     VoteRequest,
 )
 from stickystats.consensus.quorum import Quorum
-from stickystats.consensus.recovery import Recovery
+from stickystats.consensus.recovery import UNKNOWN_INDEX, Recovery
 from stickystats.consensus.segments import Batch
 from stickystats.consensus.settings import Settings
 
@@ -267,7 +267,10 @@ class Raft:
         after_index = max(self._written_index, log.base_index)
         self._written_index = log.last_index
         self._is_writing, self._write_start_ms = True, self.now_ms
-        if self.required_index and log.get_term(self.commit_index) > self.required_term:
+        if (
+            0 < self.required_index < UNKNOWN_INDEX
+            and log.get_term(self.commit_index) > self.required_term
+        ):
             self.required_index = 0  # After further damage, this batch's commit index is required.
         return Batch(
             self.term,

@@ -14,6 +14,8 @@ logger = logging.getLogger(__name__)
 
 # An overridden replica may have forgotten terms, and two leaders must never share one.
 OVERRIDE_TERM_INCREMENT = 1_000_000
+# The required index after an unreadable log, which may have held any entry. No candidate has it.
+UNKNOWN_INDEX = 1 << 62
 
 
 class Recovery:
@@ -45,8 +47,18 @@ class Recovery:
             self.damage = str(error)
             self._is_database_damaged = True
         numbers = disk.segments.list_numbers()
+        is_log_readable = True
         for number in numbers:
-            self._replay_segment(number, is_last=number == numbers[-1])
+            try:
+                self._replay_segment(number, is_last=number == numbers[-1])
+            except DamagedState as error:
+                if overrides_quorum or not has_peers:
+                    raise UnrecoverableState(f"{error}; repair the disk") from error
+                self.damage, is_log_readable = str(error), False
+        if not is_log_readable:
+            # The database is set aside too, so that both can be reinstated together.
+            self.required_index, self._is_database_damaged = UNKNOWN_INDEX, True
+            self.checkpoint = None
         witness = decode_witness(disk.witness.read())
         self._align_with_checkpoint()
         self.is_trusted = not self.damage and self.is_disk_current(witness)
@@ -139,6 +151,8 @@ class Recovery:
         if not self.is_trusted:
             # Otherwise the next boot could trust a disk whose damage this boot has repaired.
             disk.witness.write(b"")
+        if self._is_database_damaged:
+            disk.database.mark_damaged()  # Otherwise a crash could leave it without its log.
         if self.damage:
             logger.error("%s; setting the damaged files aside and recovering", self.damage)
             number, self._end_offset, self._start_indexes = number + 1, 0, {}

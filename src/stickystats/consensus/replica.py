@@ -3,7 +3,7 @@
 For each batch of inputs, a host calls `tick`, then delivers the inputs (`receive`, `set_connected`,
 `complete_log_write`, `DiskJob.complete`, calls into the application), then calls `flush` and
 performs its output. It starts a batch no later than `get_deadline_ms`. After `DamagedState` from
-any call, it calls `Database.mark_damaged` and boots a new replica.
+any call, it boots a new replica. For `DivergedState`, it calls `Database.mark_damaged` first.
 """
 
 import logging

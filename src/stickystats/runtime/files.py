@@ -1,6 +1,7 @@
 """Files that only their owner can read."""
 
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,3 +31,18 @@ def write_private_file(path: Path, content: bytes) -> Path:
     with open_private_file(path) as file:
         file.write(content)
     return path
+
+
+def copy_private_file(source_path: Path, target_path: Path) -> None:
+    with open(source_path, "rb") as source, open_private_file(target_path) as target:
+        shutil.copyfileobj(source, target)
+
+
+def evict_cached_pages(path: Path) -> None:
+    """Sync `path` and drop it from the page cache, so that the next read sees the device.
+
+    After a failed write-back, Linux keeps the unwritten pages as clean, and later syncs succeed.
+    """
+    with open(path, "rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

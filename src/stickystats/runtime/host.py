@@ -14,7 +14,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from stickystats.consensus.disk import DiskJob, get_first_revision
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DamagedState, DivergedState, RestartRequired
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
@@ -23,6 +23,7 @@ from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.runtime.records.scrub import Scrubber
+from stickystats.runtime.reinstatement import can_reinstate_files
 from stickystats.runtime.segment_files import SegmentFiles
 from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
@@ -36,6 +37,7 @@ A = TypeVar("A", bound=Application)
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
 IDLE_CHECK_INTERVAL_S = 15.0
+RECHECK_DELAY_RANGE_S = (2.0, 300.0)
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
 
@@ -71,6 +73,7 @@ class Host(Generic[A]):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_ms = inf
         self._group_name = config.group
+        self._data_directory = config.data_directory
         is_coordinator = config.role == "coordinator"
         try:
             self._disk = open_disk(config, self._resources, self._report_error)
@@ -133,6 +136,7 @@ class Host(Generic[A]):
             tasks = TaskOwner(self._stop_with_error)
             self._resources.callback(tasks.close)
             tasks.start_task(self._release_idle_memory())
+            tasks.start_task(self._recheck_set_aside_files())
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error
@@ -214,8 +218,11 @@ class Host(Generic[A]):
             self._is_stopped = True
             self._error = error
             self._has_failed.set()
-            if isinstance(error, DamagedState):
+            if isinstance(error, DivergedState):
                 self._disk.database.mark_damaged()
+            elif isinstance(error, DamagedState):
+                assert isinstance(self._disk.database, RecordDatabase)
+                self._disk.database.request_verification()
         elif error is not self._error:
             logger.error("a further error occurred while the replica was stopping: %r", error)
 
@@ -278,6 +285,17 @@ class Host(Generic[A]):
                 if isinstance(database, RecordDatabase):
                     self._call_replica(database.release_caches)
             previous_index = last_index
+
+    async def _recheck_set_aside_files(self) -> None:
+        """Restart once the set-aside files are intact, unless a leader replaces them."""
+        raft, (delay_s, max_delay_s) = self._replica.raft, RECHECK_DELAY_RANGE_S
+        while raft.required_index and not raft.log.last_index:
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, max_delay_s)
+            if raft.leader_name is None and await asyncio.to_thread(
+                can_reinstate_files, self._data_directory
+            ):
+                raise RestartRequired("the files that were set aside are intact")
 
     async def _hand_over_leadership(self) -> bool:
         """Return whether another replica leads, or this one did not, within the timeout."""

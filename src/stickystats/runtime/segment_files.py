@@ -1,5 +1,6 @@
 """Log segments as files."""
 
+import errno
 import os
 import random
 import sys
@@ -7,7 +8,9 @@ import threading
 import time
 from pathlib import Path
 
+from stickystats.consensus.errors import DamagedState
 from stickystats.runtime._log_writer import LogWriter
+from stickystats.runtime.files import evict_cached_pages
 from stickystats.store.manifest import sync_path
 
 SEGMENT_SUFFIX = ".log"
@@ -15,6 +18,7 @@ SEGMENT_SUFFIX = ".log"
 # Every site's log grows by the same entries. With one padding size, all would extend their segments
 # during the same release.
 PADDING_RANGE_BYTES = (16 * 1024, 64 * 1024)
+MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
 def create_directory(directory: Path) -> None:
@@ -55,13 +59,22 @@ class SegmentFiles:
         return self._directory / _get_name(number)
 
     def list_numbers(self) -> list[int]:
-        paths = self._directory.glob(f"*{SEGMENT_SUFFIX}")
+        paths = (path for path in self._directory.iterdir() if path.suffix == SEGMENT_SUFFIX)
         return sorted(int(path.stem) for path in paths if path.stem.isdecimal())
 
     def read(self, number: int) -> bytes:
-        with self._get_path(number).open("rb") as file:
-            os.fsync(file.fileno())
-            return file.read()
+        path = self._get_path(number)
+        evict_cached_pages(path)
+        try:
+            return path.read_bytes()
+        except OSError:
+            pass  # One error does not prove a bad sector.
+        try:
+            return path.read_bytes()
+        except OSError as error:
+            if error.errno in MEDIA_ERRORS:
+                raise DamagedState(f"cannot read {path}: {error}") from error
+            raise
 
     def start_write(self, number: int, offset: int, data: bytes) -> None:
         """Begin a `write` without blocking. `finish_write` must follow before the next one."""

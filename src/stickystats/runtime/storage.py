@@ -14,6 +14,11 @@ from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.memory import trim_heap
 from stickystats.runtime.records.database import RecordDatabase
+from stickystats.runtime.reinstatement import (
+    DAMAGED_DIRECTORY_NAME,
+    LOG_DIRECTORY_NAME,
+    reinstate_files,
+)
 from stickystats.runtime.segment_files import SegmentFiles, create_directory
 from stickystats.runtime.witness import WitnessFile
 
@@ -38,9 +43,11 @@ def open_disk(
     identity = hashlib.sha256(bytes(directory) + b"\0" + config.genesis_file.read_bytes()).digest()
     witness = WitnessFile(config.witness_path, identity)
     resources.callback(witness.close)
-    segments = SegmentFiles(directory / "log", directory / "damaged")
+    reinstate_files(directory)
+    damaged_directory = directory / DAMAGED_DIRECTORY_NAME
+    segments = SegmentFiles(directory / LOG_DIRECTORY_NAME, damaged_directory)
     resources.callback(segments.close)
-    database = RecordDatabase(directory, directory / "damaged", on_damage)
+    database = RecordDatabase(directory, damaged_directory, on_damage)
     resources.callback(database.close)
     return Disk(segments, database, witness)
 

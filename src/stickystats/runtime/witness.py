@@ -28,7 +28,9 @@ class WitnessFile:
         return data[len(self._identity) :] if data.startswith(self._identity) else None
 
     def write(self, data: bytes) -> None:
-        # `data` states its own size, so the tail of a longer previous record is ignored.
+        if not data:
+            os.ftruncate(self._descriptor, 0)
+        # Other `data` states its own size, so the tail of a longer previous record is ignored.
         record = self._identity + data
         written_bytes = os.pwrite(self._descriptor, record, 0)
         if written_bytes != len(record):

@@ -12,6 +12,7 @@ boot, and then read from memory; `key_filter` is built from both B-trees.
 """
 
 import sqlite3
+import sys
 import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -25,6 +26,7 @@ import msgspec
 from stickystats.consensus.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.runtime.files import evict_cached_pages
 from stickystats.runtime.records import record_reader, record_sql, record_verification
 from stickystats.runtime.records.key_filter import KeyFilter
 from stickystats.runtime.records.key_pages import encode_pages, find_paged_revision
@@ -48,11 +50,15 @@ from stickystats.store.manifest import sync_path
 T = TypeVar("T")
 
 DATABASE_NAME = "records.sqlite"
+DATABASE_NAMES = (f"{DATABASE_NAME}-shm", f"{DATABASE_NAME}-wal", DATABASE_NAME)
+# The first makes `open` verify every record, and the second makes it fail.
+MARKER_NAMES = ("records.damaged", "records.discarded")
 DATABASE_VERSION = 4  # An earlier version lacks only tables, which are created when it is opened.
 FILE_VERSIONS_OFFSET = 18  # In the header of an SQLite file.
 # SQLite releases the GIL once per statement step, and a busy event loop is slow to give it back.
 ROWS_PER_STATEMENT = 128
 SCAN_KEY_COUNT = 128
+VERIFICATION_CHUNK_BYTES = 1 << 20
 
 # A corrupt cell can change its type, and a misplaced page has valid rows of another table.
 _TYPE_ERRORS = (TypeError, AttributeError, UnicodeDecodeError, msgspec.DecodeError)
@@ -74,7 +80,7 @@ class RecordDatabase:
     ) -> None:
         """`on_damage` is called, on any thread, even if the caller swallows the exception."""
         self._path = directory / DATABASE_NAME
-        self._marker_path = directory / "records.damaged"
+        self._suspect_marker_path, self._marker_path = (directory / it for it in MARKER_NAMES)
         self._damaged_directory = damaged_directory
         self._on_damage = on_damage
         self._connections: list[sqlite3.Connection] = []
@@ -96,7 +102,20 @@ class RecordDatabase:
         return connection
 
     def open(self) -> Checkpoint | None:
+        try:
+            return self._open(verifies_records=self._suspect_marker_path.exists())
+        except DamagedState:
+            # SQLite reports a failed read as corruption, so one error proves nothing.
+            return self._open(verifies_records=True)
+
+    def _list_files(self) -> list[Path]:
+        return [path for name in DATABASE_NAMES if (path := self._path.with_name(name)).exists()]
+
+    def _open(self, verifies_records: bool) -> Checkpoint | None:
+        self.close()
         self._path.touch(mode=0o600)
+        for path in self._list_files():
+            evict_cached_pages(path)
         self._check_file_versions()
         with self._detect_damage():
             # A cached statement keeps a copy of its last parameters, which can be many megabytes.
@@ -123,9 +142,25 @@ class RecordDatabase:
             self._pending = pending or self._raise_damage("pending keys are missing")
             self._filter = KeyFilter()
             self._filter.extend_range(writer)
+            if verifies_records:
+                self._verify_all_pages()
+                self._suspect_marker_path.unlink(missing_ok=True)
         sync_path(self._path.parent)
         self._is_open = True
         return self._checkpoint
+
+    def _verify_all_pages(self) -> None:
+        """Unlike a scrub, this covers the free pages, and every way in which a record is read."""
+        (result,) = self._writer.execute("PRAGMA integrity_check(1)").fetchone()
+        if result != "ok":
+            self._raise_damage(result)
+        for _ in self.verify_records(sys.maxsize):
+            pass
+        for _ in self.scan(b"", b""):
+            pass
+        rows, checkpoint = self.read_chunk(0, VERIFICATION_CHUNK_BYTES)
+        while rows and checkpoint is None:
+            rows, checkpoint = self.read_chunk(rows[-1].revision + 1, VERIFICATION_CHUNK_BYTES)
 
     def _check_file_versions(self) -> None:
         """SQLite takes an unknown write or read version for a limit on access, not for damage."""
@@ -183,6 +218,11 @@ class RecordDatabase:
         while self._connections:
             self._connections.pop().close()
 
+    def request_verification(self) -> None:
+        """Make `open` verify every record, until that has succeeded once."""
+        self._suspect_marker_path.touch(mode=0o600)
+        sync_path(self._path.parent)
+
     def mark_damaged(self) -> None:
         self._marker_path.touch(mode=0o600)
         sync_path(self._path.parent)
@@ -190,10 +230,9 @@ class RecordDatabase:
     def set_aside(self) -> None:
         self.mark_damaged()
         self.close()
-        for suffix in ("-shm", "-wal", ""):
-            path = self._path.with_name(self._path.name + suffix)
-            if path.exists():
-                set_aside_file(path, self._damaged_directory)
+        for path in self._list_files():
+            set_aside_file(path, self._damaged_directory)
+        self._suspect_marker_path.unlink(missing_ok=True)
         self._marker_path.unlink()
         sync_path(self._path.parent)
 

@@ -1,0 +1,115 @@
+"""Returns set-aside files to a replica that has received nothing in their place.
+
+A disk outage can outlast the verification at boot, so every replica of a group may set intact files
+aside. The reinstated files are an old disk, which is not trusted until it has caught up.
+"""
+
+import logging
+import re
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.segments import decode_batches
+from stickystats.runtime.files import copy_private_file
+from stickystats.runtime.records.database import (
+    DATABASE_NAME,
+    DATABASE_NAMES,
+    MARKER_NAMES,
+    RecordDatabase,
+)
+from stickystats.runtime.segment_files import SEGMENT_SUFFIX, create_directory
+from stickystats.store.manifest import sync_path
+
+LOG_DIRECTORY_NAME = "log"
+DAMAGED_DIRECTORY_NAME = "damaged"
+_UNVERIFIED_NAME = "reinstatement.partial"
+_VERIFIED_NAME = "reinstatement"
+
+logger = logging.getLogger(__name__)
+
+
+def reinstate_files(directory: Path) -> None:
+    """Call this before the files in `directory` are opened. It can be repeated after a crash."""
+    verified = directory / _VERIFIED_NAME
+    if not verified.exists():
+        if not _copy_intact_files(directory):
+            return
+        (directory / _UNVERIFIED_NAME).rename(verified)
+        sync_path(directory)
+    log_directory = directory / LOG_DIRECTORY_NAME
+    if (verified / LOG_DIRECTORY_NAME).exists():
+        if log_directory.exists():
+            shutil.rmtree(log_directory)
+        (verified / LOG_DIRECTORY_NAME).rename(log_directory)
+    if (verified / DATABASE_NAME).exists():
+        for name in DATABASE_NAMES:
+            (directory / name).unlink(missing_ok=True)
+        sync_path(directory)  # Otherwise a power loss could return the empty database's WAL.
+        (verified / DATABASE_NAME).rename(directory / DATABASE_NAME)
+    sync_path(directory)
+    shutil.rmtree(verified)
+    sync_path(directory)
+    logger.warning("the files that were set aside are intact, and are in use again")
+
+
+def can_reinstate_files(directory: Path) -> bool:
+    """Return whether `reinstate_files` would replace the files in `directory`."""
+    try:
+        return _copy_intact_files(directory)
+    finally:
+        shutil.rmtree(directory / _UNVERIFIED_NAME, ignore_errors=True)
+
+
+def _copy_intact_files(directory: Path) -> bool:
+    target = directory / _UNVERIFIED_NAME
+    shutil.rmtree(target, ignore_errors=True)
+    try:
+        if not (paths := _list_candidates(directory)):
+            return False
+        create_directory(target / LOG_DIRECTORY_NAME)
+        for name, path in paths.items():
+            parent = target if name in DATABASE_NAMES else target / LOG_DIRECTORY_NAME
+            copy_private_file(path, parent / name)
+        with closing(RecordDatabase(target, target, lambda error: None)) as database:
+            database.request_verification()
+            database.open()
+    except (OSError, DamagedState) as error:
+        logger.warning("cannot use the files that were set aside: %s", error)
+        shutil.rmtree(target, ignore_errors=True)
+        return False
+    return True
+
+
+def _list_candidates(directory: Path) -> dict[str, Path]:
+    """Return the newest set-aside database and its log by name, unless they were replaced."""
+    damaged_directory = directory / DAMAGED_DIRECTORY_NAME
+    if not damaged_directory.exists() or any((directory / it).exists() for it in MARKER_NAMES):
+        return {}
+    segments = (directory / LOG_DIRECTORY_NAME).iterdir()
+    if {_is_emptied(path, path.name) for path in segments if path.suffix == SEGMENT_SUFFIX} != {
+        True
+    }:
+        return {}
+    newest: dict[str, Path] = {}
+    paths: dict[str, Path] = {}
+    for path in sorted(damaged_directory.iterdir()):  # By the time of the move.
+        name = re.sub(r"^\d+-", "", path.name)
+        if name in DATABASE_NAMES or (
+            path.suffix == SEGMENT_SUFFIX and not _is_emptied(path, name)
+        ):
+            paths[name] = path
+        if name == DATABASE_NAME:  # It is moved last.
+            if paths.keys() - DATABASE_NAMES:
+                newest = paths
+            paths = {}
+    return newest
+
+
+def _is_emptied(path: Path, name: str) -> bool:
+    """Return whether segment `name` only records that a log with entries was set aside."""
+    stored = decode_batches(path.read_bytes(), int(name.removesuffix(SEGMENT_SUFFIX)))
+    batches = [item.batch for item in stored]
+    has_entries = any(batch.get_last_position() != (0, 0) for batch in batches)
+    return not has_entries and any(batch.required_index for batch in batches)
