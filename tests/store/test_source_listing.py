@@ -1,4 +1,5 @@
 import os
+import zipfile
 
 import msgspec
 import pytest
@@ -67,13 +68,64 @@ def test_cycles_and_aliases_of_directories_add_no_file(tmp_path):
     assert not has_new_file(record, {path})
 
 
-@pytest.mark.parametrize("name", ["part-2.txt", "part-2", "part-2.xlsx", "other.csv.bz2"])
-def test_part_in_another_format_is_refused(tmp_path, name):
-    for other_name in ("part-1.csv", "part-1.xlsx", "part-1.csv.md5", "notes.txt"):
-        write_csv(tmp_path, "id,x\n1,true\n", other_name)
-    assert validate_sources(SCHEMA, [tmp_path]).row_count == 1
+@pytest.mark.parametrize(
+    ("first_name", "name"),
+    [
+        *(("part-1", it) for it in ("part-2.txt", "part-2", "part-2.xlsx", "other.csv.bz2")),
+        ("export.1", "export.2.csv.zip"),
+        ("export_2026.11", "export_2026.12.txt"),
+        ("north", "south.txt"),
+        ("north", "south.csv.tmp"),
+        ("export", "export.csv.1"),
+    ],
+)
+def test_part_in_another_format_is_refused_and_is_drift(tmp_path, first_name, name):
+    for suffix in (".csv", ".xlsx", ".csv.md5", ".csv.bak"):
+        write_csv(tmp_path, "id,x\n1,true\n", first_name + suffix)
+    known_paths = {tmp_path / f"{first_name}.csv"}
+    write_csv(tmp_path, "Exported on 2026-01-31, by the registry.\n", "notes.txt")
+    with zipfile.ZipFile(tmp_path / "download.zip", "w") as archive:
+        archive.write(*known_paths, f"{first_name}.csv")
+    report = validate_sources(SCHEMA, [tmp_path])
+    record = report.source_files[-1]
+    assert report.row_count == 1
+    assert not has_new_file(record, known_paths)
     write_csv(tmp_path, "id,x\n2,true\n", name)
-    with pytest.raises(LoadError, match=f"{name} is named like a part of the export"):
+    with pytest.raises(LoadError, match=f"{name} may be a part of the export"):
+        validate_sources(SCHEMA, [tmp_path])
+    assert has_new_file(record, known_paths)
+    # Version 0.5.0 may have skipped the file when it bound the directory.
+    assert not has_new_file(msgspec.structs.replace(record, listing="content"), known_paths)
+
+
+def test_unreadable_entry_hides_no_new_file(tmp_path):
+    known_paths = {write_part(tmp_path, "b.parquet")}
+    record = describe_sources([tmp_path])[-1]
+    (tmp_path / "a").symlink_to("x" * 300)
+    with pytest.raises(OSError, match="too long"):
+        has_new_file(record, known_paths)
+    write_part(tmp_path, "c.parquet")
+    assert has_new_file(record, known_paths)
+
+
+@pytest.mark.parametrize(
+    ("marker", "content"),
+    [("_started_1", ""), ("_committed_3", '{"added":[],"removed":["part-0-tid-1-c0.parquet"]}')],
+)
+def test_part_of_a_failed_or_overwritten_write_is_refused(tmp_path, marker, content):
+    write_part(tmp_path, "part-0-tid-2-c0.parquet")
+    markers = {"_started_2": "", "_committed_2": '{"added":[],"removed":[]}', marker: content}
+    for name, text in markers.items():
+        (tmp_path / name).write_text(text)
+    assert validate_sources(SCHEMA, [tmp_path]).row_count == 1
+    write_part(tmp_path, "part-0-tid-1-c0.parquet", 1)
+    with pytest.raises(LoadError, match=r"tid-1-c0\.parquet is from an uncommitted"):
+        validate_sources(SCHEMA, [tmp_path])
+
+
+def test_file_name_that_is_not_utf8_is_named(tmp_path):
+    write_csv(tmp_path, "id,x\n1,true\n", os.fsdecode(b"r\xe9sum\xe9.csv"))
+    with pytest.raises(LoadError, match=r"r.xe9sum.xe9\.csv is not UTF-8; rename"):
         validate_sources(SCHEMA, [tmp_path])
 
 

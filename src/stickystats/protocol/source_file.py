@@ -24,4 +24,5 @@ class SourceFile(msgspec.Struct, frozen=True):
     is_directory: bool = False
     # How a directory's data files are recognised. With "pattern", `path` is a glob pattern.
     # Versions before 0.4.0 bound directories by "suffix", and a file that they skipped is not new.
-    listing: Literal["suffix", "content", "pattern"] = "suffix"
+    # Since 0.6.0 a listing is "complete": a file that a load would refuse is new too.
+    listing: Literal["suffix", "content", "complete", "pattern"] = "suffix"

@@ -38,7 +38,7 @@ def describe_sources(paths: Iterable[Path], patterns: Iterable[str] = ()) -> lis
         for path in dict.fromkeys(list_data_files(absolute_paths))
     ]
     directories = filter(Path.is_dir, absolute_paths)
-    files += [SourceFile(str(path), 0, b"", True, "content") for path in directories]
+    files += [SourceFile(str(path), 0, b"", True, "complete") for path in directories]
     return files + [SourceFile(pattern, 0, b"", True, "pattern") for pattern in patterns]
 
 

@@ -1,23 +1,25 @@
 """Which files a path, a directory or a glob pattern stands for.
 
-A load and the drift check use the same rules, so a file that a load would read is drift if it
-appears later.
+A load and the drift check use the same rules, so a file that a load would read or refuse is
+drift if it appears later.
 """
 
 import glob
+import json
 import os
 import re
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
 from stickystats.store.options import LoadError
+from stickystats.store.skipped_files import BACKUP_SUFFIXES, SkipRules
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
 DATA_SUFFIXES = (*PARQUET_SUFFIXES, ".csv", ".tsv", ".csv.gz", ".tsv.gz")
 
-_COPY_SUFFIXES = (".bak", ".old", ".orig", ".tmp", "~")
+_COPY_SUFFIXES = (*BACKUP_SUFFIXES, ".tmp")
 # These formats keep deleted and superseded rows in their Parquet files.
 _TABLE_FORMAT_MARKERS = {
     "Delta": "_delta_log",
@@ -48,11 +50,13 @@ def list_data_files(paths: Iterable[Path]) -> list[Path]:
         else:
             files.append(path)
     for path in files:
+        _check_path_encoding(path)
         if not path.exists():
             raise LoadError(f"source {path} does not exist")
         if not path.is_file():
             raise LoadError(f"source {path} is not a regular file or a directory")
     _check_table_formats(filter(is_parquet_file, files))
+    _check_commit_markers(files)
     return files
 
 
@@ -74,15 +78,27 @@ def list_matching_files(pattern: str) -> list[Path]:
 
 
 def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
-    """Return whether a directory or pattern has a data file outside `known_paths`.
+    """Return whether a load would now read or refuse a file outside `known_paths`.
 
-    Raises OSError if a directory cannot be read.
+    An unreadable entry hides no other entry. If there is no new file, its OSError is raised.
     """
     if record.listing == "pattern":
         return any(path not in known_paths for path in list_matching_files(record.path))
-    is_data_file = _is_data_file if record.listing == "content" else _has_data_suffix
-    entries = _list_files_below(Path(record.path))
-    return any(path not in known_paths and is_data_file(path) for path in entries)
+    is_data_file = _has_data_suffix if record.listing == "suffix" else _is_data_file
+    errors: list[OSError] = []
+    paths = [it for _, files in _walk_directories(Path(record.path), errors.append) for it in files]
+    rules = SkipRules(path for path in paths if path in known_paths)
+    for path in paths:
+        try:
+            if path not in known_paths and (
+                is_data_file(path) or (record.listing == "complete" and rules.may_hold_rows(path))
+            ):
+                return True
+        except OSError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
+    return False
 
 
 def list_other_entries(directory: Path, known_paths: Collection[Path]) -> list[Path]:
@@ -114,7 +130,13 @@ def _list_files_below(root: Path) -> list[Path]:
     return sorted(path for _, files in _walk_directories(root) for path in files)
 
 
-def _walk_directories(root: Path) -> Iterator[tuple[Path, list[Path]]]:
+def _raise_error(error: OSError) -> None:
+    raise error
+
+
+def _walk_directories(
+    root: Path, on_error: Callable[[OSError], None] = _raise_error
+) -> Iterator[tuple[Path, list[Path]]]:
     """Yield each directory once, with its files. A link to an ancestor of `root` is a cycle too."""
     visited = set(Path(os.path.realpath(root)).parents)
     pending = deque([root])
@@ -125,35 +147,62 @@ def _walk_directories(root: Path) -> Iterator[tuple[Path, list[Path]]]:
             continue
         visited.add(real_path)
         files = []
-        for entry in sorted(directory.iterdir()):
-            if _is_hidden(entry.name):
-                continue
-            if not entry.is_dir():
-                files.append(entry)
-            elif entry.is_symlink():
-                pending.append(entry)  # Last, so that a new alias does not rename known files.
-            else:
-                pending.appendleft(entry)
+        try:
+            entries = sorted(it for it in directory.iterdir() if not _is_hidden(it.name))
+        except OSError as error:
+            on_error(error)
+            continue
+        for entry in entries:
+            try:
+                if not entry.is_dir():
+                    files.append(entry)
+                elif entry.is_symlink():
+                    pending.append(entry)  # Last, so that a new alias does not rename known files.
+                else:
+                    pending.appendleft(entry)
+            except OSError as error:
+                on_error(error)
         yield directory, files
 
 
 def _check_skipped_files(data_files: list[Path], skipped_files: list[Path]) -> None:
     """Refuse `part-2.csv.zip` beside `part-1.csv`: skipping it would lose its rows."""
-    stems = {_get_stem(path) for path in data_files}
-    series = {re.sub(r"\d+", "0", stem.name) for stem in stems}
-    for path in skipped_files:
-        stem = _get_stem(path)
-        is_copy = stem in stems or path.name.lower().endswith(_COPY_SUFFIXES)
-        is_archive = _has_data_suffix(path.with_suffix(""))
-        if not is_copy and (is_archive or re.sub(r"\d+", "0", stem.name) in series):
+    for path in filter(SkipRules(data_files).may_hold_rows, skipped_files):
+        _check_path_encoding(path)
+        raise LoadError(
+            f"{path} may be a part of the export, but is not a {', '.join(DATA_SUFFIXES)} file; "
+            "convert it, or if it has no rows to load, move it out of the directory or start its "
+            "name with '_'"
+        )
+
+
+def _check_path_encoding(path: Path) -> None:
+    """A snapshot records the absolute paths of its sources as UTF-8."""
+    text = os.fsencode(path.absolute()).decode(errors="backslashreplace")
+    if text != str(path.absolute()):
+        raise LoadError(f"the path {text} is not UTF-8; rename the file or its directory")
+
+
+def _check_commit_markers(files: Collection[Path]) -> None:
+    """Databricks leaves the parts of failed and of overwritten writes beside the current ones."""
+    for directory in {path.parent for path in files}:
+        stale_paths: set[Path] = set()
+        for marker in directory.glob("_started_*"):
+            transaction_id = marker.name.removeprefix("_started_")
+            if not (directory / f"_committed_{transaction_id}").exists():
+                stale_paths.update(directory.glob(f"*-tid-{glob.escape(transaction_id)}-*"))
+        for marker in directory.glob("_committed_*"):
+            try:
+                stale_paths.update(
+                    directory / it for it in json.loads(marker.read_bytes())["removed"]
+                )
+            except (ValueError, KeyError, TypeError):
+                raise LoadError(f"{marker} is not a complete commit marker; export again") from None
+        if stale_files := stale_paths.intersection(files):
             raise LoadError(
-                f"{path} is named like a part of the export, but is not a "
-                f"{', '.join(DATA_SUFFIXES)} file; convert it, or move it out of the directory"
+                f"{min(stale_files)} is from an uncommitted or overwritten write, according to the "
+                "_started_* and _committed_* files; export the rows to an empty directory"
             )
-
-
-def _get_stem(path: Path) -> Path:
-    return path.with_name(path.name.partition(".")[0])
 
 
 def _check_table_formats(parquet_files: Iterable[Path]) -> None:
