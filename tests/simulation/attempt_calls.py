@@ -14,6 +14,7 @@ class Prepare(Message, frozen=True):
     analyst: str
     purpose: str
     supersedes: tuple = ()
+    schema_version: int = 0
 
 
 class Commit(Message, frozen=True):

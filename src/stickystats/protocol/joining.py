@@ -31,6 +31,7 @@ class Invitation(msgspec.Struct, frozen=True, kw_only=True):
 class JoinRequest(Message, frozen=True):
     member: Member
     authority: bytes  # The site's own certificate authority, PEM.
+    previous_members: tuple[Member, ...] = ()  # The public keys that the site has replaced.
 
 
 class JoinResponse(Message, frozen=True):

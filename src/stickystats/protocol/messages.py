@@ -26,6 +26,8 @@ MAX_SEALED_BYTES = 1_000_000  # Fits the largest release under the largest roste
 MAX_COPIED_BYTES = 16_000
 # The limit for a sealed reply to a collector, whose link is busy.
 MAX_COPIED_COLLECTOR_BYTES = 4000
+REVOCATION_ID_BYTES = 16
+MAX_REVOCATION_IDS = 16_384  # The coordinator and every site keep this many of the latest.
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
@@ -36,6 +38,10 @@ CallId = Annotated[bytes, msgspec.Meta(max_length=32)]
 LeaderNonce = Annotated[bytes, msgspec.Meta(max_length=LEADER_NONCE_BYTES)]
 Name = Annotated[str, msgspec.Meta(max_length=200)]
 Amount = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,30}(\.[0-9]{1,25})?\Z")]
+RevocationIds = Annotated[
+    tuple[Annotated[bytes, msgspec.Meta(max_length=REVOCATION_ID_BYTES)], ...],
+    msgspec.Meta(max_length=MAX_REVOCATION_IDS),
+]
 Text = Annotated[str, msgspec.Meta(max_length=8192)]
 
 COORDINATOR_GROUP = "coordinator"
@@ -100,14 +106,31 @@ class DatasetView(Message, frozen=True):
     current_snapshot: Name | None
     snapshots: dict[Name, SnapshotView]
     schema_count: Number = 1  # The schema versions that the steward has approved.
+    # Of those versions, in the site's order. Empty in events of version 0.5.0 or earlier.
+    schema_digests: tuple[Digest, ...] = ()
+    unit: Unit | None = None
+
+
+class SchemaRange(Message, frozen=True):
+    """Asks for the part of an encoded schema that starts at `offset`."""
+
+    dataset: Name
+    digest: Digest
+    offset: Number
+
+
+class SchemaPart(Message, frozen=True):
+    range: SchemaRange
+    content: bytes  # Empty if the sender lacks the schema.
 
 
 class DatasetOffer(Message, frozen=True):
     """What the coordinator asks a site's steward to approve."""
 
     unit: Unit
-    schemas: tuple[bytes, ...]
+    schemas: tuple[bytes, ...]  # Empty in a message: the site fetches them by `schema_digests`.
     rosters: tuple[Roster, ...]  # The active roster, then any proposed and transitional ones.
+    schema_digests: tuple[Digest, ...] = ()
 
 
 class ReleaseRequest(Message, frozen=True):
@@ -119,12 +142,15 @@ class ReleaseRequest(Message, frozen=True):
     analyst: Name
     purpose: Text
     supersedes: Annotated[tuple[Number, ...], msgspec.Meta(max_length=4096)] = ()
+    schema_version: Number = 0  # The coordinator's, under which `definitions` are canonical.
 
 
 class Prepare(Message, frozen=True, tag=1):
     dataset: Name
     floor: Number  # Every attempt of this dataset with a lower number is closed.
     requests: Annotated[tuple[ReleaseRequest, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
+    # By the digest of a schema: the coordinator's first version that has all of its values.
+    schema_versions: dict[Digest, Number] = msgspec.field(default_factory=dict)
 
     @property
     def attempts(self) -> tuple[int, ...]:
@@ -214,6 +240,8 @@ class Acknowledgement(Message, frozen=True, tag=2):
     floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
     # When to send the next status. Statuses that arrive together cost one wake-up.
     status_delay_ms: Annotated[int, msgspec.Meta(ge=100, le=1100)] = 1000
+    schema_part: SchemaPart | None = None  # Answers `Status.schema_range`.
+    revocation_ids: RevocationIds = ()  # Sent with `offers`.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -243,9 +271,13 @@ class Status(Message, frozen=True, tag=2):
     last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
     is_routine: bool = False  # Nothing at the site waits for an acknowledgement.
     leader_nonce: LeaderNonce = b""
+    event_number: Number = 0  # The site's latest.
+    schema_range: SchemaRange | None = None
+    lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
 
 
-Section = Literal["view", "open", "catalogue"]
+# With "recovery", the cursor is the id of a recovery run, which the query starts or polls.
+Section = Literal["view", "open", "catalogue", "recovery"]
 
 
 class ChargedStatistics(Message, frozen=True):
@@ -290,6 +322,21 @@ class HistoryPage(Message, frozen=True, tag=16):
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
     unknown_network_count: Number = 0  # Of the query's `networks`: those that cannot be recorded.
     closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
+    problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
+
+
+class RecoveryQuery(Message, frozen=True, tag=17):
+    """The coordinator's leader asks for something that a rollback lost; see `recovery`."""
+
+    position: Position | None
+    query_id: CallId
+    body: bytes
+
+
+class RecoveryAnswer(Message, frozen=True, tag=17):
+    position: Position
+    query_id: CallId
+    body: bytes
 
 
 CoordinatorMessage = Call | Acknowledgement | HistoryPage

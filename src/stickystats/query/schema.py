@@ -178,8 +178,11 @@ def decode_schema(encoded: bytes) -> Schema:
     return _read_schema(lambda: msgspec.json.Decoder(float_hook=Decimal).decode(encoded))
 
 
-def check_schema_extension(old: Schema, new: Schema) -> None:
-    """Raise InvalidSchema unless `new` only adds columns, category values and patterns."""
+def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:
+    """Raise InvalidSchema unless `new` only adds columns, category values and patterns.
+
+    With `allows_reordering`, new values and alternatives need not follow the old ones.
+    """
     for field in ("dataset", "key"):
         if getattr(old, field) != getattr(new, field):
             raise InvalidSchema(
@@ -191,6 +194,10 @@ def check_schema_extension(old: Schema, new: Schema) -> None:
             raise InvalidSchema(f"column {column.name!r} cannot be removed or renamed")
         old_fields = _get_column_fields(column)
         new_fields = _get_column_fields(new_columns[column.name])
+        if allows_reordering and new_fields.values and {*column.values} <= {*new_fields.values}:
+            new_fields.values = list(column.values)
+        if allows_reordering and f"|{column.pattern}|" in f"|{new_fields.pattern or ''}|":
+            new_fields.pattern = column.pattern
         if new_fields.values:
             del new_fields.values[len(column.values) :]
         if column.pattern is None or (new_fields.pattern or "").startswith(column.pattern + "|"):

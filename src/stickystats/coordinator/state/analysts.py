@@ -68,7 +68,7 @@ class Analysts:
         else:
             detail = (
                 "the bearer token is suspended, because the coordinator was restored from a "
-                "backup; an administrator must confirm or replace it"
+                "backup or its quorum was overridden; an administrator must confirm or replace it"
             )
         if analyst.is_administrator:
             detail += ", or else the operator, with `stickystats cluster reset-token`"
@@ -102,11 +102,22 @@ class Analysts:
             raise ValueError(
                 f"{command.name!r} is the only administrator; replace the token instead"
             )
-        self._names_by_token.pop(analyst.token_hash or b"", None)
+        self.clear_token(command.name)
         analyst.token_hash, analyst.token_expires_ms = command.token_hash, command.expires_ms
         analyst.is_token_suspended = False
         if command.token_hash is not None:
             self._names_by_token[command.token_hash] = command.name
+
+    def clear_token(self, name: str) -> None:
+        analyst = self._state.analysts[name]
+        self._names_by_token.pop(analyst.token_hash or b"", None)
+        analyst.token_hash = None
+
+    def confirm_operator_token(self, command: commands.ConfirmOperatorToken) -> None:
+        name = self._names_by_token.get(command.token_hash)
+        if name is None or not self._state.analysts[name].is_administrator:
+            raise ValueError("the token is not an administrator's")
+        self.confirm_token(commands.ConfirmToken(name))
 
     def confirm_token(self, command: commands.ConfirmToken) -> None:
         analyst = self.get_analyst(command.name)

@@ -6,7 +6,7 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent, UsedNetwork
-from stickystats.protocol.roster import Member
+from stickystats.protocol.roster import Member, Roster
 
 # An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
 SUBMIT_METHOD = "submit_command"
@@ -121,6 +121,7 @@ class RedeemInvitation(Message, frozen=True, tag=21):
     certificate_hash: bytes
     member: Member
     authority: bytes
+    previous_members: tuple[Member, ...] = ()  # The public keys that the site has replaced.
 
 
 class RemoveSite(Message, frozen=True, tag=22):
@@ -163,6 +164,54 @@ class RecordNetworks(Message, frozen=True, tag=17):
     networks: tuple[UsedNetwork, ...]
 
 
+class RecordLostRevocations(Message, frozen=True, tag=40):
+    """Revocations that a site has kept, and that a rollback lost here."""
+
+    revocation_ids: tuple[bytes, ...]
+
+
+class ConfirmOperatorToken(Message, frozen=True, tag=41):
+    """Reactivate the suspended token of an administrator."""
+
+    token_hash: bytes
+
+
+class RecoverDataset(Message, frozen=True, tag=42):
+    lineage: bytes
+    schema: bytes  # A site's first version.
+    unit: Unit
+
+
+class RecoverSchema(Message, frozen=True, tag=43):
+    dataset: str
+    schema: bytes
+    may_append: bool  # As a new version, if no version has all of its values.
+
+
+class RecoverRoster(Message, frozen=True, tag=44):
+    roster: Roster
+    was_active: bool = False  # It was the latest active one before the rollback.
+
+
+class RecoveredRelease(Message, frozen=True):
+    network_snapshot_id: bytes
+    definitions: tuple[bytes, ...]
+    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+    analyst: str
+    document: bytes  # In its stored form.
+
+
+class RecoverReleases(Message, frozen=True, tag=45):
+    """Releases that every site of their roster has committed, and that a rollback lost here."""
+
+    positions: dict[str, Position]
+    releases: tuple[RecoveredRelease, ...]
+
+
+class FinishRecovery(Message, frozen=True, tag=46):
+    site: str
+
+
 Command = (
     Admit
     | CreateAnalyst
@@ -177,6 +226,13 @@ Command = (
     | ExtendSchema
     | RecordSiteCharges
     | RecordNetworks
+    | RecordLostRevocations
+    | ConfirmOperatorToken
+    | RecoverDataset
+    | RecoverSchema
+    | RecoverRoster
+    | RecoverReleases
+    | FinishRecovery
     | InviteSite
     | RedeemInvitation
     | RemoveSite
@@ -262,6 +318,7 @@ class StartIncarnation(Message, frozen=True, tag=31):
     step: int
     keeps_legacy_charges: bool = False  # False in logs of version 0.4.0.
     rules_version: int = 0  # See `CoordinatorState`.
+    nonce: bytes = b""  # Random per process, for `CoordinatorState.rollback_id`.
 
 
 class SkipAttempts(Message, frozen=True, tag=21):

@@ -8,6 +8,7 @@ from stickystats.coordinator.state.admission import Admission, Observer
 from stickystats.coordinator.state.archive import Archive, ClosedRelease
 from stickystats.coordinator.state.model import CoordinatorState, Outcome, Refused, Request, Session
 from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.rollback import detect_rollback
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
@@ -61,6 +62,7 @@ class CoordinatorMachine:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
             case commands.StartIncarnation():
+                detect_rollback(self.state, entry)
                 numbering.start_incarnation(self.state, entry)
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.SkipAttempts():
@@ -117,7 +119,13 @@ class CoordinatorMachine:
             commands.CreateDataset
             | commands.ProposeRoster
             | commands.ChangeRoster
-            | commands.ExtendSchema,
+            | commands.ExtendSchema
+            | commands.RecoverDataset
+            | commands.RecoverSchema
+            | commands.RecoverRoster,
+        ) or (
+            isinstance(command, commands.UpdateSite | commands.RedeemInvitation)
+            and self.state.rules_version >= 1
         ):
             self._refresh_datasets()
         return Outcome()

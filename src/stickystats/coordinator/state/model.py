@@ -59,6 +59,8 @@ class Site(msgspec.Struct):
     unsettled_attempts: dict[int, str] = {}  # The dataset, by attempt number; see `settlement`.
     # The unsettled attempts that can never be opened. Checkpoints keep the earlier name.
     void_attempts: dict[int, None] = msgspec.field(default_factory=dict, name="sealed_attempts")
+    # `authority` is empty because a rollback lost its replacement, and not by a removal.
+    is_authority_lost: bool = False
 
 
 class Invitation(msgspec.Struct):
@@ -85,6 +87,10 @@ class Dataset(msgspec.Struct):
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
     default_quota: QuotaLimit = "default"
+    schema_aliases: dict[bytes, int] = {}  # See `schemas`.
+    aliased_schemas: list[bytes] = []  # Their content, which a restored site needs.
+    withdrawn_schema_versions: list[int] = []
+    requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -156,6 +162,14 @@ class Session(msgspec.Struct):
     outcomes: dict[int, Outcome] = {}
 
 
+class Rollback(msgspec.Struct):
+    """What has happened since the latest restore of a backup or override of the quorum."""
+
+    needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
+    recovered_sites: list[str] = []  # Those whose history has been recovered completely.
+    changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
+
+
 class CoordinatorState(msgspec.Struct):
     is_initialized: bool = False
     time_ms: int = 0
@@ -173,6 +187,9 @@ class CoordinatorState(msgspec.Struct):
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
     # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
     rules_version: int = 0
+    rollback: Rollback | None = None
+    rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
+    revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
 
 
 def describe_sites(details: list[str]) -> str:

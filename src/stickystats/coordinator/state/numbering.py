@@ -17,7 +17,12 @@ def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> 
     """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
     return StartIncarnation(
-        term, highest_attempt, step, keeps_legacy_charges=True, rules_version=RULES_VERSION
+        term,
+        highest_attempt,
+        step,
+        keeps_legacy_charges=True,
+        rules_version=RULES_VERSION,
+        nonce=origin,
     )
 
 

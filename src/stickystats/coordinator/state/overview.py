@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.schemas import find_snapshot_version, has_latest_schema
 from stickystats.protocol.roster import get_key_fingerprint
 
 # An RPC on the group port with an empty payload, which returns a `NetworkOverview`.
@@ -78,8 +79,9 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         elif site not in active_names:
             member.membership = "adding"
         view = machine.registry.get_view(site, name)
-        if view is not None and (snapshot := view.snapshots.get(view.current_snapshot or "")):
-            member.snapshot, member.schema_version = view.current_snapshot, snapshot.schema_version
+        if view is not None and (snapshot := view.current_snapshot or "") in view.snapshots:
+            member.snapshot = snapshot
+            member.schema_version = find_snapshot_version(dataset, view, snapshot)
         if site in target_names:
             is_pending: dict[PendingStep, bool] = {
                 "approve dataset": view is None,
@@ -88,7 +90,7 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
                     site in roster.site_names and roster_id not in view.roster_ids
                     for roster_id, roster in rosters.items()
                 ),
-                "approve schema": view is not None and view.schema_count < len(dataset.schemas),
+                "approve schema": view is not None and not has_latest_schema(dataset, view),
                 "publish": (member.schema_version or 0) < len(dataset.schemas),
             }
             member.pending_steps = [step for step in is_pending if is_pending[step]]

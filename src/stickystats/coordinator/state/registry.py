@@ -1,19 +1,24 @@
 """Analysts, sites, datasets and rosters in the coordinator's replicated state."""
 
+from collections import Counter
 from collections.abc import Sequence
 
-from stickystats.coordinator.state import commands
+from msgspec.structs import replace
+
+from stickystats.coordinator.state import commands, schemas
 from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
+from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.sites import (
     invite_site,
+    is_removed,
     redeem_invitation,
     register_site,
     remove_site,
     update_site,
 )
-from stickystats.privacy.amounts import parse_amount
+from stickystats.privacy.amounts import Unit, parse_amount
 from stickystats.protocol.messages import (
     DatasetOffer,
     DatasetView,
@@ -21,7 +26,13 @@ from stickystats.protocol.messages import (
     SiteEvent,
     UsedNetwork,
 )
-from stickystats.protocol.roster import Roster, check_roster, get_roster_id
+from stickystats.protocol.roster import (
+    LINEAGE_SIZE_BYTES,
+    Member,
+    Roster,
+    check_roster,
+    get_roster_id,
+)
 from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema import check_schema_extension, decode_schema
 
@@ -72,11 +83,10 @@ class Registry:
                 detail += f"; {', '.join(sites)} must approve the roster and publish a snapshot"
         for site in sites:
             view = self.get_view(site, dataset_name)
-            if view is not None and (snapshot := view.snapshots.get(view.current_snapshot or "")):
+            if view is not None and view.current_snapshot in view.snapshots:
                 detail = (
-                    f"the snapshot of {site} has schema version {snapshot.schema_version}, and the "
-                    f"coordinator only {len(dataset.schemas)}; the operator must extend the schema "
-                    f"of {dataset_name!r} again"
+                    f"the snapshot of {site} has a schema of {dataset_name!r} that the coordinator "
+                    "has lost; its steward must run `stickystats cluster reconcile --repair`"
                 )
         return Refused("unavailable", detail, sites)
 
@@ -105,10 +115,15 @@ class Registry:
             roster_ids = (dataset.roster_id, *dataset.list_proposed_roster_ids())
             rosters = tuple(map(self._archive.get_roster, roster_ids))
             if any(site in roster.site_names for roster in rosters):
-                offers[name] = DatasetOffer(dataset.unit, tuple(dataset.schemas), rosters)
+                digests = schemas.list_offered_digests(dataset)
+                offers[name] = DatasetOffer(dataset.unit, tuple(dataset.schemas), rosters, digests)
         return offers
 
     def apply(self, command: commands.Command) -> None:
+        with track_revocations(self._state, command):
+            self._apply_command(command)
+
+    def _apply_command(self, command: commands.Command) -> None:
         match command:
             case commands.CreateAnalyst():
                 return self.analysts.create_analyst(command)
@@ -123,6 +138,23 @@ class Registry:
                 return self.analysts.set_token(command)
             case commands.ConfirmToken():
                 return self.analysts.confirm_token(command)
+            case commands.ConfirmOperatorToken():
+                return self.analysts.confirm_operator_token(command)
+            case commands.RecordLostRevocations():
+                return repeat_revocations(self._state, self.analysts, command.revocation_ids)
+            case commands.FinishRecovery():
+                if self._state.rollback is not None:
+                    self._state.rollback.recovered_sites.append(command.site)
+                return
+            case commands.RecoverDataset():
+                self._recover_dataset(command)
+            case commands.RecoverSchema():
+                self.get_dataset(command.dataset)
+                schemas.recover_schema(
+                    self._state, command.dataset, command.schema, command.may_append
+                )
+            case commands.RecoverRoster():
+                self._recover_roster(command)
             case commands.RecordNetworks():
                 return self._record_networks(command)
             case commands.RegisterSite():
@@ -130,7 +162,7 @@ class Registry:
             case commands.InviteSite():
                 invite_site(self._state, command)
             case commands.RedeemInvitation():
-                redeem_invitation(self._state, command)
+                self._redeem_invitation(command)
             case commands.RemoveSite():
                 remove_site(self._state, command, list(self.get_offers(command.site)))
             case commands.UpdateSite():
@@ -143,10 +175,11 @@ class Registry:
                 self._propose_roster(command)
             case commands.ExtendSchema():
                 schema = decode_schema(command.schema)
-                schemas = self.get_dataset(schema.dataset).schemas
-                if command.schema != schemas[-1]:
-                    check_schema_extension(decode_schema(schemas[-1]), schema)
-                    schemas.append(command.schema)
+                versions = self.get_dataset(schema.dataset).schemas
+                if command.schema != versions[-1]:
+                    schemas.check_schema_size(self._state, command.schema)
+                    check_schema_extension(decode_schema(versions[-1]), schema)
+                    versions.append(command.schema)
         self._state.offer_version += 1
 
     def record_position(self, site_name: str, position: Position) -> None:
@@ -199,7 +232,7 @@ class Registry:
         sites = tuple(self._archive.get_roster(roster_id).site_names)
         if not sites:
             return None
-        names, snapshots = [], []
+        names, snapshots, schema_version = [], [], 1
         for site in sites:
             view = self.get_view(site, dataset_name)
             name = self._get_current_snapshot(site, dataset_name)
@@ -207,15 +240,18 @@ class Registry:
                 return None
             names.append(preferred[site] if preferred.get(site) in view.snapshots else name)
             snapshots.append(view.snapshots[names[-1]])
-        # The newest schema in use, so that a negation covers every value that any site has.
-        schema_version = max(snapshot.schema_version for snapshot in snapshots)
+            # The newest schema in use, so that a negation covers every value that any site has.
+            version = schemas.find_snapshot_version(dataset, view, names[-1])
+            schema_version = max(
+                schema_version, len(dataset.schemas) if version is None else version
+            )
         network_id = get_network_snapshot_id(roster_id, dataset.lineage, names)
         self._archive.put_network(
             network_id,
             NetworkRecord(
                 dataset_name,
                 roster_id,
-                min(max(schema_version, 1), len(dataset.schemas)),
+                schema_version,
                 sites,
                 tuple(names),
                 tuple(snapshot.as_of for snapshot in snapshots),
@@ -265,35 +301,96 @@ class Registry:
     def _is_usable(self, site: str, dataset_name: str, snapshot_name: str) -> bool:
         """Under an older schema, after a rollback here, a negation would omit the new values."""
         view = self.get_view(site, dataset_name)
-        snapshot = None if view is None else view.snapshots.get(snapshot_name)
-        schema_count = len(self._state.datasets[dataset_name].schemas)
-        return snapshot is not None and snapshot.schema_version <= schema_count
+        if view is None or snapshot_name not in view.snapshots:
+            return False
+        dataset = self._state.datasets[dataset_name]
+        return schemas.find_snapshot_version(dataset, view, snapshot_name) is not None
 
     def _create_dataset(self, command: commands.CreateDataset) -> None:
         name = decode_schema(command.schema).dataset
-        if name in self._state.datasets:
-            if self._state.datasets[name].lineage == command.lineage:
+        if (existing := self._state.datasets.get(name)) is not None:
+            if command.lineage == (existing.requested_lineage or existing.lineage):
                 return
             raise ValueError(f"dataset {name!r} already exists")
+        schemas.check_schema_size(self._state, command.schema)
+        lineage = self._find_lost_lineage(name, command.unit) or command.lineage
         roster_id = (
-            self._create_roster(name, command.lineage, 1, command.sites)
+            self._create_roster(name, lineage, 1, command.sites)
             if command.sites
-            else self._archive.put_roster(Roster(name, command.lineage, 0, ()))
+            else self._archive.put_roster(Roster(name, lineage, 0, ()))
         )
+        dataset = Dataset(lineage, command.unit, [command.schema], roster_id)
+        dataset.requested_lineage = b"" if lineage == command.lineage else command.lineage
+        self._state.datasets[name] = dataset
+
+    def _find_lost_lineage(self, name: str, unit: Unit) -> bytes | None:
+        """Sites that have joined a dataset which a rollback lost here accept no other lineage."""
+        counts = Counter(
+            (view.lineage, view.unit)
+            for site in self._state.sites.values()
+            if site.authority and (view := site.datasets.get(name))
+            if self._is_lineage_unused(view.lineage)
+        )
+        if not counts or self._state.rules_version < 1:
+            return None
+        [((lineage, site_unit), _)] = counts.most_common(1)
+        if site_unit not in (None, unit):
+            raise ValueError(f"sites already have {name!r}; create it with --unit {site_unit}")
+        return lineage
+
+    def _is_lineage_unused(self, lineage: bytes) -> bool:
+        lineages = [dataset.lineage for dataset in self._state.datasets.values()]
+        return len(lineage) == LINEAGE_SIZE_BYTES and lineage not in lineages
+
+    def _recover_dataset(self, command: commands.RecoverDataset) -> None:
+        """It replaces a dataset that the operator has created again, unless that has served."""
+        name = decode_schema(command.schema).dataset
+        existing = self._state.datasets.get(name)
+        if existing is not None and existing.lineage == command.lineage:
+            return
+        has_served = existing is not None and self._archive.get_roster(existing.roster_id).members
+        if has_served or not self._is_lineage_unused(command.lineage):
+            raise ValueError(f"the coordinator serves another lineage than the site's {name!r}")
+        schemas.check_schema_size(self._state, command.schema)
+        roster_id = self._archive.put_roster(Roster(name, command.lineage, 0, ()))
         dataset = Dataset(command.lineage, command.unit, [command.schema], roster_id)
         self._state.datasets[name] = dataset
+        if existing is None:
+            return
+        dataset.default_quota = existing.default_quota
+        if existing.proposed_roster_id is not None:
+            proposed = self._archive.get_roster(existing.proposed_roster_id)
+            dataset.proposed_roster_id = self._archive.put_roster(
+                replace(proposed, lineage=command.lineage)
+            )
 
     def _update_site(self, command: commands.UpdateSite) -> None:
         """Open attempts finish under their own roster, for which the site keeps its old keys."""
-        member, proposals = command.member, []
-        for name, dataset in self._state.datasets.items():
-            roster = self._archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
-            if member.name in roster.site_names and member not in roster.members:
-                self._check_sites_are_joined(roster.site_names)
-                proposals.append(commands.ProposeRoster(name, tuple(roster.site_names)))
+        proposals = self._list_key_proposals(command.member)
+        for proposal in proposals:
+            self._check_sites_are_joined(proposal.sites)
         update_site(self._state, command)
         for proposal in proposals:
             self._propose_roster(proposal)
+
+    def _redeem_invitation(self, command: commands.RedeemInvitation) -> None:
+        """A site that was removed by force can still be in a roster, with keys that it replaced."""
+        redeem_invitation(self._state, command)
+        for proposal in (
+            self._list_key_proposals(command.member) if command.previous_members else ()
+        ):
+            # Otherwise the change that drops the removed site proposes the new keys too.
+            if not any(is_removed(self._state.sites[site]) for site in proposal.sites):
+                self._propose_roster(proposal)
+
+    def _list_key_proposals(self, member: Member) -> list[commands.ProposeRoster]:
+        """Return a proposal for each roster that lists the site with other keys than `member`."""
+        proposals = []
+        for name, dataset in self._state.datasets.items():
+            roster = self._archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
+            if member.name in roster.site_names and member not in roster.members:
+                proposals.append(commands.ProposeRoster(name, tuple(roster.site_names)))
+        return proposals
 
     def _change_roster(self, command: commands.ChangeRoster) -> None:
         dataset = self.get_dataset(command.dataset)
@@ -315,6 +412,40 @@ class Registry:
             )
         )
         dataset.transitional_roster_ids = self._create_transitional_rosters(active, command.sites)
+        if (rollback := self._state.rollback) and command.dataset not in rollback.changed_rosters:
+            rollback.changed_rosters.append(command.dataset)
+
+    def _recover_roster(self, command: commands.RecoverRoster) -> None:
+        """A roster that the operator has chosen since the rollback is newer, so it stays."""
+        roster, name, rollback = command.roster, command.roster.dataset, self._state.rollback
+        dataset = self.get_dataset(name)
+        check_roster(roster)
+        if roster.lineage != dataset.lineage:
+            raise ValueError(f"the roster belongs to another lineage than {name!r}")
+        if unknown := [site for site in roster.site_names if site not in self._state.sites]:
+            raise ValueError(f"the operator must invite these sites again: {', '.join(unknown)}")
+        active, roster_id = self._archive.get_roster(dataset.roster_id), get_roster_id(roster)
+        views = [self.get_view(site, name) for site in roster.site_names]
+        is_proposed = (
+            command.was_active
+            and rollback is not None
+            and name not in rollback.changed_rosters
+            and roster.version > active.version
+            and all(view is not None and roster_id in view.roster_ids for view in views)
+        )
+        self._archive.put_roster(roster)
+        if not is_proposed or any(is_removed(self._state.sites[s]) for s in roster.site_names):
+            return
+        for member in roster.members:
+            if (site := self._state.sites[member.name]).member in active.members:
+                site.member = member
+        is_idle = all(request.dataset != name for request in self._state.requests.values())
+        dataset.proposed_roster_id = roster_id
+        dataset.transitional_roster_ids = (
+            {}
+            if is_idle and not self.get_unready_sites(name, roster_id)
+            else self._create_transitional_rosters(active, tuple(roster.site_names))
+        )
 
     def _create_transitional_rosters(
         self, active: Roster, sites: tuple[str, ...]
@@ -343,7 +474,7 @@ class Registry:
     def _check_sites_are_joined(self, sites: Sequence[str]) -> None:
         if unknown := [site for site in sites if site not in self._state.sites]:
             raise ValueError(f"these sites have not joined the network: {', '.join(unknown)}")
-        if removed := [site for site in sites if not self._state.sites[site].authority]:
+        if removed := [site for site in sites if is_removed(self._state.sites[site])]:
             raise ValueError(f"a roster cannot list removed sites: {', '.join(removed)}")
 
     def _create_roster(

@@ -24,17 +24,23 @@ def check_site_name(name: str) -> None:
         )
 
 
-def register_site(state: CoordinatorState, member: Member, authority: bytes) -> None:
+def register_site(
+    state: CoordinatorState,
+    member: Member,
+    authority: bytes,
+    previous_members: Sequence[Member] = (),
+) -> None:
     check_site_name(member.name)
     site = state.sites.get(member.name)
-    # Charges and ledger positions are kept by name, so only a name without any takes new keys.
-    if site is not None and site.member != member and (site.authority or site.event_number):
+    # Charges and ledger positions are kept by name, so a name with any needs the same ledger.
+    is_other_site = site is not None and site.member not in (member, *previous_members)
+    if site is not None and is_other_site and (site.authority or site.event_number):
         raise ValueError(
             f"site {member.name} is already registered with other keys; join from its original "
             "directory, or under a new name"
         )
     site = state.sites.setdefault(member.name, Site(member, authority))
-    site.member, site.authority = member, authority
+    site.member, site.authority, site.is_authority_lost = member, authority, False
 
 
 def invite_site(state: CoordinatorState, command: commands.InviteSite) -> None:
@@ -68,18 +74,18 @@ def redeem_invitation(state: CoordinatorState, command: commands.RedeemInvitatio
         raise ValueError(f"the invitation of {name} expired at {expiry}; ask for a new one")
     check_members([*(site.member for site in state.sites.values()), command.member])
     check_exchange_key(command.member)
-    register_site(state, command.member, command.authority)
+    register_site(state, command.member, command.authority, command.previous_members)
     invitation.is_used = True
 
 
 def update_site(state: CoordinatorState, command: commands.UpdateSite) -> None:
     member = command.member
     site = state.sites.get(member.name)
-    if site is None or not site.authority:
+    if site is None or is_removed(site):
         raise ValueError(f"site {member.name[:100]!r} has not joined, or was removed; invite it")
     check_members([*(other.member for other in state.sites.values()), member])
     check_exchange_key(member)
-    site.member, site.authority = member, command.authority
+    site.member, site.authority, site.is_authority_lost = member, command.authority, False
 
 
 def remove_site(
@@ -92,5 +98,9 @@ def remove_site(
             "for the new roster to be active, or pass --force, which delays releases until then"
         )
     state.invitations.pop(command.site, None)
-    if command.site in state.sites:
-        state.sites[command.site].authority = b""
+    if (site := state.sites.get(command.site)) is not None:
+        site.authority, site.is_authority_lost = b"", False
+
+
+def is_removed(site: Site) -> bool:
+    return not site.authority and not site.is_authority_lost

@@ -1,0 +1,49 @@
+"""What a restore of a backup, or an override of the quorum, changes in the replicated state."""
+
+from collections.abc import Iterable
+
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
+from stickystats.coordinator.state.commands import RemoveSite, StartIncarnation
+from stickystats.coordinator.state.model import CoordinatorState, Rollback
+from stickystats.coordinator.state.revocations import track_revocations
+from stickystats.coordinator.state.sites import remove_site
+from stickystats.query.identity import hash_fields
+
+
+def record_rollback(state: CoordinatorState, removed_sites: Iterable[str] = ()) -> None:
+    """Disable the credentials that the lost entries may have revoked."""
+    state.rollback = Rollback()
+    for analyst in state.analysts.values():
+        analyst.is_token_suspended = True
+    state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
+    for command in map(RemoveSite, removed_sites):
+        with track_revocations(state, command):
+            remove_site(state, command, ())
+    state.offer_version += 1
+
+
+def is_override_unrecorded(state: CoordinatorState, term: int) -> bool:
+    """Return whether the quorum was overridden between the latest incarnation and `term`."""
+    # The overridden replica's own term may have been lower than that incarnation's.
+    is_far_ahead = term - state.incarnation_term > OVERRIDE_TERM_INCREMENT // 2
+    return is_far_ahead and bool(state.incarnation_term or state.rules_version)
+
+
+def detect_rollback(state: CoordinatorState, entry: StartIncarnation) -> None:
+    """Call before `entry` starts its incarnation."""
+    if entry.rules_version < 1:
+        return
+    if is_override_unrecorded(state, entry.term):
+        record_rollback(state)
+    if entry.highest_attempt > state.last_attempt or (state.rollback and state.rollback.needs_id):
+        state.rollback_id = hash_fields("rollback", state.rollback_id, entry.nonce)
+    if state.rollback is not None:
+        state.rollback.needs_id = False
+
+
+def may_report_history(state: CoordinatorState, site: str) -> bool:
+    """Return whether one site's word suffices for a lost dataset, schema version or roster.
+
+    These are the operator's decisions, so a site may report them once per rollback.
+    """
+    return state.rollback is not None and site not in state.rollback.recovered_sites
