@@ -172,20 +172,22 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         offer["roster"] = _describe_roster(approval.previous_roster, roster)
         offer["roster"]["is_transitional"] = approval.is_transitional
     if approval.schemas:
-        schemas = [
-            msgspec.json.decode(encode_schema(decode_schema(encoded)))
-            for encoded in approval.schemas
-        ]
         count = approval.previous_schema_count
-        previous_columns = schemas[count - 1]["columns"] if count else {}
+        schema = _describe_schema(approval.schemas[-1])
+        previous = _describe_schema(approval.schemas[count - 1]) if count else {}
         offer["schema"] = {
-            "version": len(schemas),
-            "key": schemas[-1]["key"],
-            "columns": _compare_columns(previous_columns, schemas[-1]["columns"]),
+            "version": len(approval.schemas),
+            "key": schema["key"],
+            "columns": _compare_columns(previous.get("columns", {}), schema["columns"]),
+            "max_row_codes": schema["max_row_codes"],
+            "previous_max_row_codes": previous.get("max_row_codes"),
         }
-        if "max_row_codes" in schemas[-1]:
-            offer["schema"]["max_row_codes"] = schemas[-1]["max_row_codes"]
     return offer
+
+
+def _describe_schema(encoded: bytes) -> dict[str, Any]:
+    schema = decode_schema(encoded)
+    return {**msgspec.json.decode(encode_schema(schema)), "max_row_codes": schema.max_row_codes}
 
 
 def _describe_roster(previous: Roster | None, roster: Roster) -> dict[str, Any]:
@@ -211,6 +213,7 @@ def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[
         {
             "name": name,
             "definition": fields,
+            "changed_fields": _compare_fields(previous.get(name, fields), fields),
             "added_values": fields.get("values", [])[len(previous[name].get("values", [])) :]
             if name in previous
             else None,
@@ -218,6 +221,15 @@ def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[
         for name, fields in columns.items()
         if previous.get(name) != fields
     ]
+
+
+def _compare_fields(previous: dict[str, Any], fields: dict[str, Any]) -> dict[str, Any]:
+    """Return the old and the new value of each field that differs, except `values`."""
+    return {
+        key: {"old": previous.get(key), "new": fields.get(key)}
+        for key in previous | fields
+        if key != "values" and previous.get(key) != fields.get(key)
+    }
 
 
 def _print_roster(roster: dict[str, Any]) -> None:
@@ -235,7 +247,11 @@ def _print_offer(offer: dict[str, Any]) -> None:
         _print_roster(roster)
     if schema := offer.get("schema"):
         print("\n" + format_value(f"Schema version {schema['version']}, key {schema['key']}"))
-        if schema.get("max_row_codes", 0) > DEFAULT_MAX_ROW_CODES:
+        if (previous := schema["previous_max_row_codes"]) not in (None, schema["max_row_codes"]):
+            print(f"  max_row_codes changes from {previous:,} to {schema['max_row_codes']:,}")
+        elif previous is None and schema["max_row_codes"] < DEFAULT_MAX_ROW_CODES:
+            print(f"  max_row_codes is {schema['max_row_codes']:,}")
+        if schema["max_row_codes"] > DEFAULT_MAX_ROW_CODES:
             print(
                 f"  WEAKER PRIVACY: max_row_codes is {schema['max_row_codes']:,}. Response times "
                 f"can reveal a patient with far more than {DEFAULT_MAX_ROW_CODES:,} codes."
@@ -244,5 +260,8 @@ def _print_offer(offer: dict[str, Any]) -> None:
             if column["added_values"] is None:
                 fields = ", ".join(f"{key} {value}" for key, value in column["definition"].items())
                 print(format_value(f"  new column {column['name']}: {fields}"))
-            else:
+            elif column["added_values"]:
                 print(format_value(f"  column {column['name']} gains {column['added_values']}"))
+            for key, change in column["changed_fields"].items():
+                values = f"from {change['old'] or 'none'} to {change['new'] or 'none'}"
+                print(format_value(f"  column {column['name']} changes its {key} {values}"))

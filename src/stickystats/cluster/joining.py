@@ -15,7 +15,7 @@ import uvloop
 
 from stickystats.cluster.groups import AUTHORITY_NAME, create_site_directory
 from stickystats.cluster.placement import Placement, check_replica_count
-from stickystats.cluster.site_keys import read_member
+from stickystats.cluster.site_keys import read_member, read_previous_members
 from stickystats.cluster.status import Node, list_nodes
 from stickystats.coordinator.state.sites import check_site_name
 from stickystats.protocol.joining import Invitation, JoinRequest, JoinResponse, decode_invitation
@@ -36,6 +36,7 @@ from stickystats.store.manifest import sync_path
 DEFAULT_REPLICA_COUNT = 3
 DEFAULT_TIMEOUT_S = 15.0
 RETRY_INTERVAL_S = 0.25
+MAX_PREVIOUS_MEMBERS = 50  # They fit `MAX_JOIN_FRAME_BYTES`.
 
 
 class JoinError(RuntimeError):
@@ -84,7 +85,8 @@ def init_site(
     for path in (*(node.config_path.parent for node in nodes), directory, directory.parent):
         sync_path(path)
     member, proxy = read_member(directory), proxy or nodes[0].config.proxy
-    request = JoinRequest(member, (directory / AUTHORITY_NAME).read_bytes())
+    previous_members = read_previous_members(directory)[-MAX_PREVIOUS_MEMBERS:]
+    request = JoinRequest(member, (directory / AUTHORITY_NAME).read_bytes(), previous_members)
     context = _create_context(directory, invitation)
     uvloop.run(_redeem_invitation(invitation, context, proxy, encode(request), timeout_s))
     for path, config in nodes:

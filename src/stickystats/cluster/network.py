@@ -23,6 +23,7 @@ from stickystats.cluster.groups import (
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.status import list_nodes
+from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
 from stickystats.coordinator.state.sites import check_site_name
@@ -30,6 +31,7 @@ from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
 from stickystats.protocol.messages import encode
+from stickystats.protocol.recovery import POLL_INTERVAL_S
 from stickystats.protocol.roster import LINEAGE_SIZE_BYTES
 from stickystats.protocol.times import format_time
 from stickystats.query.schema import Schema, encode_schema
@@ -166,6 +168,8 @@ class OperatorClient:
         discards_proposal: bool = False,
     ) -> None:
         members = {site.name for site in self.get_dataset(dataset).sites}
+        # A recovery may already have repeated the drop of a site that has joined.
+        members.update(site.name for site in self.get_overview().sites if site.fingerprint)
         if unknown := [site for site in dropped_sites if site not in members]:
             raise ValueError(f"no roster of {dataset!r} lists {', '.join(unknown)}")
         if both := sorted(set(added_sites) & set(dropped_sites)):
@@ -180,6 +184,15 @@ class OperatorClient:
         if all(item.name != site for item in self.get_overview().sites):
             raise ValueError(f"site {site!r} has neither joined nor been invited")
         self.submit_command(commands.RemoveSite(site, is_forced))
+
+    def recover_history(self) -> list[str]:
+        """Recover from every site what a rollback lost. Return what could not be recovered."""
+        payload = encode(secrets.randbits(62))
+        while True:
+            result = self._call_leader(RECOVER_METHOD, payload)
+            if (problems := msgspec.msgpack.decode(result)) is not None:
+                return list(problems)
+            time.sleep(POLL_INTERVAL_S)
 
     def submit_command(self, command: commands.Command) -> None:
         self._call_leader(commands.SUBMIT_METHOD, encode(command))

@@ -11,6 +11,7 @@ from stickystats.protocol.keys import (
     decode_site_keys,
     encode_site_keys,
     get_member,
+    list_key_generations,
     replace_roster_keys,
 )
 from stickystats.protocol.roster import Member, get_key_fingerprint
@@ -35,6 +36,13 @@ def read_member(directory: Path) -> Member:
     """Return the name and newest public keys of the site in `directory`."""
     name, path = _find_keys_file(directory)
     return get_member(name, decode_site_keys(path.read_bytes()))
+
+
+def read_previous_members(directory: Path) -> tuple[Member, ...]:
+    """Return the public keys that the site has replaced, oldest first."""
+    name, path = _find_keys_file(directory)
+    generations = list_key_generations(decode_site_keys(path.read_bytes()))
+    return tuple(get_member(name, keys) for keys in generations[:-1])
 
 
 def replace_site_keys(directory: Path) -> Path:

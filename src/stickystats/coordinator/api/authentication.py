@@ -8,6 +8,7 @@ from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.messages import ApiRequest, CheckAccess
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.rollback import is_override_unrecorded
 
 # Per analyst and replica. A body costs one more token per BYTES_PER_TOKEN.
 REQUESTS_PER_S = 100
@@ -75,6 +76,8 @@ class Authenticator:
 
     def _get_caller(self, token_hash: bytes) -> Caller:
         machine = self._backend.machine
+        if is_override_unrecorded(machine.state, self._backend.host.group.term):
+            raise Refused("unavailable", "the coordinator resumes after an override of its quorum")
         name = machine.registry.analysts.check_token(token_hash, get_time_ms())
         return Caller(name, machine.state.analysts[name].is_administrator, token_hash)
 

@@ -40,6 +40,18 @@ class Order(Message, frozen=True, tag=1):
     is_due: bool  # Every site has answered the leader. Only the assemblers get this second order.
 
 
+def create_assembly_job(archive: Archive, release: OrderedRelease) -> AssemblyJob:
+    record = archive.get_network(release.network_snapshot_id).record
+    return AssemblyJob(
+        release_id=release.release_id,
+        roster=archive.get_roster(record.roster_id),
+        network_snapshot_id=release.network_snapshot_id,
+        snapshots=list(record.snapshots),
+        as_of=list(record.as_of),
+        definitions=list(release.definitions),
+    )
+
+
 def create_batch_job(
     archive: Archive,
     order: Order,
@@ -47,19 +59,8 @@ def create_batch_job(
     replies: list[bytes],
     combined_shares: bytes = b"",
 ) -> BatchJob:
-    jobs = []
-    for release in order.releases[indexes.start : indexes.stop]:
-        record = archive.get_network(release.network_snapshot_id).record
-        jobs.append(
-            AssemblyJob(
-                release_id=release.release_id,
-                roster=archive.get_roster(record.roster_id),
-                network_snapshot_id=release.network_snapshot_id,
-                snapshots=list(record.snapshots),
-                as_of=list(record.as_of),
-                definitions=list(release.definitions),
-            )
-        )
+    releases = order.releases[indexes.start : indexes.stop]
+    jobs = [create_assembly_job(archive, release) for release in releases]
     release_ids = tuple(release.release_id for release in order.releases)
     return BatchJob(order.call_id, jobs, replies, combined_shares, release_ids)
 

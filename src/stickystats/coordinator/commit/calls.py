@@ -5,6 +5,7 @@ from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.schemas import get_schema_versions
 from stickystats.protocol import messages
 
 MAX_NETWORK_DIGESTS = 1024
@@ -39,11 +40,13 @@ class CallBuilder:
                 request.analyst,
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
+                self._archive.get_network(request.network_snapshot_id).record.schema_version,
             )
             for request in (attempt.request for attempt in batch)
         )
         dataset = batch[0].request.dataset
-        return messages.Prepare(dataset, self._get_floor(dataset, links), requests)
+        versions = get_schema_versions(self._state.datasets[dataset])
+        return messages.Prepare(dataset, self._get_floor(dataset, links), requests, versions)
 
     def create_commit(self, batch: list[Attempt], collectors: tuple[str, ...]) -> messages.Commit:
         requests = [attempt.request for attempt in batch]

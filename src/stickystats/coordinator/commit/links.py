@@ -11,6 +11,7 @@ from stickystats.protocol.messages import (
     Acknowledgement,
     Call,
     Position,
+    SchemaRange,
     Status,
     encode,
 )
@@ -49,6 +50,9 @@ class Link:
     last_status_ms: float = 0.0
     is_serving: bool = False
     last_attempt: int = 0  # The highest attempt number that the site reports.
+    event_number: int = 0  # The latest that the site reports.
+    schema_range: SchemaRange | None = None  # For the next acknowledgement.
+    checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
@@ -100,6 +104,7 @@ class Link:
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt = status.last_attempt
+        self.event_number, self.schema_range = status.event_number, status.schema_range
         self.replicas[peer] = None
         return True
 
@@ -115,7 +120,8 @@ class Link:
             (replace(acknowledgement, status_delay_ms=0), now_ms // ACKNOWLEDGEMENT_INTERVAL_MS),
         )
         is_aligned = self.get_status_delay_ms(self.last_status_ms) in ALIGNED_STATUS_DELAYS_MS
-        is_new = previous != self.last_acknowledgement or acknowledgement.offers is not None
+        has_content = acknowledgement.offers is not None or acknowledgement.schema_part is not None
+        is_new = previous != self.last_acknowledgement or has_content
         return is_new or not is_aligned
 
     def record_position(self, position: Position) -> None:

@@ -18,9 +18,10 @@ from stickystats.query.identity import hash_fields
 _PEM_END = b"-----END CERTIFICATE-----"
 
 
-def list_credential_ids(state: CoordinatorState) -> list[bytes]:
-    """Return the id of every credential that is not revoked."""
-    return _list_ids(state, state.analysts, state.sites | state.invitations)
+def select_lost_ids(state: CoordinatorState, ids: Iterable[bytes]) -> tuple[bytes, ...]:
+    """Return those of `ids` whose credential is not revoked here."""
+    live_ids = _list_ids(state, state.analysts, state.sites | state.invitations)
+    return tuple(sorted(set(ids).intersection(live_ids).difference(state.revocation_ids)))
 
 
 @contextmanager

@@ -109,7 +109,7 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
             versions.get(item, 1)
             for site in state.sites.values()
             if name in site.datasets
-            for item in _list_approved_digests(dataset, site.datasets[name])
+            for item in list_approved_digests(dataset, site.datasets[name])
         ),
         default=1,
     )
@@ -123,7 +123,7 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
     dataset.schemas.append(encoded)
 
 
-def _list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, ...]:
+def list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, ...]:
     numbered_schemas = dataset.schemas[: view.schema_count]
     return view.schema_digests or tuple(map(get_schema_digest, numbered_schemas))
 

@@ -14,6 +14,7 @@ from stickystats.consensus.interface import Group, Peer
 from stickystats.protocol import messages
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
+from stickystats.protocol.recovery import decode_query
 from stickystats.protocol.state_format import encode_state
 from stickystats.site.commit.delegation import (
     DelegatedPrepare,
@@ -24,12 +25,16 @@ from stickystats.site.commit.delegation import (
 from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, ForwardingMessage
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.planning import PreparePlanner
+from stickystats.site.commit.recovery import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
+
+# The coordinator resends the queries beyond this number, so it cannot block the event loop.
+MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
 
 _decode_message = msgspec.msgpack.Decoder(ForwardingMessage | DelegatedPrepare | Drafts).decode
 
@@ -72,6 +77,8 @@ class Participant:
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
         self._history_queries: list[bytes] = []
+        self._history_pages: dict[int, messages.HistoryPage] = {}  # They wait for their schemas.
+        self._recovery_answers: list[tuple[Peer, bytes]] = []
         self._ticket_count = 0
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
@@ -134,6 +141,8 @@ class Participant:
         output = self._forwarder.take_output(self._now_ms)
         output += [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()
+        output += self._recovery_answers
+        self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
@@ -151,10 +160,17 @@ class Participant:
             return
         is_current = self._check_position(message.position)
         if isinstance(message, messages.HistoryPage):
-            if callback := self._history_callbacks.pop(message.query_id, None):
-                callback(message)
+            self._history_pages[message.query_id] = message
+            self._deliver_history_pages(self.reporter)
+            if self._history_pages:
+                self.reporter.request_status()
+            return
+        if isinstance(message, messages.RecoveryQuery):
+            if is_current and self.machine.is_serving:
+                self._answer_recovery_query(peer, message)
             return
         self.reporter.receive(self.machine, message, self._now_ms)
+        self._deliver_history_pages(self.reporter)
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._responder.abort_closed_attempts(message.floors)
@@ -225,6 +241,30 @@ class Participant:
         if self._check_position(call.position) and self.machine.is_serving:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
+
+    def _deliver_history_pages(self, reporter: Reporter) -> None:
+        pages, self._history_pages = self._history_pages, {}
+        for query_id, page in pages.items():
+            if query_id not in self._history_callbacks:
+                continue
+            fetcher, state = reporter.schema_fetcher, self.machine.state
+            offers = fetcher.complete_offers(state, "history", page.offers) if page.offers else {}
+            if offers is None:
+                self._history_pages[query_id] = page
+            else:
+                self._history_callbacks.pop(query_id)(msgspec.structs.replace(page, offers=offers))
+
+    def _answer_recovery_query(self, peer: Peer, message: messages.RecoveryQuery) -> None:
+        if len(self._recovery_answers) >= MAX_RECOVERY_ANSWERS_PER_FLUSH:
+            return
+        try:
+            query = decode_query(message.body)
+        except messages.DECODE_ERRORS as error:
+            return messages.log_decode_error(peer.replica, message.body, error)
+        body = HistoryReader(self.machine, self._group.records, self._sealer).answer_query(query)
+        position = self.machine.audit.get_position()
+        answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
+        self._recovery_answers.append((peer, encode(answer)))
 
     def _check_position(self, position: messages.Position | None) -> bool:
         if position is None or not self.machine.audit.is_missing(position):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer, SiteEvent, Status
+from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.machine import SiteMachine
 
 STATUS_INTERVAL_MS = 1000.0
@@ -20,7 +21,10 @@ class Reporter:
         self._leader_nonce = leader_nonce
         self._event_waiters: list[tuple[int, Callable[[], None]]] = []
         self._offer_version = 0
-        self.offers: dict[str, DatasetOffer] | None = None
+        self._incomplete_offers: dict[str, DatasetOffer] | None = None
+        self._lost_revocation_ids: tuple[bytes, ...] = ()
+        self.schema_fetcher = SchemaFetcher()
+        self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
         self.deadline_ms = -math.inf
 
@@ -62,6 +66,9 @@ class Reporter:
             last_attempt,
             is_routine,
             self._leader_nonce,
+            event_number=state.event_number,
+            schema_range=self.schema_fetcher.get_next_range(),
+            lost_revocation_ids=self._lost_revocation_ids,
         )
 
     def receive(
@@ -73,8 +80,7 @@ class Reporter:
         elif self.deadline_ms > now_ms + PENDING_STATUS_INTERVAL_MS:
             self.deadline_ms = now_ms + acknowledgement.status_delay_ms
         self.acknowledgement = acknowledgement
-        if acknowledgement.offers is not None:
-            self.offers, self._offer_version = acknowledgement.offers, acknowledgement.offer_version
+        self._receive_offers(machine, acknowledgement)
         position = acknowledgement.position
         if position is not None and machine.audit.is_missing(position):
             return  # `event_number` then counts events of the lost chain.
@@ -84,3 +90,17 @@ class Reporter:
                 callback()
             else:
                 self._event_waiters.append((event_number, callback))
+
+    def _receive_offers(self, machine: SiteMachine, acknowledgement: Acknowledgement) -> None:
+        fetcher, part = self.schema_fetcher, acknowledgement.schema_part
+        if part is not None and fetcher.add_part(part):
+            self.request_status()
+        if acknowledgement.offers is not None:
+            self._offer_version = acknowledgement.offer_version
+            self.offers, self._incomplete_offers = None, acknowledgement.offers
+        if self.offers is None and (offers := self._incomplete_offers) is not None:
+            self.offers = fetcher.complete_offers(machine.state, "acknowledgement", offers)
+        if acknowledgement.offers is not None and (
+            self.offers is None or self._lost_revocation_ids
+        ):
+            self.request_status()

@@ -12,6 +12,7 @@ from stickystats.protocol.messages import (
     decode_network_snapshot,
 )
 from stickystats.protocol.roster import Roster
+from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import (
     get_draw_ids,
@@ -50,6 +51,7 @@ class RequestValidator:
                 return PrepareAttempt(*header, *requester, refusal=UNPINNED_ROSTER_REFUSAL), []
             network_snapshot_id, snapshot = self._resolve_snapshot(request.network_snapshot)
             results = get_validator(dataset, snapshot).validate_release(request.definitions)
+            _check_schema(dataset, snapshot, call, request)
             mechanisms = [result.statistic.pooled for result in results]
             check_mechanisms(mechanisms, network_snapshot_id, len(network.snapshots))
             statistic_ids = list(map(get_statistic_id, request.definitions))
@@ -94,6 +96,18 @@ def get_validator(dataset: Dataset, snapshot: str) -> DefinitionValidator:
     if not 1 <= schema_version <= len(dataset.schemas):
         raise InvalidRequest(f"the steward has not approved schema version {schema_version}")
     return _create_validator(dataset.schemas[schema_version - 1])
+
+
+def _check_schema(dataset: Dataset, snapshot: str, call: Prepare, request: ReleaseRequest) -> None:
+    """Under a schema that lacks some of the snapshot's values, a negation would omit those rows."""
+    digest = get_schema_digest(dataset.schemas[dataset.snapshots[snapshot].schema_version - 1])
+    version = call.schema_versions.get(digest)
+    if request.schema_version and (version is None or version > request.schema_version):
+        raise InvalidRequest(
+            f"the request's schema version {request.schema_version} may lack values of snapshot "
+            f"{snapshot!r}, since the coordinator was rolled back; the steward must run "
+            "`cluster reconcile --repair`, and if this persists, publish under a new snapshot id"
+        )
 
 
 @lru_cache(maxsize=16)

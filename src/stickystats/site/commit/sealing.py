@@ -16,7 +16,7 @@ class ReplySealer:
     def __init__(
         self, site_name: str, keys: SiteKeys, get_roster: Callable[[bytes], Roster]
     ) -> None:
-        self._get_sealer = lru_cache(maxsize=16)(
+        self.get_sealer = lru_cache(maxsize=16)(
             lambda roster_id: Sealer(get_roster(roster_id), site_name, keys)
         )
         self.get_masker = lru_cache(maxsize=16)(lambda key: Masker(get_roster(key), keys))
@@ -38,5 +38,5 @@ class ReplySealer:
             releases.append(
                 SiteValues(attempt.release_id, attempt.snapshot, as_of, values, packed_size_bytes)
             )
-        sealed = self._get_sealer(attempts[0].roster_id).seal_batch(releases)
+        sealed = self.get_sealer(attempts[0].roster_id).seal_batch(releases)
         return sealed if len(sealed) <= MAX_SEALED_BYTES else None

@@ -71,6 +71,8 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
                 for roster in rosters[:1]
             ]
             continue
+        if any(roster.lineage != dataset.lineage for roster in rosters):
+            continue  # The coordinator has lost the dataset, and a repair replaces this offer.
         pinned = dataset.roster_versions
         # The baseline is the active roster if it is pinned, and otherwise the newest pinned one.
         active_ids = [item for item in map(get_roster_id, rosters[:1]) if item in pinned]
@@ -81,8 +83,20 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
             for roster in rosters
             if get_roster_id(roster) not in pinned
         ]
-        if len(offer.schemas) > (count := len(dataset.schemas)):
+        if added_schemas := _list_added_schemas(dataset.schemas, offer.schemas):
             # The approved versions come from this site, so the difference shown is the real one.
-            schemas = (*dataset.schemas, *offer.schemas[count:])
+            schemas, count = (*dataset.schemas, *added_schemas), len(dataset.schemas)
             approvals.append(Approval("schema", name, dataset.unit, None, schemas, None, count))
     return approvals
+
+
+def _list_added_schemas(
+    approved: tuple[bytes, ...], offered: tuple[bytes, ...]
+) -> tuple[bytes, ...]:
+    """After a rollback of the coordinator, its versions need not be the site's."""
+    start = offered.index(approved[-1]) if approved[-1] in offered else None
+    if start is None:
+        return tuple(schema for schema in offered[-1:] if schema not in approved)
+    if offered[: len(approved)] == approved:  # A later version may repeat an earlier one.
+        return offered[len(approved) :]
+    return () if offered[-1] == approved[-1] else offered[start + 1 :]

@@ -7,7 +7,12 @@ from stickystats.protocol.roster import Roster
 ROSTER_PREFIX = b"r"
 
 
-def read_roster(records: Records, roster_id: bytes) -> Roster:
+def find_roster(records: Records, roster_id: bytes) -> Roster | None:
     record = records.get(ROSTER_PREFIX + roster_id)
-    assert record is not None
-    return decode_roster(record)
+    return None if record is None else decode_roster(record)
+
+
+def read_roster(records: Records, roster_id: bytes) -> Roster:
+    roster = find_roster(records, roster_id)
+    assert roster is not None
+    return roster

@@ -1,0 +1,115 @@
+"""The recoveries that stewards or the operator have started at this leader, and wait for."""
+
+import math
+from dataclasses import dataclass
+
+from stickystats.consensus.interface import Peer
+from stickystats.coordinator.commit.dataset_recovery import DatasetRecovery
+from stickystats.coordinator.commit.recovery_run import (
+    CONNECTION_TIMEOUT_MS,
+    LeaderServices,
+    RecoveryError,
+    RecoveryRun,
+    Task,
+)
+from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
+from stickystats.coordinator.state.commands import FinishRecovery
+from stickystats.coordinator.state.rollback import may_report_history
+from stickystats.protocol.messages import RecoveryAnswer
+from stickystats.query.identity import hash_fields
+
+# An RPC on the group port. Its payload and its result are as in `Recoveries.poll_run`.
+RECOVER_METHOD = "recover_history"
+TICK_MS = 100.0
+POLL_TIMEOUT_MS = 15_000.0  # A run that nobody has polled for this long is dropped.
+RUN_ID_BYTES = 20
+
+
+@dataclass(slots=True)
+class _PolledRun:
+    request_id: int
+    run: RecoveryRun
+    task: Task[None] | None  # `None` once it has finished.
+    polled_ms: float
+
+
+class Recoveries:
+    """Lives for one term of leadership, for which `nonce` is unique."""
+
+    def __init__(self, services: LeaderServices, nonce: bytes) -> None:
+        self._services = services
+        self._nonce = nonce
+        self._run_count = 0
+        self._runs: dict[str | None, _PolledRun] = {}  # By site.
+        self.deadline_ms = math.inf
+
+    def poll_run(self, site: str | None, request_id: int, now_ms: float) -> tuple[str, ...] | None:
+        """Recover from `site`, or from every site if it is `None`. A new `request_id` starts a run.
+
+        Return what could not be recovered, or `None` until the run has finished.
+        """
+        polled = self._runs.get(site)
+        if polled is None or polled.request_id != request_id:
+            self._run_count += 1
+            run_id = hash_fields("recovery", self._nonce, self._run_count.to_bytes(8))
+            run = RecoveryRun(self._services, run_id[:RUN_ID_BYTES], now_ms)
+            task = _recover_history(run, site)
+            polled = self._runs[site] = _PolledRun(request_id, run, task, now_ms)
+            self.deadline_ms = now_ms
+        polled.polled_ms = now_ms
+        return tuple(polled.run.problems) if polled.task is None else None
+
+    def receive_answer(self, site: str, answer: RecoveryAnswer) -> None:
+        for polled in self._runs.values():
+            polled.run.add_answer(site, answer)
+
+    def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
+        for polled in self._runs.values():
+            polled.run.add_documents(call_id, documents)
+
+    def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
+        output: list[tuple[Peer, bytes]] = []
+        for site, polled in list(self._runs.items()):
+            polled.run.now_ms = now_ms
+            if now_ms - polled.polled_ms >= POLL_TIMEOUT_MS:
+                del self._runs[site]
+            elif polled.task is not None:
+                try:
+                    next(polled.task)
+                except StopIteration:
+                    polled.task = None
+                output += polled.run.output
+                polled.run.output.clear()
+        self.deadline_ms = now_ms + TICK_MS if self._runs else math.inf
+        return output
+
+
+def _recover_history(run: RecoveryRun, site: str | None) -> Task[None]:
+    sites = run.machine.state.sites
+
+    def list_joined_sites() -> list[str]:
+        return [name for name, record in sites.items() if record.authority]
+
+    def is_view_current(name: str) -> bool:
+        link = run.get_link(name)
+        return link.is_up(run.now_ms) and link.event_number <= sites[name].event_number
+
+    # A network snapshot is recorded from the views of all its sites.
+    yield from run.wait_until(
+        lambda: all(map(is_view_current, list_joined_sites())), CONNECTION_TIMEOUT_MS
+    )
+    for name in list_joined_sites() if site is None else [site]:
+        try:
+            yield from _recover_from_site(run, name)
+        except RecoveryError as error:
+            run.add_problem(f"the history of {name} is not fully recovered: {error}")
+
+
+def _recover_from_site(run: RecoveryRun, site: str) -> Task[None]:
+    datasets = DatasetRecovery(run, site)
+    yield from datasets.recover_datasets()
+    yield from datasets.recover_networks()
+    yield from ReleaseRecovery(run, site, datasets.network_ids).recover_releases()
+    yield from datasets.recover_active_rosters()
+    if not run.problems and may_report_history(run.machine.state, site):
+        yield from run.submit_command(FinishRecovery(site))

@@ -1,0 +1,251 @@
+"""Recovers the releases that one site has committed and that the archive lacks.
+
+A release was published only if every site of its roster committed it. So the leader looks for the
+commit in each of their audit trails, has them seal their saved values again, and assembles the
+document as after a commit. That needs no rows, no vote and no charge at any site.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
+from stickystats.coordinator.commit.recovery_run import RecoveryError, RecoveryRun, Task
+from stickystats.coordinator.state.archive import Network, RefusedRelease
+from stickystats.coordinator.state.commands import RecoveredRelease, RecoverReleases
+from stickystats.coordinator.state.rollback import may_report_history
+from stickystats.protocol import recovery
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.identity import get_release_id, get_statistic_id
+from stickystats.query.pricing import get_definition_cost
+from stickystats.query.statistic_codec import decode_without_filter
+
+# The lost releases for which the other sites' audit trails are searched together.
+WINDOW_RELEASE_COUNT = 4096
+WINDOW_BYTES = 8 << 20
+MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
+MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
+
+
+@dataclass(slots=True, eq=False)
+class _LostRelease:
+    release: OrderedRelease
+    network: Network
+    statistic_ids: tuple[bytes, ...]
+    analyst: str
+    costs: tuple[str, ...]
+    value_count: int  # Of all sites.
+    commit_sequences: dict[str, int]  # By site.
+
+
+class ReleaseRecovery:
+    """`network_ids` is as in `DatasetRecovery`."""
+
+    def __init__(
+        self, run: RecoveryRun, site: str, network_ids: Mapping[tuple[str, str], list[bytes]]
+    ) -> None:
+        self._run = run
+        self._site = site
+        self._machine = run.machine
+        self._network_ids = network_ids
+        self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
+        self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
+
+    def recover_releases(self) -> Task[None]:
+        votes: dict[bytes, int] = {}  # The sequence of the latest one, by release id.
+        window: list[_LostRelease] = []
+        start: int | None = 0
+        while start is not None:
+            query = recovery.ListCommits(start)
+            page = yield from self._run.query_site(self._site, query, recovery.CommitPage)
+            window += yield from self._read_requests(self._select_lost_commits(page, votes))
+            start = page.next_sequence
+            size_bytes = sum(len(item) for lost in window for item in lost.release.definitions)
+            if start is None or len(window) >= WINDOW_RELEASE_COUNT or size_bytes >= WINDOW_BYTES:
+                yield from self._recover_window(window)
+                window = []
+        for cause, count in self._failure_counts.items():
+            self._run.add_problem(f"{count:,} committed releases are not recovered: {cause}")
+
+    def _select_lost_commits(
+        self, page: recovery.CommitPage, votes: dict[bytes, int]
+    ) -> dict[int, recovery.AttemptEvent]:
+        """Return the commits of lost releases, by the sequence of their vote."""
+        commits = {}
+        for event in page.events:
+            vote_sequence = votes.pop(event.release_id, None)
+            if not event.is_commit:
+                votes[event.release_id] = event.sequence
+            elif vote_sequence is not None and self._is_lost(event.release_id):
+                commits[vote_sequence] = event
+        while len(votes) > MAX_OPEN_VOTES:
+            del votes[next(iter(votes))]
+        return commits
+
+    def _is_lost(self, release_id: bytes) -> bool:
+        return isinstance(self._machine.get_release(release_id), RefusedRelease | None)
+
+    def _read_requests(self, commits: dict[int, recovery.AttemptEvent]) -> Task[list[_LostRelease]]:
+        releases, sequences = [], tuple(commits)
+        while sequences:
+            query = recovery.ReadVotes(sequences)
+            requests = yield from self._run.query_site(
+                self._site, query, list[recovery.VotedRequest]
+            )
+            if not requests:
+                raise RecoveryError(f"{self._site} has no vote at sequence {sequences[0]}")
+            for sequence, request in zip(sequences, requests, strict=False):
+                try:
+                    releases.append(self._identify_release(commits[sequence], request))
+                except RecoveryError as error:
+                    self._failure_counts[str(error)] += 1
+            sequences = sequences[len(requests) :]
+        return releases
+
+    def _identify_release(
+        self, commit: recovery.AttemptEvent, request: recovery.VotedRequest
+    ) -> _LostRelease:
+        definitions = request.definitions
+        statistic_ids = list(map(get_statistic_id, definitions))
+        network_ids = self._network_ids.get((request.dataset, request.snapshot), [])
+        network = None
+        for index, network_id in enumerate(network_ids):
+            if get_release_id(network_id, statistic_ids) == commit.release_id:
+                network_ids.insert(0, network_ids.pop(index))  # The next release likely shares it.
+                network = self._machine.archive.find_network(network_id)
+                break
+        if network is None:
+            raise RecoveryError(
+                "the coordinator lacks their dataset, or a site or schema of theirs"
+            )
+        unit = self._machine.state.datasets[request.dataset].unit
+        try:
+            costs = tuple(get_definition_cost(definition, unit) for definition in definitions)
+        except InvalidRequest:
+            costs = ()
+        if not costs:
+            raise RecoveryError(f"{self._site} reports invalid definitions")
+        word_count = sum(decode_without_filter(item).word_count for item in definitions)
+        return _LostRelease(
+            OrderedRelease(commit.release_id, network_ids[0], definitions),
+            network,
+            tuple(statistic_ids),
+            request.analyst,
+            costs,
+            word_count * len(network.record.sites),
+            {self._site: commit.sequence},
+        )
+
+    def _recover_window(self, window: list[_LostRelease]) -> Task[None]:
+        groups: dict[bytes, dict[bytes, _LostRelease]] = defaultdict(dict)  # By roster and id.
+        for lost in window:
+            groups[lost.network.record.roster_id][lost.release.release_id] = lost
+        for roster_id, releases in groups.items():
+            sites = self._machine.archive.get_roster(roster_id).site_names
+            try:
+                self._check_roster(roster_id)
+                yield from self._find_commits(releases, sites)
+                # The other releases never opened, since some site has not committed them.
+                published = [
+                    lost for lost in releases.values() if len(lost.commit_sequences) == len(sites)
+                ]
+                for batch in _split_batches(published):
+                    yield from self._recover_batch(batch, sites)
+            except RecoveryError as error:
+                self._failure_counts[str(error)] += sum(map(self._is_lost, releases))
+
+    def _check_roster(self, roster_id: bytes) -> None:
+        """Alone in a roster of its own invention, a site could forge a whole release."""
+        roster, state = self._machine.archive.get_roster(roster_id), self._machine.state
+        is_active = roster_id == state.datasets[roster.dataset].roster_id
+        if len(roster.members) == 1 and not is_active and not may_report_history(state, self._site):
+            raise RecoveryError(
+                f"the operator must repeat the change to a roster of {self._site} alone"
+            )
+
+    def _find_commits(self, releases: dict[bytes, _LostRelease], sites: list[str]) -> Task[None]:
+        """Sites commit in nearly the same order, so each search starts where the last one did."""
+        missing_ids = {site: set(releases) for site in sites if site != self._site}
+        starts = {site: self._search_starts.pop(site, 0) for site in missing_ids}
+        cursors, wrapped_sites = dict(starts), set()
+        while cursors:
+            queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
+            pages = yield from self._run.query_sites(queries, recovery.CommitPage)
+            for site, page in pages.items():
+                for event in page.events:
+                    if event.is_commit and event.release_id in missing_ids[site]:
+                        missing_ids[site].remove(event.release_id)
+                        releases[event.release_id].commit_sequences[site] = event.sequence
+                        self._search_starts.setdefault(site, event.sequence)
+                cursors[site] = page.next_sequence or 0
+                if page.next_sequence is None:
+                    is_finished = site in wrapped_sites or not starts[site]
+                    wrapped_sites.add(site)
+                else:
+                    is_finished = site in wrapped_sites and cursors[site] >= starts[site]
+                if is_finished or not missing_ids[site]:
+                    del cursors[site]
+
+    def _recover_batch(self, batch: list[_LostRelease], sites: list[str]) -> Task[None]:
+        while batch := [lost for lost in batch if self._is_lost(lost.release.release_id)]:
+            queries = {site: _create_seal_query(batch, site) for site in sites}
+            answers = yield from self._run.query_sites(queries, recovery.SealedReleases)
+            failed_sites = {
+                index: site
+                for site, answer in answers.items()
+                for index in answer.unavailable_indexes
+                if index < len(batch)
+            }
+            if not failed_sites:
+                return (
+                    yield from self._save_batch(batch, [answers[site].sealed for site in sites])
+                )
+            for site in failed_sites.values():
+                cause = f"{site} has lost its values; request each again, with its snapshot pinned"
+                self._failure_counts[cause] += 1
+            batch = [lost for index, lost in enumerate(batch) if index not in failed_sites]
+
+    def _save_batch(self, batch: list[_LostRelease], replies: list[bytes]) -> Task[None]:
+        jobs = [create_assembly_job(self._machine.archive, lost.release) for lost in batch]
+        documents = yield from self._run.assemble_documents(jobs, replies)
+        releases = tuple(
+            RecoveredRelease(
+                lost.release.network_snapshot_id,
+                lost.release.definitions,
+                lost.costs,
+                lost.analyst,
+                document,
+            )
+            for lost, document in zip(batch, documents, strict=True)
+            if document
+        )
+        if len(releases) < len(batch):
+            self._failure_counts["a site's reply is invalid"] += len(batch) - len(releases)
+        links = map(self._run.get_link, batch[0].network.record.sites)
+        positions = {link.name: link.position for link in links if link.position is not None}
+        if releases:
+            reporting_site = self._site if len(replies) == 1 else None
+            yield from self._run.submit_command(
+                RecoverReleases(positions, releases), reporting_site
+            )
+
+
+def _split_batches(releases: list[_LostRelease]) -> Iterator[list[_LostRelease]]:
+    batch: list[_LostRelease] = []
+    for lost in releases:
+        batch.append(lost)
+        is_large = sum(item.value_count for item in batch) >= MAX_BATCH_VALUES
+        if is_large or len(batch) == recovery.MAX_SEALED_RELEASES or lost is releases[-1]:
+            yield batch
+            batch = []
+
+
+def _create_seal_query(batch: list[_LostRelease], site: str) -> recovery.SealReleases:
+    return recovery.SealReleases(
+        tuple(
+            recovery.CommittedRelease(
+                lost.commit_sequences[site], lost.network.encoded, lost.statistic_ids
+            )
+            for lost in batch
+        )
+    )

@@ -1,0 +1,106 @@
+"""The bodies of `RecoveryQuery` and `RecoveryAnswer`.
+
+A coordinator that was rolled back reads what it lost from the sites. Every query is read-only, and
+its answer holds only what the coordinator once had: what it sent, or what the site replied.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.messages import Digest, Message, Name, Number, SchemaRange, UsedNetwork
+from stickystats.query.limits import MAX_STATISTICS
+
+MAX_PAGE_EVENTS = 512
+MAX_PAGE_BYTES = 1 << 20  # A page ends with the event that reaches this size.
+MAX_SEALED_RELEASES = 32
+POLL_INTERVAL_S = 0.05  # Of a command that waits for a recovery.
+
+
+class ListDatasets(Message, frozen=True, tag=1):
+    """Returns a `JoinedDataset` by name."""
+
+
+class JoinedDataset(Message, frozen=True):
+    lineage: Digest
+    unit: Unit
+    schema_digests: Annotated[tuple[Digest, ...], msgspec.Meta(min_length=1)]
+    roster_versions: dict[Digest, Number]  # Of the pinned rosters.
+
+
+class ReadSchema(Message, frozen=True, tag=2):
+    """Returns a `SchemaPart`."""
+
+    range: SchemaRange
+
+
+class ReadRoster(Message, frozen=True, tag=3):
+    """Returns a `Roster` that the steward has approved, or `None`."""
+
+    roster_id: Digest
+
+
+class ListNetworks(Message, frozen=True, tag=4):
+    start: Annotated[bytes, msgspec.Meta(max_length=32)]
+
+
+class NetworkPage(Message, frozen=True):
+    networks: tuple[UsedNetwork, ...]
+    next_start: bytes | None
+
+
+class ListCommits(Message, frozen=True, tag=5):
+    start_sequence: Number
+
+
+class AttemptEvent(Message, frozen=True):
+    """A yes vote or a commit, at `sequence` in the site's audit trail."""
+
+    sequence: Number
+    release_id: Digest
+    is_commit: bool
+
+
+class CommitPage(Message, frozen=True):
+    events: Annotated[tuple[AttemptEvent, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
+    next_sequence: Number | None
+
+
+class ReadVotes(Message, frozen=True, tag=6):
+    """Returns a `VotedRequest` for each of the first `sequences`, up to a page."""
+
+    sequences: Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
+
+
+class VotedRequest(Message, frozen=True):
+    dataset: Name
+    snapshot: Name
+    definitions: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
+    analyst: Name
+
+
+class CommittedRelease(Message, frozen=True):
+    commit_sequence: Number
+    network_snapshot: bytes  # An encoded `NetworkSnapshot`.
+    statistic_ids: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
+
+
+class SealReleases(Message, frozen=True, tag=7):
+    """Asks for the reply to a commit of `releases`, which are of one roster."""
+
+    releases: Annotated[
+        tuple[CommittedRelease, ...], msgspec.Meta(min_length=1, max_length=MAX_SEALED_RELEASES)
+    ]
+
+
+class SealedReleases(Message, frozen=True):
+    sealed: bytes  # Empty if any release is unavailable.
+    unavailable_indexes: tuple[Number, ...] = ()
+
+
+Query = (
+    ListDatasets | ReadSchema | ReadRoster | ListNetworks | ListCommits | ReadVotes | SealReleases
+)
+
+decode_query = msgspec.msgpack.Decoder(Query).decode

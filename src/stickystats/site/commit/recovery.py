@@ -1,0 +1,129 @@
+"""Answers the queries of a coordinator that recovers what a rollback lost.
+
+Values leave only for a release id that this site's own audit trail shows as committed, and only if
+its ledger has charged them. That id covers the roster, so the seal is the one that the site had
+agreed to: the values open only if every other member has committed the same release.
+"""
+
+from collections.abc import Sequence
+
+from stickystats.consensus.interface import Records
+from stickystats.protocol import recovery
+from stickystats.protocol.messages import DECODE_ERRORS, MAX_SEALED_BYTES, decode_network_snapshot
+from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
+from stickystats.protocol.seal import SiteValues
+from stickystats.query.identity import get_draw_ids, get_network_snapshot_id, get_release_id
+from stickystats.site.commit.sealing import ReplySealer
+from stickystats.site.state.audit import AuditEvent, decode_audit_event
+from stickystats.site.state.machine import SiteMachine
+from stickystats.site.state.rosters import find_roster
+
+
+class HistoryReader:
+    def __init__(self, machine: SiteMachine, records: Records, sealer: ReplySealer) -> None:
+        self._machine = machine
+        self._records = records
+        self._sealer = sealer
+
+    def answer_query(self, query: recovery.Query) -> object:
+        datasets = self._machine.state.datasets
+        match query:
+            case recovery.ListDatasets():
+                return {
+                    name: recovery.JoinedDataset(
+                        dataset.lineage,
+                        dataset.unit,
+                        tuple(map(get_schema_digest, dataset.schemas)),
+                        dataset.roster_versions,
+                    )
+                    for name, dataset in datasets.items()
+                }
+            case recovery.ReadSchema(schema_range):
+                dataset = datasets.get(schema_range.dataset)
+                schema = find_schema(dataset.schemas if dataset else (), schema_range.digest)
+                return read_schema_part(schema, schema_range)
+            case recovery.ReadRoster():
+                return find_roster(self._records, query.roster_id)
+            case recovery.ListNetworks():
+                networks, next_start = self._machine.networks.read_page(query.start)
+                return recovery.NetworkPage(tuple(networks), next_start)
+            case recovery.ListCommits():
+                return self._list_commits(query.start_sequence)
+            case recovery.ReadVotes():
+                return self._read_votes(query.sequences)
+            case recovery.SealReleases():
+                return self._seal_releases(query.releases)
+
+    def _list_commits(self, start_sequence: int) -> recovery.CommitPage:
+        events: list[recovery.AttemptEvent] = []
+        size_bytes = 0
+        for index, (sequence, _, encoded) in enumerate(self._machine.audit.scan(start_sequence)):
+            if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
+                return recovery.CommitPage(tuple(events), sequence)
+            size_bytes += len(encoded)
+            event = decode_audit_event(encoded)
+            if event.kind in ("prepare", "commit") and event.release_id:
+                is_commit = event.kind == "commit"
+                events.append(recovery.AttemptEvent(sequence, event.release_id, is_commit))
+        return recovery.CommitPage(tuple(events), None)
+
+    def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
+        requests, size_bytes = [], 0
+        for sequence in sequences:
+            event = self._find_event(sequence, "prepare")
+            if event is None or size_bytes >= recovery.MAX_PAGE_BYTES:
+                break
+            size_bytes += sum(map(len, event.definitions))
+            requests.append(
+                recovery.VotedRequest(
+                    event.dataset, event.snapshot, event.definitions, event.analyst
+                )
+            )
+        return requests
+
+    def _seal_releases(
+        self, releases: Sequence[recovery.CommittedRelease]
+    ) -> recovery.SealedReleases:
+        batch: list[tuple[bytes, SiteValues]] = []
+        unavailable_indexes, size_bytes = [], 0
+        for index, release in enumerate(releases):
+            saved = self._read_values(release) if size_bytes <= MAX_SEALED_BYTES else None
+            # Under a smaller roster's seal, a release would open without the sites that it lacks.
+            if saved is None or (batch and saved[0] != batch[0][0]):
+                unavailable_indexes.append(index)
+            else:
+                batch.append(saved)
+                size_bytes += len(saved[1].values)
+        if unavailable_indexes:
+            return recovery.SealedReleases(b"", tuple(unavailable_indexes))
+        sealer = self._sealer.get_sealer(batch[0][0])
+        return recovery.SealedReleases(sealer.seal_batch([values for _, values in batch]))
+
+    def _read_values(self, release: recovery.CommittedRelease) -> tuple[bytes, SiteValues] | None:
+        """Return the roster id and this site's values, or `None` if they may not leave."""
+        try:
+            network = decode_network_snapshot(release.network_snapshot)
+        except DECODE_ERRORS:
+            return None
+        event = self._find_event(release.commit_sequence, "commit")
+        if event is None or (roster := find_roster(self._records, network.roster_id)) is None:
+            return None
+        network_id = get_network_snapshot_id(network.roster_id, roster.lineage, network.snapshots)
+        if get_release_id(network_id, release.statistic_ids) != event.release_id:
+            return None
+        machine = self._machine
+        snapshot = network.snapshots[roster.site_names.index(machine.name)]
+        draw_ids = get_draw_ids(roster.lineage, snapshot, release.statistic_ids)
+        record = machine.state.datasets[roster.dataset].snapshots.get(snapshot)
+        draws = map(machine.ledger.get_draw, draw_ids)
+        if record is None or not all(
+            draw is not None and draw.state == "charged" and draw.values_key for draw in draws
+        ):
+            return None
+        values = machine.ledger.read_values(draw_ids)
+        return network.roster_id, SiteValues(event.release_id, snapshot, record.as_of, values)
+
+    def _find_event(self, sequence: int, kind: str) -> AuditEvent | None:
+        found_sequence, _, encoded = next(self._machine.audit.scan(sequence), (None, b"", b""))
+        event = decode_audit_event(encoded) if found_sequence == sequence else None
+        return event if event is not None and event.kind == kind else None
