@@ -1,4 +1,5 @@
 import asyncio
+import copy
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -41,6 +42,8 @@ def create_index(archive, directory=Path(), indexed_count=0):
         pass
 
     async def index_entries():
+        if indexed_count:
+            await index._load_size()
         while await index.index_next_batch():
             pass
 
@@ -136,3 +139,22 @@ def test_index_of_another_history_is_rejected(tmp_path):
     create_index(GeneratedArchive(COMMON), tmp_path, 256)
     with pytest.raises(search_index.DamagedIndex, match="another history"):
         asyncio.run(create_index(GeneratedArchive(COMMON), tmp_path)._load_size())
+
+
+def test_index_is_rejected_although_its_last_entry_is_equal(tmp_path):
+    class ReorderedArchive(GeneratedArchive):
+        def get_catalogue_entry(self, number):
+            return super().get_catalogue_entry({1: 2, 2: 1}.get(number, number))
+
+    create_index(GeneratedArchive(COMMON), tmp_path, 256)
+    assert create_index(GeneratedArchive(COMMON), tmp_path, 256).covers(256)
+    with pytest.raises(search_index.DamagedIndex, match="another history"):
+        create_index(ReorderedArchive(COMMON), tmp_path, 256)
+
+
+def test_index_is_unused_after_a_state_transfer_until_it_is_verified(tmp_path):
+    index = create_index(GeneratedArchive(COMMON), tmp_path, 256)
+    index._backend.machine = copy.copy(index._backend.machine)
+    assert not index.covers(256)
+    asyncio.run(index._load_size())
+    assert index.covers(256)

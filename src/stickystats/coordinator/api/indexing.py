@@ -14,9 +14,11 @@ from stickystats.coordinator.server.search_index import (
     INDEX_NAME,
     DamagedIndex,
     append_segment,
-    read_end,
+    hash_entries,
+    list_segments,
 )
 from stickystats.coordinator.state.archive import CatalogueEntry
+from stickystats.coordinator.state.machine import CoordinatorMachine
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +50,7 @@ class CatalogueIndex:
         self._pool = pool
         self.path = directory / INDEX_NAME
         self._damage: DamagedIndex | None = None
+        self._verified_machine: CoordinatorMachine | None = None
         self.size = 0  # The entries below this number are indexed.
 
     async def run(self) -> None:
@@ -58,11 +61,12 @@ class CatalogueIndex:
                 continue
             try:
                 await self._load_size()
-                while self._damage is None:
+                while self._damage is None and self._is_verified():
                     is_busy = len(self._backend.machine.state.requests) > MAX_OPEN_REQUESTS
                     if is_busy or not await self.index_next_batch():
                         await asyncio.sleep(POLL_INTERVAL_S)
-                raise self._damage
+                if self._damage is not None:
+                    raise self._damage
             except DamagedIndex as error:
                 logger.warning("rebuilding the search index: %s", error)
                 self.size, self._damage = 0, None
@@ -73,14 +77,19 @@ class CatalogueIndex:
 
     async def _load_size(self) -> None:
         await self._backend.wait_for_read_barrier()
-        size, release_id = await asyncio.to_thread(read_end, str(self.path))
-        machine = self._backend.machine
-        # A restored backup or a quorum override can replace the end of the history.
-        if size > machine.state.catalogue_size or (
-            size and machine.archive.get_catalogue_entry(size - 1).release_id != release_id
-        ):
-            raise DamagedIndex(f"{self.path} belongs to another history")
-        self.size = size
+        self.size, self._verified_machine = 0, self._backend.machine
+        # A quorum override replaces entries, and a recovery adds the same ones in another order.
+        for stop, digest in await asyncio.to_thread(list_segments, str(self.path)):
+            numbers = range(self.size, min(stop, self._backend.machine.state.catalogue_size))
+            entries = await read_batch(self._backend, numbers)
+            if self.size + len(entries) != stop or hash_entries(entries.values()) != digest:
+                raise DamagedIndex(f"{self.path} belongs to another history")
+            self.size = stop
+            await asyncio.sleep(0)
+
+    def _is_verified(self) -> bool:
+        """A state transfer replaces the machine, and can replace its history."""
+        return self._verified_machine is self._backend.machine
 
     async def index_next_batch(self) -> bool:
         """Return False if too few entries are new."""
@@ -98,4 +107,4 @@ class CatalogueIndex:
         self._damage = error
 
     def covers(self, before: int) -> bool:
-        return before <= self.size and self._damage is None
+        return before <= self.size and self._damage is None and self._is_verified()

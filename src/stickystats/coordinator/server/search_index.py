@@ -5,8 +5,9 @@ segment holds the consecutive entries from `first` to `stop` - 1, and segments h
 """
 
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from hashlib import sha256
 from pathlib import Path
 
 import msgspec
@@ -17,10 +18,10 @@ from stickystats.coordinator.server.summaries import get_search_text
 from stickystats.coordinator.state.archive import CatalogueEntry
 
 # The version is in the name, so that another version builds its own file.
-INDEX_NAME = "catalogue-index-1.sqlite"
+INDEX_NAME = "catalogue-index-2.sqlite"
 MAX_SEARCHED_BYTES = 32 << 20
 
-_SCHEMA = "CREATE TABLE IF NOT EXISTS segments (first INTEGER PRIMARY KEY, stop, release_id, text)"
+_SCHEMA = "CREATE TABLE IF NOT EXISTS segments (first INTEGER PRIMARY KEY, stop, digest, text)"
 # Per entry: its dataset and search text, or None if it is not a release.
 _decode_segment = msgspec.msgpack.Decoder(list[tuple[str, str] | None]).decode
 
@@ -41,12 +42,16 @@ def _open_index(path: str) -> Iterator[sqlite3.Connection]:
         raise DamagedIndex(f"{path}: {error}") from None
 
 
-def read_end(path: str) -> tuple[int, bytes | None]:
-    """Return the number of indexed entries, and the release id of the last."""
+def hash_entries(entries: Iterable[CatalogueEntry]) -> bytes:
+    """A release id determines all of an entry that the index holds."""
+    return sha256(msgspec.msgpack.encode([entry.release_id for entry in entries])).digest()
+
+
+def list_segments(path: str) -> list[tuple[int, bytes]]:
+    """Return each segment's `stop` and the hash of its entries, in order."""
     with _open_index(path) as connection:
-        stop = "max(0, CAST(ifnull(stop, 0) AS INTEGER))"  # A corrupt cell can change its type.
-        query = f"SELECT {stop}, release_id FROM segments ORDER BY first DESC LIMIT 1"
-        return connection.execute(query).fetchone() or (0, None)
+        stop = "CAST(ifnull(stop, 0) AS INTEGER)"  # A corrupt cell can change its type.
+        return connection.execute(f"SELECT {stop}, digest FROM segments ORDER BY first").fetchall()
 
 
 def append_segment(path: str, first: int, entries: Sequence[CatalogueEntry]) -> None:
@@ -56,7 +61,7 @@ def append_segment(path: str, first: int, entries: Sequence[CatalogueEntry]) -> 
     ]
     text = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.msgpack.encode(texts))
     with _open_index(path) as connection:
-        row = (first, first + len(entries), entries[-1].release_id, text)
+        row = (first, first + len(entries), hash_entries(entries), text)
         connection.execute("INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?)", row)
 
 
