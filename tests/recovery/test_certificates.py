@@ -1,11 +1,12 @@
 import shutil
+import time
 from datetime import timedelta
 
 import pytest
 
 from stickystats.cluster.groups import read_authority, write_credentials
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
-from stickystats.runtime.net.revocations import RevocationStore, create_revocation_list
+from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import start_ages_network
@@ -79,11 +80,11 @@ def test_restart_refuses_a_broken_key_and_status_shows_a_near_expiry(network):
     assert "site-01-r2: the" not in status
 
 
-def test_store_accepts_only_a_newer_list_from_the_group_authority(tmp_path):
+def test_store_merges_the_lists_of_the_group_authority(tmp_path):
     authority, store = create_authority("site-01"), RevocationStore(tmp_path)
 
     def update_list(signer, number, serials):
-        pem = create_revocation_list(*signer, number, serials)
+        pem = create_revocation_list(*signer, number, Revocations(frozenset(serials)))
         return store.update_list("site-01", pem, authority.certificate)
 
     assert update_list(authority, 2, [7, 8])
@@ -92,4 +93,48 @@ def test_store_accepts_only_a_newer_list_from_the_group_authority(tmp_path):
         update_list(create_authority("site-01"), 3, [])
     with pytest.raises(ValueError):
         store.update_list("site-01", b"not a list", authority.certificate)
-    assert RevocationStore(tmp_path).get_serials("site-01") == {7, 8}
+    assert update_list(authority, 4, [9])  # Signed in a directory that was restored.
+    store = RevocationStore(tmp_path)
+    store.load_lists("site-01", authority.certificate)
+    assert store.get_revocations("site-01").serials == {7, 8, 9}
+
+
+def test_damaged_list_is_ignored_and_received_again(tmp_path):
+    authority, revocations = create_authority("site-01"), Revocations(frozenset([7]), {"admin": 5})
+    pem = create_revocation_list(*authority, 1, revocations)
+    flipped = [
+        pem[:index] + bytes([pem[index] ^ 1]) + pem[index + 1 :] for index in range(len(pem))
+    ]
+    for content in (b"", *flipped):
+        (tmp_path / "site-01.crl").write_bytes(content)
+        store = RevocationStore(tmp_path)
+        store.load_lists("site-01", authority.certificate)
+        store.update_list("site-01", pem, authority.certificate)
+        assert store.get_revocations("site-01") == revocations
+
+
+def test_revocation_covers_a_certificate_that_another_copy_issued(network, tmp_path):
+    site_directory, copy = network.directory / "site-01", tmp_path / "copy"
+    shutil.copytree(site_directory, copy, ignore=shutil.ignore_patterns("data"))
+    run_command("certificates", "renew", copy)
+    issue_time_s = time.time()
+    run_command("site", "budget", copy, "--dataset", "people")
+    wait_until(lambda: time.time() > issue_time_s + 1)  # A certificate's times are whole seconds.
+    run_command("certificates", "revoke", site_directory, "admin")
+    arguments = ("site", "budget", copy, "--dataset", "people", "--timeout", "1")
+    assert run_command(*arguments, check=False).returncode == 1
+
+
+def test_restart_fails_for_a_running_replica_that_it_cannot_call(network):
+    directory = network.directory / "site-01"
+    paths = (directory / "admin.pem", directory / "admin.key")
+    contents = [path.read_bytes() for path in paths]
+    expired = issue_certificate(
+        read_authority(directory), "site-01", "admin", (), timedelta(hours=1)
+    )
+    write_credentials(expired, *paths)
+    result = run_command("cluster", "restart", directory, check=False)
+    for path, content in zip(paths, contents, strict=True):
+        path.write_bytes(content)
+    assert result.returncode == 1
+    assert "runs, but cannot be called" in result.stderr

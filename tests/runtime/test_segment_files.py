@@ -113,3 +113,8 @@ def test_cleared_witness_has_no_earlier_record(tmp_path):
         witness.write(b"trusted")
         witness.write(b"")
         assert witness.read() == b""
+
+
+def test_copy_of_a_running_replica_cannot_overwrite_its_witness(tmp_path):
+    with closing(WitnessFile(tmp_path / "witness", b"a")), pytest.raises(OSError, match="in use"):
+        WitnessFile(tmp_path / "witness", b"b")

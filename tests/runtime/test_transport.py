@@ -30,6 +30,7 @@ from stickystats.runtime.net.connection import (
     create_tls_context,
     dial_connection,
 )
+from stickystats.runtime.net.revocations import Revocations, create_revocation_list
 from stickystats.runtime.net.rpc import GroupClient, NotLeader, RpcError, RpcUnavailable
 from stickystats.runtime.net.transport import MAX_CONNECTIONS_PER_SITE, Transport
 
@@ -357,7 +358,9 @@ async def test_revoked_certificate_is_disconnected_and_refused(deployment):
     serials = {get_serial((deployment.directory / path).read_bytes()) for path in paths}
     async with deployment.create_client("site-01") as client:
         await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
-        first.set_revoked_serials({"site-01": serials})
+        authority = groups.read_authority(deployment.directory / "site-01")
+        pem = create_revocation_list(*authority, 1, Revocations(frozenset(serials)))
+        first._update_revocations("site-01", pem)
         await listener.expect_events(("site-01-r2", False))
         with pytest.raises(RpcUnavailable):
             await client.call("site-01-r1", "connections", b"", TIMEOUT_S)

@@ -7,33 +7,43 @@ import asyncio
 import io
 import shutil
 import sqlite3
-import sys
 import tarfile
-import tempfile
 import time
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 import uvloop
 
-from stickystats.cluster.credentials import SUPERSEDED_NAME
+from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
 from stickystats.cluster.encryption import DecryptingReader, EncryptingWriter
-from stickystats.cluster.groups import AUTHORITY_KEY_NAME, create_witness_path
-from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.groups import AUTHORITY_KEY_NAME, create_witness_path, read_authority
+from stickystats.cluster.node import check_node_files, get_node_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
+from stickystats.cluster.staging import lock_directory, stage_directory
 from stickystats.cluster.status import Node, StatusClient, list_nodes
-from stickystats.cluster.tokens import suspend_restored_tokens
+from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.overlay import Overlay
+from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
 from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_config, write_config
-from stickystats.runtime.files import open_private_file
+from stickystats.runtime.files import (
+    copy_private_file,
+    evict_cached_pages,
+    open_private_file,
+    write_private_file,
+)
 from stickystats.runtime.net.revocations import LIST_SUFFIX
-from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
+from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
+from stickystats.site.server.keys_file import load_keys
+from stickystats.site.state.administration import OutdatedKeys
+from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
+LOG_RESERVE_BYTES = 16 << 20  # For the running replica, on the same disk.
 
 
 class Description(msgspec.Struct, frozen=True):
@@ -47,20 +57,37 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     config, nodes = load_group_config(group_directory), list_nodes(group_directory)
     description = Description(config.group, config.role, datetime.now(UTC).replace(microsecond=0))
     files = _list_files(group_directory, nodes)
-    source = uvloop.run(_write_checkpoint(nodes))
-    with (
-        open_private_file(path) as output,
-        tempfile.TemporaryDirectory(prefix=".backup-", dir=source.config_path.parent) as name,
-    ):
-        writer, work_directory = EncryptingWriter(output, passphrase), Path(name)
+    source, required_index = uvloop.run(_write_checkpoint(nodes))
+    database_path = source.config.data_directory / DATABASE_NAME
+    with open_private_file(path) as output, _create_work_directory(source) as work_directory:
+        writer = EncryptingWriter(output, passphrase)
         (work_directory / DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
-        _copy_database(source.config.data_directory / DATABASE_NAME, work_directory / DATABASE_NAME)
-        with tarfile.open(fileobj=writer, mode="w|", dereference=True) as archive:
-            for file_name in (DESCRIPTION_NAME, DATABASE_NAME):
-                archive.add(work_directory / file_name, file_name)
-            for file in files:
-                archive.add(file, file.relative_to(group_directory))
-        writer.finish()
+        try:
+            _copy_database(database_path, work_directory / DATABASE_NAME)
+            with tarfile.open(fileobj=writer, mode="w|", dereference=True) as archive:
+                for file_name in (DESCRIPTION_NAME, DATABASE_NAME):
+                    archive.add(work_directory / file_name, file_name)
+                    (work_directory / file_name).unlink()
+                for file in files:
+                    archive.add(file, file.relative_to(group_directory))
+            writer.finish()
+            output.flush()
+            written_path, restored = (
+                Path(f"/proc/self/fd/{output.fileno()}"),
+                work_directory / "group",
+            )
+            evict_cached_pages(written_path)
+            _extract_files(written_path, passphrase, restored)
+            _verify_files(restored, required_index)
+        except (sqlite3.Error, DamagedState) as error:
+            reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
+            raise ClusterError(
+                f"cannot copy {database_path}: {reason}. No backup was written; restart that "
+                "replica, which then verifies its records and replaces damaged ones from a peer"
+            ) from error
+        except (ValueError, NoiseKeyMismatch, OutdatedKeys) as error:
+            reason = str(error).replace(str(work_directory / "group"), str(group_directory))
+            raise ClusterError(f"{reason}. No backup was written") from error
     return description
 
 
@@ -76,17 +103,14 @@ def restore_backup(
     A coordinator's tokens are suspended, except an administrator's in `client_config_path`.
     """
     group_directory = group_directory.resolve()
-    if group_directory.exists() and any(group_directory.iterdir()):
-        raise FileExistsError(f"directory {group_directory} is not empty; choose a new directory")
-    group_directory.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".restore-", dir=group_directory.parent) as name:
-        work_directory = Path(name) / "group"
+    with stage_directory(group_directory) as work_directory:
         _extract_files(path, passphrase, work_directory)
         description_path = work_directory / DESCRIPTION_NAME
         description = msgspec.json.decode(description_path.read_bytes(), type=Description)
         confirm(description)
+        replace_restored_certificates(work_directory)
         if description.role == "coordinator":
-            suspend_restored_tokens(work_directory, client_config_path)
+            suspend_restored_tokens(work_directory)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
             restored = msgspec.structs.replace(
@@ -96,23 +120,24 @@ def restore_backup(
             )
             write_config(config_path, restored)
             restored.data_directory.mkdir(mode=0o700)
-            with (
-                open(work_directory / DATABASE_NAME, "rb") as database,
-                open_private_file(restored.data_directory / DATABASE_NAME) as copy,
-            ):
-                shutil.copyfileobj(database, copy)
+            copy_private_file(
+                work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
+            )
+            if description.role == "coordinator" and client_config_path is not None:
+                token_hash = read_token_hash(client_config_path)
+                write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, token_hash)
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
-        work_directory.replace(group_directory)
     return description
 
 
 def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:
     """Return the files that the configuration names. A steward's other files stay out."""
     files = {group_directory / GROUP_CONFIG_NAME, group_directory / AUTHORITY_KEY_NAME}
-    files.update(group_directory.glob(SUPERSEDED_NAME), group_directory.glob(f"*{LIST_SUFFIX}"))
-    for node in nodes:
-        files.update([node.config_path], node.config_path.parent.glob(f"*{LIST_SUFFIX}"))
+    files.update(node.config_path for node in nodes)
+    for directory in {file.parent for file in files}:
+        paths = directory.iterdir()
+        files.update(it for it in paths if it.suffix == LIST_SUFFIX or it.name == SUPERSEDED_NAME)
     for config in (load_group_config(group_directory), *(node.config for node in nodes)):
         fields = msgspec.structs.asdict(config)
         files.update(file for name, file in fields.items() if name.endswith("_file") and file)
@@ -125,8 +150,8 @@ def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:
     return sorted(files)
 
 
-async def _write_checkpoint(nodes: list[Node]) -> Node:
-    """Return a replica of this machine whose checkpoint has all that the leader had committed."""
+async def _write_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
+    """Return a local replica whose checkpoint has all that is committed, and that entry's index."""
     async with StatusClient() as client:
         statuses = await client.get_statuses(nodes)
         leader = next((status for status in statuses if status.state == "leader"), None)
@@ -147,35 +172,54 @@ async def _write_checkpoint(nodes: list[Node]) -> Node:
             if time.monotonic() > deadline_s:
                 raise ClusterError(f"{node.name} wrote no checkpoint in {CHECKPOINT_TIMEOUT_S:g} s")
             await asyncio.sleep(POLL_INTERVAL_S)
-        return node
+        return node, required_index
+
+
+@contextmanager
+def _create_work_directory(source: Node) -> Iterator[Path]:
+    """The name is fixed, so that a backup deletes what a killed one has left."""
+    directory = source.config_path.with_name(".backup")
+    with lock_directory(directory.parent):
+        shutil.rmtree(directory, ignore_errors=True)
+        paths = [source.config.data_directory / name for name in DATABASE_NAMES]
+        required_bytes = sum(it.stat().st_size for it in paths if it.exists()) + LOG_RESERVE_BYTES
+        if (free_bytes := shutil.disk_usage(directory.parent).free) < required_bytes:
+            raise ClusterError(
+                f"a backup needs {required_bytes >> 20} MiB in {directory.parent}, which has "
+                f"{free_bytes >> 20} MiB free"
+            )
+        directory.mkdir(mode=0o700)
+        try:
+            yield directory
+        finally:
+            shutil.rmtree(directory)
 
 
 def _copy_database(source_path: Path, target_path: Path) -> None:
-    """Copy and verify one transaction's view. In WAL mode that does not block the replica."""
-    try:
-        with (
-            closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source,
-            closing(sqlite3.connect(target_path)) as target,
-        ):
-            source.backup(target)
-            (result,) = target.execute("PRAGMA integrity_check(1)").fetchone()
-        if result != "ok":
-            raise DamagedState(result)
-        directory = target_path.parent
-        with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
-            database.open()
-            for _ in database.verify_records(sys.maxsize):
-                pass
-    except (sqlite3.Error, DamagedState) as error:
-        reason = str(error).replace(str(target_path), "it")
-        raise ClusterError(
-            f"cannot copy {source_path}: {reason}. No backup was written; restart that replica, "
-            "which then verifies its records and replaces damaged ones from a peer"
-        ) from error
+    """Copy one transaction's view. In WAL mode that does not block the replica."""
+    with (
+        closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source,
+        closing(sqlite3.connect(target_path)) as target,
+    ):
+        source.backup(target)
+
+
+def _verify_files(directory: Path, required_index: int) -> None:
+    """Raise unless replicas could start from the extracted backup, with entry `required_index`."""
+    read_authority(directory)
+    with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
+        database.request_verification()
+        checkpoint = database.open()
+        if checkpoint is None or checkpoint.index < required_index:
+            raise DamagedState(f"it lacks the committed entry {required_index}")
+        for _, config in list_nodes(directory):
+            check_node_files(config)
+            if config.role == "site":
+                SiteMachine(config.group, load_keys(config), Overlay(database), checkpoint.state)
 
 
 def _extract_files(path: Path, passphrase: str, directory: Path) -> None:
-    directory.mkdir(mode=0o700)
+    directory.mkdir(mode=0o700, exist_ok=True)
     with open(path, "rb") as source:
         reader = io.BufferedReader(DecryptingReader(source, passphrase))
         with tarfile.open(fileobj=reader, mode="r|") as archive:

@@ -1,8 +1,8 @@
 """Renews and revokes the certificates of one group, with the authority in its directory."""
 
 import asyncio
+import logging
 import time
-from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from stickystats.consensus.errors import check_format_version
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import (
+    get_not_before_s,
     get_serial,
     is_issued_by,
     issue_certificate,
@@ -25,6 +26,7 @@ from stickystats.runtime.net.certificates import (
 from stickystats.runtime.net.connection import ADMIN_NAME
 from stickystats.runtime.net.revocations import (
     REVOCATION_METHOD,
+    Revocations,
     RevocationStore,
     create_revocation_list,
 )
@@ -32,6 +34,8 @@ from stickystats.runtime.net.rpc import GroupClient, RpcError
 
 SUPERSEDED_NAME = "superseded.json"
 SUPERSEDED_FORMAT = 1
+
+logger = logging.getLogger(__name__)
 
 
 class Leaf(NamedTuple):
@@ -70,11 +74,30 @@ def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
 
 def renew_certificates(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     """Replace the keys and certificates of `holder`, or of all; return those that were replaced."""
-    group, authority = load_group_config(group_directory).group, read_authority(group_directory)
-    if len(list_fingerprints(authority.certificate)) > 1:
+    if len(list_fingerprints(read_authority(group_directory).certificate)) > 1:
         # Otherwise no command could reach such a replica, not even the one that restarts it.
         remedy = "does not trust the new authority; give it authority.pem, and restart it"
         check_running_replicas(group_directory, "newest_authority", remedy)
+    return _issue_certificates(group_directory, holder)
+
+
+def replace_restored_certificates(group_directory: Path) -> None:
+    """Replace and revoke the certificates of a backup, which may have been revoked since.
+
+    The list depends on the backup alone, so restores on several machines do not revoke each other.
+    """
+    try:
+        read_authority(group_directory)
+    except ValueError as error:  # Versions up to 0.5.0 did not verify it before a backup.
+        return logger.warning("the certificates were not replaced: %s", error)
+    revocations = _list_earlier_certificates(group_directory, list_leaves(group_directory))
+    _issue_certificates(group_directory, None)
+    serials = _list_earlier_certificates(group_directory, list_leaves(group_directory)).serials
+    _sign_list(group_directory, _open_store(group_directory), revocations._replace(serials=serials))
+
+
+def _issue_certificates(group_directory: Path, holder: str | None) -> list[Leaf]:
+    group, authority = load_group_config(group_directory).group, read_authority(group_directory)
     leaves = [
         leaf
         for leaf in list_leaves(group_directory, holder)
@@ -94,13 +117,13 @@ def renew_certificates(group_directory: Path, holder: str | None = None) -> list
 
 def revoke_superseded(group_directory: Path, holder: str) -> dict[str, str]:
     """Revoke every earlier certificate of `holder`; return why each replica did not confirm."""
-    serials = _read_superseded(group_directory).serials.get(holder, [])
-    return uvloop.run(_revoke_serials(group_directory, [int(serial, 16) for serial in serials]))
+    revocations = _list_earlier_certificates(group_directory, list_leaves(group_directory, holder))
+    return uvloop.run(_revoke_serials(group_directory, revocations))
 
 
 def sign_revocations(group_directory: Path) -> None:
     """Issue the group's revocation list again, under its newest authority."""
-    uvloop.run(_revoke_serials(group_directory, ()))
+    uvloop.run(_revoke_serials(group_directory, Revocations()))
 
 
 def check_running_replicas(group_directory: Path, detail_name: str, remedy: str) -> None:
@@ -111,9 +134,37 @@ def check_running_replicas(group_directory: Path, detail_name: str, remedy: str)
             raise ValueError(f"{status.name} {remedy}")
 
 
-async def _revoke_serials(group_directory: Path, serials: Iterable[int]) -> dict[str, str]:
+def _list_earlier_certificates(group_directory: Path, leaves: list[Leaf]) -> Revocations:
+    serials = _read_superseded(group_directory).serials
+    return Revocations(
+        frozenset(int(serial, 16) for leaf in leaves for serial in serials.get(leaf.holder, ())),
+        {
+            it.holder: get_not_before_s(it.certificate_file.read_bytes())
+            for it in leaves
+            if not it.hosts
+        },
+    )
+
+
+def _open_store(group_directory: Path) -> RevocationStore:
+    config, store = load_group_config(group_directory), RevocationStore(group_directory)
+    store.load_lists(config.group, config.authority_file.read_bytes())
+    return store
+
+
+def _sign_list(group_directory: Path, store: RevocationStore, revocations: Revocations) -> None:
+    group, authority = load_group_config(group_directory).group, read_authority(group_directory)
+    previous_number = max((item.number for item in store.lists.get(group, ())), default=0)
+    number = max(previous_number + 1, time.time_ns() // 1_000_000)
+    merged = store.get_revocations(group).merge_with(revocations)
+    store.update_list(
+        group, create_revocation_list(*authority, number, merged), authority.certificate
+    )
+
+
+async def _revoke_serials(group_directory: Path, revocations: Revocations) -> dict[str, str]:
     config, authority = load_group_config(group_directory), read_authority(group_directory)
-    group, store = config.group, RevocationStore(group_directory)
+    group, store = config.group, _open_store(group_directory)
     failures: dict[str, str] = {}
 
     async def exchange_list(replica: str) -> None:
@@ -129,10 +180,7 @@ async def _revoke_serials(group_directory: Path, serials: Iterable[int]) -> dict
     async with GroupClient(config) as client:
         # This directory may be an old copy, so the new list starts from the replicas' latest.
         await asyncio.gather(*map(exchange_list, config.peers))
-        previous_number = store.lists[group].number if group in store.lists else 0
-        number = max(previous_number + 1, time.time_ns() // 1_000_000)
-        pem = create_revocation_list(*authority, number, {*store.get_serials(group), *serials})
-        store.update_list(group, pem, authority.certificate)
+        _sign_list(group_directory, store, revocations)
         await asyncio.gather(*map(exchange_list, config.peers))
     return failures
 

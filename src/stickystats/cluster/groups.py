@@ -14,6 +14,7 @@ Nothing here needs another group's secrets, so each organisation can create its 
 
 import secrets
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,7 +33,12 @@ from stickystats.runtime.config import (
 )
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.genesis import encode_genesis
-from stickystats.runtime.net.certificates import Credentials, create_authority, issue_certificate
+from stickystats.runtime.net.certificates import (
+    Credentials,
+    create_authority,
+    has_matching_key,
+    issue_certificate,
+)
 from stickystats.runtime.net.connection import ADMIN_NAME
 
 MEMORY_DIRECTORY = Path("/dev/shm")
@@ -140,8 +146,14 @@ def create_replica_directory(
 
 def read_authority(directory: Path) -> Credentials:
     """Return the certificate authority of the group in `directory`."""
-    return Credentials(
-        (directory / AUTHORITY_NAME).read_bytes(), (directory / AUTHORITY_KEY_NAME).read_bytes()
+    key_path = directory / AUTHORITY_KEY_NAME
+    authority = Credentials((directory / AUTHORITY_NAME).read_bytes(), key_path.read_bytes())
+    with suppress(ValueError):
+        if has_matching_key(authority):
+            return authority
+    raise ValueError(
+        f"{key_path} is not the key of the first authority in {AUTHORITY_NAME}; restore that file, "
+        "or run `certificates replace-authority`"
     )
 
 
@@ -151,7 +163,8 @@ def write_genesis(directory: Path, commands: Sequence[Message]) -> None:
 
 
 def write_credentials(credentials: Credentials, certificate_file: Path, key_file: Path) -> None:
-    write_private_file(key_file, credentials.key)
+    # The key file alone is a usable pair, in case the second write does not happen.
+    write_private_file(key_file, credentials.key + credentials.certificate)
     write_private_file(certificate_file, credentials.certificate)
 
 

@@ -14,6 +14,7 @@ from stickystats.cluster.network import (
     create_coordinator,
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
+from stickystats.cluster.staging import discard_incomplete_files, stage_directory
 from stickystats.coordinator.state.commands import RegisterSite
 from stickystats.privacy.amounts import Cost
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
@@ -43,10 +44,34 @@ def init_cluster(
     Replicas go to `hosts` in rotation; the API then uses TLS.
     """
     directory = Path(directory).absolute()
+    discard_incomplete_files(directory)
     _check_arguments(directory, site_count, replica_count, coordinator_count, fault_rate)
     schemas = _load_schemas([schema_path] if isinstance(schema_path, str | Path) else schema_path)
     port_count = PORTS_PER_COORDINATOR * coordinator_count + site_count * replica_count
     placement = Placement(hosts, base_port, port_count)
+    with stage_directory(directory, must_be_empty=False) as staged:
+        _create_groups(
+            staged,
+            placement,
+            site_count,
+            replica_count,
+            coordinator_count,
+            schemas,
+            budget,
+            fault_rate,
+        )
+
+
+def _create_groups(
+    directory: Path,
+    placement: Placement,
+    site_count: int,
+    replica_count: int,
+    coordinator_count: int,
+    schemas: list[Schema],
+    budget: Cost,
+    fault_rate: float,
+) -> None:
     authority, site_addresses, coordinator_genesis = create_coordinator(
         directory / COORDINATOR_GROUP, placement, coordinator_count, directory / CLIENT_CONFIG_NAME
     )

@@ -19,10 +19,12 @@ from collections.abc import Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import msgspec
 import uvloop
 
 from stickystats.consensus.errors import DamagedState, RestartRequired, UnsupportedFormat
 from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config, parse_address
+from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
@@ -133,7 +135,7 @@ async def _run_service(
             next_override = None
 
     def request_restart(override: bool) -> None:
-        _check_files(load_node_config(config_path))
+        check_node_files(load_node_config(config_path))
         loop.call_later(RESPONSE_DELAY_S, stop_service, override)
 
     service = _create_service(config, Lifecycle(overrides_quorum, request_restart))
@@ -159,11 +161,16 @@ def _create_service(config: NodeConfig, lifecycle: "Lifecycle") -> Coroutine[Non
     return run_coordinator(config, lifecycle, get_console_routes())
 
 
-def _check_files(config: NodeConfig) -> None:
-    """Raise unless the certificate, key and authority load, so that a restart can succeed."""
-    create_tls_context(
-        config.certificate_file, config.key_file, config.authority_file, is_server=True
-    )
+def check_node_files(config: NodeConfig) -> None:
+    """Raise `ConfigError` unless the files that a boot reads are valid, except the keys file."""
+    try:
+        for path in filter(None, (config.authority_file, config.coordinator_authority_file)):
+            subject = f"{config.certificate_file}, {config.key_file} and {path}"
+            create_tls_context(config.certificate_file, config.key_file, path, is_server=True)
+        subject = str(config.genesis_file)
+        msgspec.msgpack.decode(read_genesis(config.genesis_file))
+    except (OSError, msgspec.DecodeError, UnsupportedFormat) as error:
+        raise ConfigError(f"cannot load {subject}: {error}") from error
 
 
 if __name__ == "__main__":

@@ -89,6 +89,11 @@ async def _restart_member(
     statuses = {status.name: status for status in await client.get_statuses(members)}
     previous = statuses.pop(node.name)
     if previous.state == "down":
+        if previous.pid is not None or "CERTIFICATE" in previous.details["error"].upper():
+            raise ClusterError(
+                f"{node.name} runs, but cannot be called ({previous.details['error']}); stop it "
+                "and start it on its machine, with `cluster down` and `cluster up` or systemctl"
+            )
         return f"{node.name}: skipped, it is down"
     trusted_count = sum(item.is_trusted and not item.pending_stores for item in statuses.values())
     if not allows_downtime and trusted_count <= len(node.config.peers) // 2:

@@ -36,19 +36,20 @@ def reset_token(directory: Path, name: str, client_config_path: Path | None = No
     return token
 
 
-def suspend_restored_tokens(data_directory: Path, client_config_path: Path | None) -> None:
+def read_token_hash(client_config_path: Path) -> bytes:
+    return hash_token(str(_read_client_config(client_config_path).get("token", "")))
+
+
+def suspend_restored_tokens(data_directory: Path) -> None:
     """Suspend every token in the checkpoint of a coordinator's backup.
 
-    Only an administrator's token that is in `client_config_path` stays active.
+    The result must depend on the backup alone, since each machine may restore it separately.
     """
-    token_hash = None
-    if client_config_path is not None:
-        token_hash = hash_token(str(_read_client_config(client_config_path).get("token", "")))
     with closing(RecordDatabase(data_directory, data_directory, lambda error: None)) as database:
         if (checkpoint := database.open()) is None:
             raise ValueError("the backup has no checkpoint")
         state = decode_state(checkpoint.state, CoordinatorState)
-        suspend_tokens(state, token_hash)
+        suspend_tokens(state)
         database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
 
 

@@ -1,6 +1,7 @@
 """A site's secret keys, which its replicas share and which never leave the site."""
 
 import secrets
+from hashlib import sha256
 from typing import Annotated
 
 import msgspec
@@ -32,6 +33,7 @@ class SiteKeys(msgspec.Struct, frozen=True, omit_defaults=True):
 class _KeysFile(msgspec.Struct):
     format: int
     keys: msgspec.Raw
+    checksum: str | None = None  # Absent in files of version 0.5.0 or earlier.
 
 
 def generate_site_keys() -> SiteKeys:
@@ -80,7 +82,12 @@ def check_exchange_key(member: Member) -> None:
 
 def encode_site_keys(keys: SiteKeys) -> bytes:
     """Return the content of a site's `keys_file`."""
-    return msgspec.json.encode({"format": KEYS_FORMAT, "keys": keys}) + b"\n"
+    return (
+        msgspec.json.encode(
+            {"format": KEYS_FORMAT, "keys": keys, "checksum": _compute_checksum(keys)}
+        )
+        + b"\n"
+    )
 
 
 def decode_site_keys(content: bytes) -> SiteKeys:
@@ -90,4 +97,11 @@ def decode_site_keys(content: bytes) -> SiteKeys:
         raise ValueError(
             f"keys file has format {keys_file.format}; this version reads format {KEYS_FORMAT}"
         )
-    return msgspec.json.decode(keys_file.keys, type=SiteKeys)
+    keys = msgspec.json.decode(keys_file.keys, type=SiteKeys)
+    if keys_file.checksum not in (None, _compute_checksum(keys)):
+        raise ValueError("the keys do not match their checksum")
+    return keys
+
+
+def _compute_checksum(keys: SiteKeys) -> str:
+    return sha256(b"stickystats keys file 1" + msgspec.json.encode(keys)).hexdigest()[:16]

@@ -14,6 +14,7 @@ from stickystats.store.manifest import sync_path
 @contextmanager
 def open_private_file(path: Path) -> Iterator[BinaryIO]:
     """Yield a file with mode 0600 that atomically and durably replaces `path` on success."""
+    path = path.resolve()  # A symbolic link stays, and its target is replaced.
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:

@@ -23,6 +23,7 @@ from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
 
 PROBLEM_CHECK_INTERVAL_S = 1.0
+FILE_CHECK_INTERVAL_S = 5.0
 EXPIRY_WARNING_DAYS = 30
 SECONDS_PER_DAY = 86_400
 
@@ -64,12 +65,16 @@ class OperationsServer:
         get_details: Callable[[], dict[str, object]] = dict,
     ) -> None:
         self._get_details = get_details
+        # Raises `ValueError` if a file of this role would make the next boot fail.
+        self.check_files: Callable[[], None] = lambda: None
         self._config = config
         self._host = host
         self._transport = transport
         self._health = health
         self._lifecycle = lifecycle
         self._boot_id = secrets.token_hex(8)
+        self._file_check_deadline_s = 0.0
+        self._file_problems: list[str] = []
         self._start_time_s = time.time()
         # Read now, because a renewal replaces the files while the old certificates are in use.
         files = {
@@ -103,6 +108,14 @@ class OperationsServer:
 
     def _list_problems(self) -> list[str]:
         problems = list(self._health.list_problems())
+        if time.monotonic() >= self._file_check_deadline_s:
+            self._file_check_deadline_s = time.monotonic() + FILE_CHECK_INTERVAL_S
+            try:
+                self.check_files()
+                self._file_problems = []
+            except ValueError as error:
+                self._file_problems = [str(error)]
+        problems += self._file_problems
         for name, expiry_s in self._expiry_times_s.items():
             if expiry_s - time.time() < EXPIRY_WARNING_DAYS * SECONDS_PER_DAY:
                 problems.append(
@@ -151,6 +164,7 @@ class OperationsServer:
     async def _restart(self, payload: bytes) -> bytes:
         """`payload` is the MessagePack boolean `overrides_quorum`."""
         try:
+            self.check_files()
             self._lifecycle.request_restart(msgspec.msgpack.decode(payload, type=bool))
         except (ValueError, OSError) as error:
             raise RpcError(f"{self._config.name} was not restarted: {error}") from error

@@ -1,5 +1,6 @@
 """The witness as a file in memory-backed storage."""
 
+import fcntl
 import os
 from pathlib import Path
 
@@ -22,6 +23,11 @@ class WitnessFile:
         if owner_id != os.geteuid():
             self.close()
             raise PermissionError(f"witness {path} belongs to user {owner_id}, not {os.geteuid()}")
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self.close()
+            raise OSError(f"witness {path} is in use by another copy of this replica") from None
 
     def read(self) -> bytes | None:
         data = os.pread(self._descriptor, MAX_WITNESS_BYTES, 0)

@@ -38,6 +38,7 @@ class Backend:
     def __init__(self, name: str, host: Host[Coordinator]) -> None:
         self.name = name
         self.host = host
+        self.is_confirming_token = False  # See `restored_token`.
         # Kept for the handlers: on Python 3.11, each look-up of the loop is a system call.
         self.loop = asyncio.get_running_loop()
         self._next_readers: list[asyncio.Future[bool]] = []
@@ -123,7 +124,8 @@ class Backend:
                 resolve_future(future, False)
 
     def _is_serving(self) -> bool:
-        return self.host.get_state() != "recovering" and self.machine.state.is_initialized
+        is_recovering = self.is_confirming_token or self.host.get_state() == "recovering"
+        return not is_recovering and self.machine.state.is_initialized
 
     async def _wait_for_recovery(self) -> None:
         deadline_s = self.loop.time() + RECOVERY_TIMEOUT_S

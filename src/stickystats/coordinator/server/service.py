@@ -27,6 +27,7 @@ from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
 from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
+from stickystats.coordinator.server.restored_token import confirm_restored_token
 from stickystats.coordinator.state.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
@@ -86,6 +87,7 @@ class CoordinatorService:
         servers = bind_api_sockets(self._config)
         # It is cancelled first, because its handlers read the host's records.
         self._start_task(front_ends.run(front_end_main, servers, self._pool.core_count))
+        self._start_task(confirm_restored_token(self._backend, self._config.data_directory))
         self._start_task(self._host.run())
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())

@@ -22,14 +22,10 @@ def get_token_state(analyst: Analyst, time_ms: int) -> TokenState:
     return "suspended" if analyst.is_token_suspended else "active"
 
 
-def suspend_tokens(state: CoordinatorState, operator_token_hash: bytes | None) -> None:
-    """Suspend the tokens of a restored backup, which lacks every later revocation.
-
-    An administrator's token stays active if it has `operator_token_hash`.
-    """
+def suspend_tokens(state: CoordinatorState) -> None:
+    """Suspend the tokens of a restored backup, which lacks every later revocation."""
     for analyst in state.analysts.values():
-        is_kept = analyst.is_administrator and analyst.token_hash == operator_token_hash
-        analyst.is_token_suspended = not is_kept
+        analyst.is_token_suspended = True
 
 
 def parse_quota_limit(text: str | None) -> QuotaLimit:

@@ -4,6 +4,7 @@ import secrets
 from hashlib import sha256
 
 TOKEN_SIZE_BYTES = 32
+RESTORED_TOKEN_NAME = "restored-token"  # A file with the hash of the token that a restore keeps.
 
 
 def create_token() -> str:

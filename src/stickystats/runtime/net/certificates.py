@@ -65,6 +65,17 @@ def get_expiry(certificate: bytes) -> datetime:
     return x509.load_pem_x509_certificate(certificate).not_valid_after_utc
 
 
+def get_not_before_s(certificate: bytes) -> int:
+    """Return the Unix time at which the validity of a PEM `certificate` starts."""
+    return int(x509.load_pem_x509_certificate(certificate).not_valid_before_utc.timestamp())
+
+
+def has_matching_key(credentials: Credentials) -> bool:
+    """Return whether the key belongs to the first certificate."""
+    key = serialization.load_pem_private_key(credentials.key, None)
+    return key.public_key() == x509.load_pem_x509_certificate(credentials.certificate).public_key()
+
+
 def get_serial(certificate: bytes) -> int:
     """Return the serial number of a PEM `certificate`, by which it is revoked."""
     return x509.load_pem_x509_certificate(certificate).serial_number

@@ -56,6 +56,7 @@ class Identity(NamedTuple):
     group: str
     name: str
     serial: int
+    not_before_s: int
 
 
 class SegmentCounts(NamedTuple):
@@ -75,7 +76,7 @@ class Connection(FrameReceiver):
     ) -> None:
         super().__init__(self._receive_hello, MAX_HELLO_BYTES)
         self.channel: str = dial_channel or ""
-        self.identity = Identity("", "", 0)
+        self.identity = Identity("", "", 0, 0)
         self.certificate = b""  # The remote leaf, in DER.
         self.on_established: Callable[[], None] | None = None
         self.on_close: Callable[[], None] | None = None
@@ -211,6 +212,7 @@ def read_certificate(transport: asyncio.BaseTransport) -> tuple[Identity, bytes]
         subject.get("organizationName", ""),
         subject.get("commonName", ""),
         int(certificate["serialNumber"], 16),
+        int(ssl.cert_time_to_seconds(certificate["notBefore"])),
     )
     return identity, tls.getpeercert(binary_form=True)
 
@@ -225,10 +227,23 @@ def create_tls_context(
     context.verify_mode = ssl.CERT_REQUIRED
     if is_server:
         context.num_tickets = 0
-    context.load_cert_chain(certificate_file, key_file)
+    load_certificate(context, certificate_file, key_file)
     if authority_file is not None:
         context.load_verify_locations(authority_file)
     return context
+
+
+def load_certificate(
+    context: ssl.SSLContext, certificate_file: Path, key_file: Path | None
+) -> None:
+    try:
+        context.load_cert_chain(certificate_file, key_file)
+    except ssl.SSLError as error:
+        # A renewal writes the key file first, with a copy of the new certificate.
+        is_interrupted = error.reason == "KEY_VALUES_MISMATCH"
+        if not (is_interrupted and key_file and b"BEGIN CERTIFICATE" in key_file.read_bytes()):
+            raise
+        context.load_cert_chain(key_file)
 
 
 def create_socket(family: int) -> socket.socket:

@@ -1,30 +1,56 @@
-"""Certificate revocation lists, one per group, each signed by that group's authority.
+"""Certificate revocation lists, each signed by its group's authority.
 
 A list is not replicated state: connected replicas pass it on. So it spreads without a quorum, and
-a rollback of a data directory cannot undo it.
+a rollback of a data directory cannot undo it. A group's lists are merged, and never replaced,
+because a restored copy of its directory can sign a new list that lacks earlier revocations.
 """
 
-from collections.abc import Iterable
+import logging
+import re
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from stickystats.runtime.files import write_private_file
+from stickystats.runtime.net.connection import Identity
 
 # Byte 0xC1 starts neither a MessagePack value nor a consensus message.
 REVOCATION_FRAME_PREFIX = b"\xc1revocations 1\n"
 REVOCATION_METHOD = "update_revocations"
 MAX_LIST_BYTES = 1 << 20
+MAX_LIST_COUNT = 64
 LIST_SUFFIX = ".crl"
+_CUTOFFS_OID = "2.25.81762305931748220457156392018834761253"  # Of an extension of a list.
+_PEM_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----\n?")
+
+logger = logging.getLogger(__name__)
+
+
+class Revocations(NamedTuple):
+    serials: frozenset[int] = frozenset()
+    # By holder: every certificate whose validity starts before this Unix time is revoked. That
+    # covers those whose serial numbers the signer does not know, as after a restore.
+    cutoffs_s: Mapping[str, int] = {}
+
+    def is_revoked(self, identity: Identity) -> bool:
+        cutoff_s = self.cutoffs_s.get(identity.name, identity.not_before_s)
+        return identity.serial in self.serials or identity.not_before_s < cutoff_s
+
+    def merge_with(self, other: "Revocations") -> "Revocations":
+        cutoffs_s = dict(sorted([*self.cutoffs_s.items(), *other.cutoffs_s.items()]))
+        return Revocations(self.serials | other.serials, cutoffs_s)
 
 
 class RevocationList(NamedTuple):
-    number: int  # A list replaces those with lower numbers.
-    serials: frozenset[int]
+    number: int  # Of two lists with equal revocations, the one with the higher number is kept.
+    revocations: Revocations
     pem: bytes
 
 
 def create_revocation_list(
-    authority_certificate: bytes, authority_key: bytes, number: int, serials: Iterable[int]
+    authority_certificate: bytes, authority_key: bytes, number: int, revocations: Revocations
 ) -> bytes:
     from datetime import UTC, datetime
 
@@ -36,72 +62,129 @@ def create_revocation_list(
     key = serialization.load_pem_private_key(authority_key, None)
     if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise ValueError("the authority key is not an elliptic-curve key")
+    cutoffs = msgspec.json.encode(revocations.cutoffs_s)
     builder = (
         x509.CertificateRevocationListBuilder()
         .issuer_name(authority.subject)
         .last_update(now)
         .next_update(authority.not_valid_after_utc)
         .add_extension(x509.CRLNumber(number), critical=False)
+        .add_extension(
+            x509.UnrecognizedExtension(x509.ObjectIdentifier(_CUTOFFS_OID), cutoffs), critical=False
+        )
     )
-    for serial in sorted(serials):
+    for serial in sorted(revocations.serials):
         entry = x509.RevokedCertificateBuilder().serial_number(serial).revocation_date(now)
         builder = builder.add_revoked_certificate(entry.build())
     return builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
 
-def parse_revocation_list(pem: bytes, authority: bytes | None = None) -> RevocationList:
-    """Raise `ValueError` if `pem` is malformed, or not signed by the PEM `authority` if given."""
+def parse_revocation_list(pem: bytes, authority: bytes) -> RevocationList:
+    """Raise `ValueError` if `pem` is malformed, or not signed by the PEM `authority`."""
     from cryptography import x509
     from cryptography.hazmat.primitives.asymmetric import ec
 
-    if len(pem) > MAX_LIST_BYTES:
-        raise ValueError(f"the revocation list has {len(pem)} bytes, over {MAX_LIST_BYTES}")
     try:
         parsed = x509.load_pem_x509_crl(pem)
-        if authority is not None:
-            keys = [item.public_key() for item in x509.load_pem_x509_certificates(authority)]
-            if not any(
-                isinstance(key, ec.EllipticCurvePublicKey) and parsed.is_signature_valid(key)
-                for key in keys
-            ):
-                raise ValueError("the revocation list is not signed by the group's authority")
+        keys = [item.public_key() for item in x509.load_pem_x509_certificates(authority)]
+        if not any(
+            isinstance(key, ec.EllipticCurvePublicKey) and parsed.is_signature_valid(key)
+            for key in keys
+        ):
+            raise ValueError("the revocation list is not signed by the group's authority")
         number = parsed.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
     except (x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion) as error:
         raise ValueError(f"invalid revocation list: {error}") from error
-    return RevocationList(number, frozenset(entry.serial_number for entry in parsed), pem)
+    cutoffs_s: dict[str, int] = {}
+    for extension in parsed.extensions:
+        if extension.oid.dotted_string == _CUTOFFS_OID:
+            cutoffs_s = msgspec.json.decode(extension.value.value, type=dict[str, int])
+    serials = frozenset(entry.serial_number for entry in parsed)
+    return RevocationList(number, Revocations(serials, cutoffs_s), pem)
 
 
 class RevocationStore:
-    """The newest list of each group, from files named GROUP.crl. Updates go to `directory`."""
+    """The verified lists of each group, from files named GROUP.crl. Updates go to `directory`."""
 
     def __init__(self, directory: Path, *other_directories: Path) -> None:
-        self._directory = directory
-        self.lists: dict[str, RevocationList] = {}
-        for source_directory in (directory, *other_directories):
-            for path in source_directory.glob(f"*{LIST_SUFFIX}"):
-                revocations = parse_revocation_list(path.read_bytes())
-                if self._is_newer(path.stem, revocations):
-                    self.lists[path.stem] = revocations
+        self._directories = (directory, *other_directories)
+        self.lists: dict[str, list[RevocationList]] = {}
+        self._revocations: dict[str, Revocations] = {}
 
-    def get_serials(self, group: str) -> frozenset[int]:
-        return self.lists[group].serials if group in self.lists else frozenset()
+    def load_lists(self, group: str, authority: bytes) -> None:
+        """Read the stored lists of `group`. One that is damaged comes back from a peer."""
+        lists = []
+        for directory in self._directories:
+            path = directory / f"{group}{LIST_SUFFIX}"
+            if path.exists():
+                verified, error = _parse_lists(path.read_bytes(), authority)
+                lists += verified
+                if error:
+                    logger.warning("ignored a list in %s", path, extra={"reason": error})
+        self._set_lists(group, _remove_redundant_lists(lists))
 
-    def get_all_serials(self) -> dict[str, frozenset[int]]:
-        return {group: revocations.serials for group, revocations in self.lists.items()}
+    def get_revocations(self, group: str) -> Revocations:
+        return self._revocations.get(group, Revocations())
+
+    def is_revoked(self, identity: Identity) -> bool:
+        return self.get_revocations(identity.group).is_revoked(identity)
 
     def get_pem(self, group: str) -> bytes:
-        return self.lists[group].pem if group in self.lists else b""
+        return b"".join(item.pem for item in self.lists.get(group, ()))
 
     def update_list(self, group: str, pem: bytes, authority: bytes) -> bool:
-        """Verify and save `pem`; return whether it is newer than the list of `group`."""
+        """Verify and save the lists in `pem`; return whether that changed those of `group`."""
         if pem in (b"", self.get_pem(group)):
             return False
-        revocations = parse_revocation_list(pem, authority)
-        if not self._is_newer(group, revocations):
+        verified, error = _parse_lists(pem, authority)
+        if error and not verified:
+            raise error
+        lists = _remove_redundant_lists([*self.lists.get(group, ()), *verified])
+        if (merged := b"".join(item.pem for item in lists)) == self.get_pem(group):
             return False
-        write_private_file(self._directory / f"{group}{LIST_SUFFIX}", pem)
-        self.lists[group] = revocations
+        _split_lists(merged)
+        write_private_file(self._directories[0] / f"{group}{LIST_SUFFIX}", merged)
+        self._set_lists(group, lists)
         return True
 
-    def _is_newer(self, group: str, revocations: RevocationList) -> bool:
-        return group not in self.lists or revocations.number > self.lists[group].number
+    def _set_lists(self, group: str, lists: list[RevocationList]) -> None:
+        self.lists.pop(group, None)
+        self._revocations[group] = Revocations()
+        for item in lists:
+            self.lists.setdefault(group, []).append(item)
+            self._revocations[group] = self._revocations[group].merge_with(item.revocations)
+
+
+def _split_lists(pem: bytes) -> list[bytes]:
+    if len(pem) > MAX_LIST_BYTES:
+        raise ValueError(f"the revocation lists have {len(pem)} bytes, over {MAX_LIST_BYTES}")
+    if not 0 < len(parts := _PEM_PATTERN.findall(pem)) <= MAX_LIST_COUNT:
+        raise ValueError(f"expected 1 to {MAX_LIST_COUNT} revocation lists, got {len(parts)}")
+    return parts
+
+
+def _parse_lists(pem: bytes, authority: bytes) -> tuple[list[RevocationList], ValueError | None]:
+    """Return the lists that verify, and the error of one that does not."""
+    lists: list[RevocationList] = []
+    last_error = None
+    try:
+        parts = _split_lists(pem)
+    except ValueError as error:
+        return [], error
+    for part in parts:
+        try:
+            lists.append(parse_revocation_list(part, authority))
+        except ValueError as error:
+            last_error = error
+    return lists, last_error
+
+
+def _remove_redundant_lists(lists: Iterable[RevocationList]) -> list[RevocationList]:
+    """Keep, from the highest number down, each list that revokes something more."""
+    kept: list[RevocationList] = []
+    revocations = Revocations()
+    for item in sorted(lists, key=lambda item: (item.number, item.pem), reverse=True):
+        if (merged := revocations.merge_with(item.revocations)) != revocations:
+            kept.append(item)
+            revocations = merged
+    return kept

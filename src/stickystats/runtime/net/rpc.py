@@ -246,8 +246,9 @@ class GroupClient(RpcClient):
             config.certificate_file, config.key_file, config.authority_file, is_server=False
         )
         super().__init__(config.group, config.peers, context)
-        serials = RevocationStore(config.authority_file.parent).get_serials(config.group)
-        self.is_revoked = lambda identity: identity.serial in serials
+        revocations = RevocationStore(config.authority_file.parent)
+        revocations.load_lists(config.group, config.authority_file.read_bytes())
+        self.is_revoked = revocations.is_revoked
 
     async def __aenter__(self) -> Self:
         return self

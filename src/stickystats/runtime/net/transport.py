@@ -86,8 +86,8 @@ class Transport:
         self.on_partial_input: Callable[[Peer, int], None] = lambda peer, size_bytes: None
         self.on_sites: Callable[[Collection[str]], None] = lambda names: None
         self.join_server: JoinServer | None = None  # Set by a coordinator.
-        self.trust = TrustStore(config, lambda pem: self._get_site_port().trust_authority(pem))
         self._group_context = self._create_context(is_server=False)
+        self.trust = TrustStore(config, lambda pem: self._get_site_port().trust_authority(pem))
         self._site_port = (
             SitePort(config, partial(self._create_inbound_connection, self._accept_site))
             if config.site_address
@@ -216,9 +216,7 @@ class Transport:
         assert self._site_port is not None
         return self._site_port
 
-    def set_revoked_serials(self, serials: Mapping[str, Collection[int]]) -> None:
-        """Refuse and disconnect the certificates with these serial numbers, listed by group."""
-        self.trust.revoked_serials = serials
+    def _disconnect_revoked_peers(self) -> None:
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
             self._recheck_connection(connection, self._check_revocation)
@@ -241,7 +239,7 @@ class Transport:
     def _update_revocations(self, group: str, pem: bytes) -> None:
         if self.trust.update_revocations(group, pem):
             logger.info("updated a revocation list", extra={"group": group})
-            self.set_revoked_serials(self.trust.revocations.get_all_serials())
+            self._disconnect_revoked_peers()
             for peer in list(self._links):
                 self._send_revocations(peer, {group})
 
@@ -329,7 +327,7 @@ class Transport:
 
     def _accept_replica(self, connection: Connection) -> None:
         config = self._config
-        group, name, _ = connection.identity
+        group, name, *_ = connection.identity
         is_replica = group == config.group and name in config.peers
         if connection.channel == "rpc" and (
             is_replica or (group, name) == (config.group, ADMIN_NAME)
@@ -346,7 +344,7 @@ class Transport:
         if connection.channel == "join" and self.join_server:
             return self.join_server.accept_connection(connection)
         self.trust.check_site(connection)
-        group, name, _ = connection.identity
+        group, name, *_ = connection.identity
         others = sum(peer.group == group and peer.replica != name for peer in self._links)
         if others >= MAX_CONNECTIONS_PER_SITE:
             raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")

@@ -4,7 +4,7 @@ import logging
 import ssl
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
-from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.config import COORDINATOR_GROUP, NodeConfig
 from stickystats.runtime.net.connection import ADMIN_NAME, Connection, HandshakeError, Identity
 from stickystats.runtime.net.revocations import REVOCATION_FRAME_PREFIX, RevocationStore
 
@@ -20,7 +20,9 @@ class TrustStore:
         self._invitation_authorities: set[bytes] = set()
         self.site_authorities: dict[str, bytes] = {}
         self.revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
-        self.revoked_serials: Mapping[str, Collection[int]] = self.revocations.get_all_serials()
+        self.revocations.load_lists(config.group, self._get_authority(config.group))
+        if config.coordinator_authority_file is not None:
+            self.revocations.load_lists(COORDINATOR_GROUP, self._get_authority(COORDINATOR_GROUP))
 
     def set_site_authorities(self, authorities: Mapping[str, bytes]) -> set[str]:
         """Return the sites whose authority was added, replaced or removed."""
@@ -36,6 +38,7 @@ class TrustStore:
                 except (ValueError, ssl.SSLError) as error:
                     logger.error("invalid authority", extra={"group": group, "reason": error})
                     continue
+                self.revocations.load_lists(group, authority)
             self.site_authorities[group] = authority
         return {group for group, _ in previous.items() ^ self.site_authorities.items()}
 
@@ -51,7 +54,7 @@ class TrustStore:
     def check_site(self, connection: Connection) -> None:
         from stickystats.runtime.net.certificates import is_issued_by
 
-        group, name, _ = connection.identity
+        group, name, *_ = connection.identity
         if connection.channel != "peer" or name == ADMIN_NAME or group == self._config.group:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
         authority = self.site_authorities.get(group)
@@ -59,18 +62,19 @@ class TrustStore:
             raise HandshakeError(f"{group}/{name} is not certified by the authority of {group}")
 
     def is_revoked(self, identity: Identity) -> bool:
-        return identity.serial in self.revoked_serials.get(identity.group, ())
+        return self.revocations.is_revoked(identity)
 
     def update_revocations(self, group: str, pem: bytes) -> bool:
         """Verify and save the list of `group`; return whether it is new."""
+        return self.revocations.update_list(group, pem, self._get_authority(group))
+
+    def _get_authority(self, group: str) -> bytes:
         config = self._config
         if group == config.group:
-            authority = config.authority_file.read_bytes()
-        elif config.coordinator_authority_file is not None:
-            authority = config.coordinator_authority_file.read_bytes()
-        else:
-            authority = self.site_authorities.get(group, b"")
-        return self.revocations.update_list(group, pem, authority)
+            return config.authority_file.read_bytes()
+        if config.coordinator_authority_file is not None:
+            return config.coordinator_authority_file.read_bytes()
+        return self.site_authorities.get(group, b"")
 
     def create_revocation_frames(self, peer_group: str, groups: Collection[str]) -> Iterator[bytes]:
         # A group also gets its own list back, in case it was restored from an older backup.

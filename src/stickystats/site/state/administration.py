@@ -2,6 +2,7 @@
 
 import hmac
 import re
+from collections.abc import Iterable
 from functools import partial
 
 from stickystats.consensus.interface import Records
@@ -64,6 +65,16 @@ class Administration:
         self.loaded_members = [get_member(site_name, item) for item in list_key_generations(keys)]
         self._binding_key = hmac.digest(keys.noise_key, b"stickystats snapshot binding 1", "sha256")
         self._check_loaded_keys()
+        for dataset in state.datasets.values():
+            for roster_id in dataset.roster_versions:
+                members = read_roster(records, roster_id).members
+                self.require_keys(member for member in members if member.name == site_name)
+
+    def find_own_member(self, command: commands.StewardCommand) -> Member | None:
+        """Return the entry of this site in the roster of `command`, if its keys are loaded."""
+        if not isinstance(command, commands.PinRoster | commands.CreateDataset):
+            return None
+        return next((it for it in command.roster.members if it in self.loaded_members), None)
 
     def list_accepted_members(self) -> list[Member]:
         """Return the keys with which a roster may list this site. Every replica agrees on them."""
@@ -132,7 +143,11 @@ class Administration:
             self._check_loaded_keys()
 
     def _check_loaded_keys(self) -> None:
-        for member in self._state.replacement_members:
+        self.require_keys(self._state.replacement_members)
+
+    def require_keys(self, members: Iterable[Member]) -> None:
+        """Stop a replica whose keys file would make it refuse what the others accept."""
+        for member in members:
             if member not in self.loaded_members:
                 raise OutdatedKeys(
                     f"the keys file of this replica lacks the keys {get_key_fingerprint(member)} "

@@ -148,6 +148,9 @@ class StewardAction(Entry, frozen=True, tag=2):
     ticket: tuple[int, int]  # The proposing leader's term and counter.
     command: StewardCommand
     actor: str = ""  # Who ran the command, for the audit trail.
+    member: Member | None = (
+        None  # The site's keys in the command's roster. Each replica needs them.
+    )
 
 
 class RequestedDraw(Message, frozen=True):

@@ -60,6 +60,7 @@ class SiteMachine:
             case commands.AbortAttempt():
                 self.ledger.abort(entry)
             case commands.StewardAction():
+                self.administration.require_keys(filter(None, [entry.member]))
                 try:
                     self.administration.apply(entry.command, entry.actor)
                 except ValueError as error:

@@ -17,6 +17,7 @@ from stickystats.coordinator.api.responses import (
     create_problem_response,
 )
 from stickystats.runtime.config import ConfigError, NodeConfig, is_loopback
+from stickystats.runtime.net.connection import load_certificate
 
 logger = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ class _ConnectionHandler(web.RequestHandler):
 def create_api_tls_context(config: NodeConfig, host: str) -> ssl.SSLContext | None:
     if config.api_certificate_file is not None:
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        context.load_cert_chain(config.api_certificate_file, config.api_key_file)
+        load_certificate(context, config.api_certificate_file, config.api_key_file)
         return context
     if not is_loopback(host):
         raise ConfigError(

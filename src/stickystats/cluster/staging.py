@@ -1,0 +1,80 @@
+"""Fills a new directory so that an interrupted command can be repeated.
+
+The files are written below the directory itself, which may be the mount point of an encrypted disk.
+"""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from stickystats.runtime.files import write_private_file
+from stickystats.runtime.segment_files import create_directory
+from stickystats.store.manifest import sync_path
+
+STAGING_NAME = ".incomplete"
+_MOVED_LIST_NAME = "moved"  # While it exists, the entries that it lists are incomplete.
+_IGNORED_NAMES = {"lost+found"}
+
+
+@contextmanager
+def stage_directory(directory: Path, must_be_empty: bool = True) -> Iterator[Path]:
+    """Yield an empty directory, whose entries move durably into `directory` on success."""
+    is_new, staging = not directory.exists(), directory / STAGING_NAME
+    create_directory(directory)
+    with lock_directory(directory):
+        _discard_staged_files(directory)
+        if must_be_empty and set(os.listdir(directory)) - _IGNORED_NAMES:
+            raise FileExistsError(f"directory {directory} is not empty; choose a new directory")
+        try:
+            create_directory(files := staging / "files")
+            yield files
+            for parent, _, _ in os.walk(files):
+                sync_path(Path(parent))
+            names = sorted(os.listdir(files))
+            if existing := set(names).intersection(os.listdir(directory)):
+                raise FileExistsError(f"{directory / min(existing)} already exists")
+            write_private_file(staging / _MOVED_LIST_NAME, "\n".join(names).encode())
+            for name in names:
+                (files / name).rename(directory / name)
+            sync_path(directory)
+            (staging / _MOVED_LIST_NAME).unlink()
+        except BaseException:
+            _discard_staged_files(directory)
+            if is_new:
+                directory.rmdir()
+            raise
+        shutil.rmtree(staging)
+        sync_path(directory)
+
+
+def discard_incomplete_files(directory: Path) -> None:
+    """Delete what a killed `stage_directory` has left in `directory`."""
+    if (directory / STAGING_NAME).exists():
+        with lock_directory(directory):
+            _discard_staged_files(directory)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    with ExitStack() as cleanup:
+        descriptor = os.open(directory, os.O_RDONLY)
+        cleanup.callback(os.close, descriptor)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError(f"directory {directory} is in use by another command") from None
+        yield
+
+
+def _discard_staged_files(directory: Path) -> None:
+    staging = directory / STAGING_NAME
+    if (moved_list := staging / _MOVED_LIST_NAME).exists():
+        for name in set(moved_list.read_text().splitlines()).intersection(os.listdir(directory)):
+            (directory / name).rename(staging / "files" / name)
+        sync_path(directory)
+        moved_list.unlink()
+    if staging.exists():
+        shutil.rmtree(staging)
