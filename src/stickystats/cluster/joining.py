@@ -16,6 +16,7 @@ import uvloop
 from stickystats.cluster.groups import AUTHORITY_NAME, create_site_directory
 from stickystats.cluster.placement import Placement, check_replica_count
 from stickystats.cluster.site_keys import read_member, read_previous_members
+from stickystats.cluster.staging import discard_incomplete_files, stage_directory
 from stickystats.cluster.status import Node, list_nodes
 from stickystats.coordinator.state.sites import check_site_name
 from stickystats.protocol.joining import Invitation, JoinRequest, JoinResponse, decode_invitation
@@ -31,7 +32,6 @@ from stickystats.runtime.config import (
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.joining import call_join
-from stickystats.store.manifest import sync_path
 
 DEFAULT_REPLICA_COUNT = 3
 DEFAULT_TIMEOUT_S = 15.0
@@ -70,6 +70,7 @@ def init_site(
     """
     directory = Path(directory).absolute()
     check_proxy(proxy)
+    discard_incomplete_files(directory)
     if (directory / GROUP_CONFIG_NAME).exists():
         _check_existing_site(list_nodes(directory), invitation, replica_count, base_port, hosts)
     else:
@@ -79,11 +80,12 @@ def init_site(
             invitation.site, replica_count
         )
         authority = invitation.coordinator_authority.encode()
-        create_site_directory(directory, invitation.site, peers, invitation.coordinators, authority)
+        # Keys that the coordinator has registered must survive a power loss.
+        with stage_directory(directory) as staged:
+            create_site_directory(
+                staged, invitation.site, peers, invitation.coordinators, authority
+            )
     nodes = list_nodes(directory)
-    # Keys that the coordinator has registered must survive a power loss.
-    for path in (*(node.config_path.parent for node in nodes), directory, directory.parent):
-        sync_path(path)
     member, proxy = read_member(directory), proxy or nodes[0].config.proxy
     previous_members = read_previous_members(directory)[-MAX_PREVIOUS_MEMBERS:]
     request = JoinRequest(member, (directory / AUTHORITY_NAME).read_bytes(), previous_members)

@@ -22,6 +22,7 @@ from stickystats.cluster.groups import (
     write_genesis,
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
+from stickystats.cluster.staging import stage_directory
 from stickystats.cluster.status import list_nodes
 from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
@@ -64,7 +65,8 @@ def init_network(
     directory = Path(directory).absolute()
     check_replica_count("replica", replica_count)
     placement = Placement(hosts, base_port, PORTS_PER_COORDINATOR * replica_count)
-    create_coordinator(directory, placement, replica_count, directory / CLIENT_CONFIG_NAME)
+    with stage_directory(directory) as staged:
+        create_coordinator(staged, placement, replica_count, staged / CLIENT_CONFIG_NAME)
 
 
 def create_coordinator(
