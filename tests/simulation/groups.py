@@ -15,6 +15,7 @@ from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
 from tests.simulation.fixtures import DATASET, Table, get_site_keys
 from tests.simulation.hosts import Group
+from tests.simulation.replay import serve_reads
 from tests.simulation.scheduler import require
 from tests.simulation.site_services import SiteServices
 
@@ -138,6 +139,12 @@ class SiteGroup(Group):
 
 class ObservedCoordinator(Coordinator):
     models = None
+    serves_reads = False
+
+    def apply(self, command):
+        super().apply(command)
+        if self.serves_reads:
+            serve_reads(self.machine)
 
     def on_closed(self, request):
         super().on_closed(request)
@@ -162,7 +169,7 @@ class CoordinatorGroup(Group):
         coordinator = ObservedCoordinator(
             handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
         )
-        coordinator.models = world.models
+        coordinator.models, coordinator.serves_reads = world.models, node is self.nodes[0]
         return coordinator
 
     def _run_assembly(self, node, job):

@@ -15,7 +15,7 @@ from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
-from stickystats.coordinator.state import admission, numbering
+from stickystats.coordinator.state import admission, numbering, supersession
 from stickystats.coordinator.state import ledger as coordinator_ledger
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -108,7 +108,9 @@ def count_postponed_vote_as_yes(self, call_id, site, votes, record=Driver._recor
     record(self, call_id, site, replace(votes, postponed=()))
 
 
-def settle_dropped_sites_only(state, archive, request, sites, add=admission.add_unsettled_attempt):
+def settle_dropped_sites_only(
+    state, archive, request, sites, add=supersession.add_unsettled_attempt
+):
     members = archive.get_roster(state.datasets[request.dataset].roster_id).site_names
     add(state, archive, request, [site for site in sites if site not in members])
 
@@ -155,7 +157,7 @@ PLANTED_BUGS = {
         "replacements", "P4", Registry, "_create_transitional_rosters", lambda *arguments: {}
     ),
     "dropped_site_not_settled": PlantedBug(
-        "drops", "P[48]", admission, "add_unsettled_attempt", lambda *arguments: None
+        "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments: None
     ),
     "dropped_site_in_doubt_charged": PlantedBug(
         "dropped_doubts", "P4", admission, "record_void_attempts", lambda *arguments: None
@@ -214,10 +216,10 @@ PLANTED_BUGS = {
         "pooled_policies", "P8", site_ledger, "check_pooled_output", lambda *arguments: None
     ),
     "pooled_attempt_not_settled": PlantedBug(
-        "pooled_rosters", "P[48]", admission, "add_unsettled_attempt", settle_dropped_sites_only
+        "pooled_rosters", "P[48]", supersession, "add_unsettled_attempt", settle_dropped_sites_only
     ),
     "pooled_budget_freed_before_settlement": PlantedBug(
-        "pooled_drops", "P4", admission, "update_settling_flag", lambda *arguments: None
+        "pooled_drops", "P4", supersession, "update_settling_flag", lambda *arguments: None
     ),
     # Other mistakes.
     "old_disk_trusted": PlantedBug(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from stickystats.coordinator.commit import followers, links
+from stickystats.coordinator.state import open_requests
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation
 from tests.simulation.planted_bugs import PLANTED_BUGS
@@ -16,6 +17,7 @@ from tests.simulation.simulation import Simulation
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
 SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
 PART_LIMITS = {"SIGNATURES_PER_PART": 4}
+SWEEP_LIMITS = {"SWEEP_STEP_REQUESTS": 1}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 
 
@@ -40,6 +42,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                 with (
                     patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
+                    patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
                 ):

@@ -16,6 +16,7 @@ from tests.simulation.hosts import Network
 from tests.simulation.membership import Operator
 from tests.simulation.model import Model, Setting, SiteModel
 from tests.simulation.profile import draw_profile
+from tests.simulation.replay import check_replay
 from tests.simulation.scheduler import Scheduler, require, wait_until
 from tests.support.policies import create_policy_command
 
@@ -213,6 +214,7 @@ class Simulation:
         for dataset in self._datasets:
             dataset.audit_ledgers()
         for group in self._get_live_groups():
+            check_replay(group.name, group.history.entries)
             expected = group.history.get_records(len(group.history.entries))
             for node in group.nodes:
                 records = dict(node.replica.records.scan(b""))

@@ -9,6 +9,9 @@ from stickystats.privacy.amounts import Unit, format_amount, parse_amount
 from stickystats.protocol.messages import Policy, Refusal
 from stickystats.protocol.roster import Roster
 
+BLOCKED_DETAIL = "the steward has blocked analyst"
+PURPOSE_DETAIL = "the steward requires a purpose; add one to the request"
+
 
 class Draw(Protocol):
     @property
@@ -27,10 +30,15 @@ def get_policy_fields(policy: Policy) -> dict[str, object]:
 
 def check_requester(policy: Policy, analyst: str, purpose: str) -> Refusal | None:
     if analyst in policy.blocked_analysts:
-        return Refusal("site_policy", f"the steward has blocked analyst {analyst}")
+        return Refusal("site_policy", f"{BLOCKED_DETAIL} {analyst}")
     if policy.requires_purpose and not purpose.strip():
-        return Refusal("site_policy", "the steward requires a purpose; add one to the request")
+        return Refusal("site_policy", PURPOSE_DETAIL)
     return None
+
+
+def is_requester_refusal(refusal: Refusal) -> bool:
+    """Return whether `refusal`, which may combine those of sites, has one of `check_requester`."""
+    return BLOCKED_DETAIL in refusal.detail or PURPOSE_DETAIL in refusal.detail
 
 
 def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | None:

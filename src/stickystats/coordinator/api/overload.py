@@ -16,8 +16,11 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 
 from stickystats.coordinator.api.authentication import Caller
-from stickystats.coordinator.state.admission import MAX_OPEN_REQUESTS, MAX_OPEN_REQUESTS_PER_ANALYST
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.open_requests import (
+    MAX_OPEN_REQUESTS_PER_ANALYST,
+    SHARED_OPEN_REQUESTS,
+)
 from stickystats.protocol.messages import Refusal
 
 MIN_RUNNING_CAPACITY = 1024
@@ -25,8 +28,7 @@ MIN_RUNNING_CAPACITY = 1024
 # rate delays requests instead of rejecting them.
 RUNNING_CAPACITY_S = 3.0
 THROUGHPUT_HALF_LIFE_S = 10.0
-# Below the replicated limit, which rejects in order of arrival and costs a log entry.
-OPEN_CAPACITY = MAX_OPEN_REQUESTS * 3 // 4
+OPEN_CAPACITY = SHARED_OPEN_REQUESTS
 MIN_COUNTED_BACKLOG = MAX_OPEN_REQUESTS_PER_ANALYST  # A smaller backlog reaches no limit.
 RECOUNT_INTERVAL_S = 0.05
 

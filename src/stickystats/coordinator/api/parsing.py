@@ -19,7 +19,7 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, canonicalize_body
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused
-from stickystats.query.errors import quote_input
+from stickystats.query.errors import InvalidRequest, quote_input
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
 
@@ -85,18 +85,48 @@ class BodyParser:
             result = await self._canonicalize_body(caller, body, schemas[version - 1], pooling)
             return ParsedBody(name, pinned_id, version, schemas[version - 1], pooling, result)
 
-        parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
+        inherited = None
+        if record.dataset == name:
+            inherited = await self._find_inherited_form(caller, request, pinned_id, network_id)
+        if (parsed := inherited) is None:
+            parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
         canonical = parsed.canonical
         command = Admit(
-            *(caller.name, name, pinned_id, version, canonical.definitions, canonical.costs),
+            *(caller.name, name, pinned_id, parsed.schema_version),
+            definitions=canonical.definitions,
+            costs=canonical.costs,
             purpose=canonical.purpose,
             idempotency_key=idempotency_key,
-            site_count=site_count,
+            site_count=parsed.pooling.site_count,
             value_count=canonical.value_count,
             token_hash=caller.token_hash,
             columns=canonical.columns,
+            source=canonical.source,
+            has_margin=canonical.has_margin,
         )
         return command, parsed
+
+    async def _find_inherited_form(
+        self, caller: Caller, request: ApiRequest, pinned_id: bytes | None, network_id: bytes
+    ) -> ParsedBody | None:
+        """A repeat of a release that was pending during a drop gets that release's definitions."""
+        archive = self._backend.machine.archive
+        record, cached = archive.get_network(network_id).record, request.parsed_body
+        name, has_fixed_costs = record.dataset, cached and not cached.canonical.has_margin
+        dataset = self._backend.machine.state.datasets[name]
+        for version, site_count in archive.list_inherited_contexts(network_id):
+            if has_fixed_costs and version == record.schema_version:
+                continue
+            schema, pooling = dataset.schemas[version - 1], Pooling(dataset.unit, site_count)
+            try:
+                result = await self._canonicalize_body(caller, request.body, schema, pooling)
+            except InvalidRequest:
+                continue
+            parsed = ParsedBody(name, pinned_id, version, schema, pooling, result)
+            release_id = parsed.get_release_id(network_id)
+            if self._backend.machine.admission.is_inherited(release_id, (version, site_count)):
+                return parsed
+        return None
 
     async def _select_mechanism(
         self, network_id: bytes, parse_body: Callable[[PooledMechanism], Awaitable[ParsedBody]]

@@ -31,6 +31,7 @@ from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Position, Refusal
+from stickystats.protocol.policy import is_requester_refusal
 from stickystats.protocol.seal import get_reply_size
 
 # A site can cause these events again and again, so their attempts wait, and are then regrouped.
@@ -55,6 +56,7 @@ class Driver:
         get_link: Callable[[str], Link],
         now_ms: float,
     ) -> None:
+        self._machine = machine
         self._state = machine.state
         self._archive = machine.archive
         self.followers = followers
@@ -72,6 +74,8 @@ class Driver:
         self._retries: list[Attempt] = []
         self._retry_ms = math.inf
         self._may_activate = False
+        self._proposed_sweep_count = machine.sweep_entry_count
+        self._was_superseding = False
         self.caller = caller
         self.assemblies = assemblies
         self.publisher = publisher
@@ -152,6 +156,7 @@ class Driver:
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
+        self._continue_sweeps()
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
             self._may_activate = False
             for dataset, scheduler in self._schedulers.items():
@@ -208,8 +213,19 @@ class Driver:
 
     # Starting batches.
 
+    def _continue_sweeps(self) -> None:
+        """Keep one step in the log at a time, so that reads are served between the steps."""
+        applied_count = self._machine.sweep_entry_count
+        if applied_count >= self._proposed_sweep_count and self._machine.can_continue_sweeps():
+            self._proposed_sweep_count = applied_count + 1
+            self.publisher.log_sweep_step()
+        is_superseding = any(item.supersession_sweep for item in self._state.datasets.values())
+        self._may_activate |= self._was_superseding
+        self._was_superseding = is_superseding
+
     def _activate_requests(self, dataset: str, scheduler: Scheduler) -> None:
-        if not scheduler.has_queued():
+        # Until the sweep ends, another attempt can be merged into a successor.
+        if not scheduler.has_queued() or self._state.datasets[dataset].supersession_sweep:
             return
         oldest, now_ms = self._backlog.get_oldest_request(dataset), self.now_ms
         checked_links = None
@@ -354,7 +370,9 @@ class Driver:
         else:
             self._refusing_sites[request.dataset, request.analyst] = frozenset(refusal.sites)
         outcome = (refusal, tuple(sorted(attempt.charged_sites)), attempt.are_predecessors_void)
-        return entry_type(request.release_id, request.attempt, {}, *outcome)
+        return entry_type(
+            request.release_id, request.attempt, {}, *outcome, is_requester_refusal(refusal)
+        )
 
     # Look-ups.
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.commands import (
     AnyEntry,
     CloseBatch,
+    ContinueSweeps,
     Publish,
     Refuse,
     SaveDocumentPart,
@@ -46,6 +47,9 @@ class Publisher:
         if small_entries:
             self._propose(CloseBatch(positions, tuple(small_entries)))
         self._propose_entries()
+
+    def log_sweep_step(self) -> None:
+        self._propose(ContinueSweeps())
 
     def on_part_applied(self, part: SaveDocumentPart) -> None:
         if part.key in self._pending_keys:

@@ -3,6 +3,7 @@
 from functools import lru_cache
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_cost
 from stickystats.query.errors import TooLarge
@@ -24,6 +25,7 @@ MAX_INLINE_BODY_BYTES = 32 << 10
 MAX_INLINE_STEPS = 10_000
 
 _decode_schema = lru_cache(maxsize=16)(decode_schema)
+_encode_source = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
 
 
 class CanonicalRequest(msgspec.Struct, frozen=True):
@@ -34,6 +36,8 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     expected_counts: tuple[int | None, ...]
     value_count: int
     columns: tuple[str, ...]
+    source: bytes  # A body with only the fields that the definitions depend on.
+    has_margin: bool
 
 
 def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
@@ -47,12 +51,16 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
         return None
     request = decode_request(body)
     # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
-    if any([fields.get("margin") is not None for fields in request.statistics]):
+    if _has_margin(request):
         return None
     try:
         return _define_request(request, schema, pooling, MAX_INLINE_STEPS)
     except TooLarge:
         return None
+
+
+def _has_margin(request: ReleaseRequest) -> bool:
+    return any([fields.get("margin") is not None for fields in request.statistics])
 
 
 def _define_request(
@@ -68,4 +76,6 @@ def _define_request(
         tuple(map(read_expected_count, request.statistics)),
         sum([statistic.word_count for statistic in statistics]),
         tuple(sorted(set().union(*map(get_columns, statistics)))),
+        _encode_source(replace(request, snapshot=None, purpose="")),
+        _has_margin(request),
     )

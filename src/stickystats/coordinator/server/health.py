@@ -9,6 +9,7 @@ from math import inf
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.server.assembly import Assembler
+from stickystats.coordinator.state.archive import Saved
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples
@@ -36,6 +37,12 @@ class CoordinatorHealth:
 
     def list_problems(self) -> Iterator[str]:
         coordinator = self._host.application
+        for release_id in coordinator.machine.unmatched_release_ids:
+            if not isinstance(coordinator.machine.get_release(release_id), Saved):
+                yield (
+                    f"the log has a document of release {release_id.hex()} that matches no attempt "
+                    "here; request that release again, and run `stickystats cluster reconcile`"
+                )
         if coordinator.driver is None:
             return
         state = coordinator.machine.state

@@ -27,8 +27,15 @@ from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
 from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
+from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
-from stickystats.coordinator.state.commands import SUBMIT_METHOD, Admit, Command, decode_genesis
+from stickystats.coordinator.state.commands import (
+    SUBMIT_METHOD,
+    Admit,
+    Command,
+    ResolveRequest,
+    decode_genesis,
+)
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
@@ -91,6 +98,7 @@ class CoordinatorService:
         self._start_task(self._host.run())
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
+        self._start_task(resolve_requests(self._backend, self._pool))
         self._start_task(index.run())
         self._start_task(origins.run())
         self._start_task(clear_idle_caches([router.releases.cache]))
@@ -123,7 +131,7 @@ class CoordinatorService:
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
         command = _decode_command(payload)
-        if isinstance(command, Admit):
+        if isinstance(command, ResolveRequest | Admit):
             raise RpcError("a release is requested through the HTTP API, which validates it")
         try:
             await self._backend.wait_for_read_barrier()

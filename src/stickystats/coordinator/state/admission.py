@@ -1,9 +1,8 @@
-"""Admission: the one order in which requests meet budgets, quotas, rotations and rosters."""
+"""Admission: the one order in which requests meet budgets, quotas, rotations and rosters.
 
-from collections import Counter
-from typing import Protocol
-
-from msgspec.structs import replace
+No entry visits every open request. One that concerns them all starts a *sweep*, of which each later
+entry but an admission applies one step. The leader logs `ContinueSweeps` until none is left.
+"""
 
 from stickystats.coordinator.state.archive import (
     Archive,
@@ -25,36 +24,36 @@ from stickystats.coordinator.state.commands import (
 )
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
 from stickystats.coordinator.state.ledger import Demand, Ledger
-from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Requester
+from stickystats.coordinator.state.model import (
+    MAX_REQUESTERS,
+    CoordinatorState,
+    Refused,
+    Request,
+    Requester,
+)
 from stickystats.coordinator.state.numbering import allocate_attempt_number
+from stickystats.coordinator.state.open_requests import Observer, OpenRequests
 from stickystats.coordinator.state.policies import SitePolicies
 from stickystats.coordinator.state.pooled import PooledMechanisms
+from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.settlement import (
-    add_unsettled_attempt,
-    record_void_attempts,
-    update_settling_flag,
+from stickystats.coordinator.state.settlement import record_void_attempts
+from stickystats.coordinator.state.supersession import (
+    UNRESOLVABLE_REFUSAL,
+    Supersession,
+    get_source_digest,
 )
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields
 from stickystats.query.pooled import read_mechanism
 
-MAX_OPEN_REQUESTS = 8192
-MAX_OPEN_BYTES = 64 * 2**20
-MAX_OPEN_REQUESTS_PER_ANALYST = 512
-MAX_WAITING_REQUESTS = 1024
-MAX_REQUESTERS = 256  # Per request; also bounds its idempotency keys, at 16 per requester.
+# The limits under `rules_version` 0. The last two are per request.
+LEGACY_MAX_WAITING_REQUESTS = 1024
+LEGACY_MAX_REQUESTERS = 256
+LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
 # The API canonicalises the request again, under the schema of the current snapshot.
 STALE_SCHEMA = "stale_schema"
-
-
-class Observer(Protocol):
-    """Volatile listeners. They must not change the replicated state."""
-
-    def on_reserved(self, request: Request) -> None: ...
-
-    def on_closed(self, request: Request) -> None: ...
 
 
 class Admission:
@@ -65,19 +64,26 @@ class Admission:
         self._archive = archive
         self._registry = registry
         self._observer = observer
+        self.queue = OpenRequests(state, archive, observer)
         self.ledger = Ledger(state, archive)
         self.policies = SitePolicies(registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(registry, archive)
-        self._waiting_count = 0
-        self._open_bytes = 0
-        self.open_counts: Counter[str] = Counter()  # By analyst.
-        self.open_network_counts: Counter[bytes] = Counter()  # By network snapshot id.
-        for request in state.requests.values():
-            self._index_request(request)
+        self.supersession = Supersession(
+            *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
+            lambda request: self._reserve_request(request, self.ledger.get_demand(request)),
+        )
+        self.open_counts = self.queue.payer_counts
+        self.open_network_counts = self.queue.network_counts
 
-    def resolve_release_id(self, release_id: bytes) -> bytes:
-        """Follow the redirects that superseded attempts left."""
+    def resolve_release_id(self, release_id: bytes, source: bytes | None = None) -> bytes:
+        """Follow the redirects that superseded attempts left.
+
+        Raise `Refused` if one leads to definitions that were not derived from `source`.
+        """
         while isinstance(release := self._archive.get_release(release_id), Redirect):
+            digests = release.source_digests
+            if digests and source is not None and get_source_digest(source) not in digests:
+                raise Refused(UNRESOLVABLE_REFUSAL.code, UNRESOLVABLE_REFUSAL.detail)
             release_id = release.release_id
         return release_id
 
@@ -92,11 +98,18 @@ class Admission:
     def is_stale(self, command: Admit, network_snapshot_id: bytes) -> bool:
         """Return whether `command` was canonicalised for another schema, roster or mechanism."""
         record = self._archive.get_network(network_snapshot_id).record
-        return record.dataset == command.dataset and (
-            record.schema_version != command.schema_version
-            or command.site_count not in (0, len(record.sites))
-            or self._has_stale_mechanism(command, network_snapshot_id)
-        )
+        if record.dataset != command.dataset:
+            return False
+        context = (command.schema_version, command.site_count or len(record.sites))
+        if context == record.context:
+            return self._has_stale_mechanism(command, network_snapshot_id)
+        statistic_ids = list(map(get_statistic_id, command.definitions))
+        return not self.is_inherited(get_release_id(network_snapshot_id, statistic_ids), context)
+
+    def is_inherited(self, release_id: bytes, context: tuple[int, int]) -> bool:
+        """Return whether the release has kept the definitions that it got in `context`."""
+        contexts = self._archive.list_inherited_contexts(release_id)
+        return context in contexts and self.is_admitted(release_id)
 
     def is_admitted(self, release_id: bytes) -> bool:
         """Return whether the release is open, saved or superseded."""
@@ -117,7 +130,9 @@ class Admission:
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
         return Request(
-            self.resolve_release_id(get_release_id(network_snapshot_id, statistic_ids)),
+            self.resolve_release_id(
+                get_release_id(network_snapshot_id, statistic_ids), command.source
+            ),
             command.dataset,
             network_snapshot_id,
             command.definitions,
@@ -125,6 +140,8 @@ class Admission:
             [Requester(command.analyst, command.purpose)],
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
+            sources={command.source: command.analyst} if command.source else {},
+            has_margin=command.has_margin,
         )
 
     def admit(self, command: Admit) -> bytes:
@@ -138,47 +155,56 @@ class Admission:
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
         new_key = self.check_idempotency_key(command)
         request = self.create_request(command, network_id)
-        release_id = request.release_id
+        release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
-            if release_id in self._state.requests:
-                request = self._join_request(self._state.requests[release_id], command)
+            if release_id in self._state.requests and not self._state.rules_version:
+                request = self._join_legacy_request(self._state.requests[release_id], command)
             else:
-                try:
-                    self._open_request(request, command)
-                except Refused as error:
-                    error.refusal = add_earlier_release(self._archive, request, error.refusal)
-                    raise
-            if new_key is not None:
+                request = self._join_or_open_request(request, command)
+            if new_key is not None and not self._state.rules_version:
                 request.idempotency_keys.append(new_key[0])
+            elif release_id not in self._state.requests:
+                return release_id  # It is refused, so it binds no key.
+            elif new_key is not None:
+                request.key_groups = request.key_groups or [request.sequence]
+                key_group = request.key_groups[0]
         if new_key is not None:
-            self._archive.put_idempotency(new_key[0], IdempotencyRecord(new_key[1], network_id))
+            record = IdempotencyRecord(new_key[1], network_id, key_group)
+            self._archive.put_idempotency(new_key[0], record)
         return release_id
 
     def close(self, entry: CloseAttempt) -> None:
         request = self._state.requests.get(entry.release_id)
-        if request is None or request.attempt != entry.attempt:
+        if request is None or request.attempt != entry.attempt or self._is_superseded(request):
             return
         if isinstance(entry, Publish | Refuse) and entry.are_predecessors_void:
             record_void_attempts(self._state, request.supersedes)
         if isinstance(entry, Publish):
             self.ledger.publish(request)
-            number = self._add_to_catalogue(request, entry.release_id, request.network_snapshot_id)
-            self._archive.put_document(number, entry.document)
-            self._archive.put_release(entry.release_id, Saved(number, entry.part_keys))
-            index_release(self._archive, request)
+            self._save_release(request, entry.document, entry.part_keys)
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
-            self._remove_request(request)
+            self.queue.remove_request(request)
         elif isinstance(entry, Refuse):
             if entry.charged_sites:
                 self._charge_sites(request, entry.charged_sites)
             self.ledger.refund(request)
             if isinstance(entry, Readmit):
-                self._readmit_request(request)
+                self._readmit_request(request, request.requesters)
+            elif entry.is_personal:
+                self._refuse_payer(request, entry.refusal)
             else:
                 self._refuse_request(request, entry.refusal)
-        self.retry_waiting()
+        self.retry_waiting(request.dataset)
+
+    def save_recovered_release(self, request: Request, document: bytes) -> None:
+        """Save a release that every site had committed, and that a rollback lost here."""
+        if not self.is_admitted(request.release_id):
+            self.ledger.charge_unreserved_request(request)
+            self.mechanisms.record_admission(request)
+            self._save_release(request, document, ())
+            self.retry_waiting(request.dataset)
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:
         request = self._state.requests.get(entry.release_id)
@@ -207,48 +233,40 @@ class Admission:
         if definitions:
             request = Request(b"", entry.dataset, network_id, definitions, {}, [])
             self._add_to_catalogue(request, None, network_id)
-            self.retry_waiting()
+            self.retry_waiting(entry.dataset)
 
-    def retry_waiting(self) -> None:
-        if not self._waiting_count:
-            return
-        for request in [item for item in self._state.requests.values() if not item.attempt]:
-            self._retry_request(request)
+    def retry_waiting(self, dataset_name: str | None = None) -> None:
+        """Call after a change that can decide a waiting request of the dataset, or of any."""
+        if self._state.rules_version:
+            for name in [dataset_name] if dataset_name else self._state.datasets:
+                self._state.datasets[name].needs_retry = True
+        elif self.queue.waiting_count:
+            for request in [item for item in self._state.requests.values() if not item.attempt]:
+                self._retry_request(request)
 
     def supersede(self, dataset_name: str) -> None:
-        """Admit again each request that needs a site which left the roster.
+        """Admit again each request that needs a site which left the roster."""
+        self.supersession.start_sweep(dataset_name)
+        self.retry_waiting(dataset_name)
 
-        An attempt continues with only those of its sites that stay. A request that has not started,
-        or has no site left, starts afresh under the active roster. So does a pooled one, since its
-        masks and its noise depend on the roster; every site then settles the old attempt.
-        """
-        dataset = self._state.datasets[dataset_name]
-        members = set(self._archive.get_roster(dataset.roster_id).site_names)
-        transitional_ids, dataset.transitional_roster_ids = dataset.transitional_roster_ids, {}
-        for request in list(self._state.requests.values()):
-            network = self._archive.get_network(request.network_snapshot_id)
-            snapshots = network.snapshots_by_site
-            if request.dataset != dataset_name or members.issuperset(snapshots):
+    def continue_sweeps(self) -> None:
+        for name, dataset in self._state.datasets.items():
+            self.supersession.continue_sweep(name)
+            if dataset.supersession_sweep is not None:
                 continue
-            is_pooled = read_mechanism(request.definitions[0]) is not None
-            continuing_sites = set() if is_pooled else members
-            if request.attempt:
-                ending_sites = [site for site in snapshots if site not in continuing_sites]
-                add_unsettled_attempt(self._state, self._archive, request, ending_sites)
-            roster_id = dataset.roster_id
-            keeps_votes = bool(request.attempt) and not continuing_sites.isdisjoint(snapshots)
-            if keeps_votes:
-                roster_id = transitional_ids.get(network.record.roster_id, roster_id)
-            network_id = self._registry.create_network(dataset_name, roster_id, snapshots)
-            assert network_id is not None
-            self._supersede_request(request, network_id, keeps_votes)
-        update_settling_flag(self._state, self._archive, dataset_name)
-        self.retry_waiting()
+            if dataset.needs_retry and dataset.retry_sweep is None:
+                dataset.needs_retry, dataset.retry_sweep = False, self.queue.create_sweep()
+            if (sweep := dataset.retry_sweep) is not None:
+                for request in self.queue.advance_sweep(sweep, name, only_waiting=True):
+                    self._retry_request(request)
+                if sweep.is_finished:
+                    dataset.retry_sweep = None
 
     def check_budgets(self, request: Request, demand: Demand) -> bool:
         """Return whether the request fits now. Raise `Refused` if it never can."""
-        budgets = self.ledger.budgets
-        return budgets.check_amounts(request.dataset, demand.uncharged, demand.unreserved)
+        return self.ledger.budgets.check_amounts(
+            request.dataset, demand.uncharged, demand.unreserved, demand.site_order
+        )
 
     def select_payer(self, request: Request, demand: Demand) -> Requester | None:
         """Return the first requester whose quota fits now. Raise `Refused` if none ever can."""
@@ -263,18 +281,19 @@ class Admission:
             if cost <= total - charged - quotas.get_account(analyst, dataset).reserved:
                 return requester
             if cost > total - charged:
-                shortfalls.append((max(0, total - charged), cost))
+                shortfalls.append((max(0, total - charged), cost, analyst))
         if len(shortfalls) < len(request.requesters):
             return None
-        remaining, cost = max(shortfalls)
-        raise Refused(
-            "quota_exceeded",
-            f"needs {self._state.datasets[dataset].unit} {format_amount(cost)}, "
-            f"the analyst's quota has {format_amount(remaining)} left",
+        raise QuotaExceeded(
+            {
+                analyst: f"needs {self._state.datasets[dataset].unit} {format_amount(cost)}, "
+                f"the analyst's quota has {format_amount(remaining)} left"
+                for remaining, cost, analyst in sorted(shortfalls, reverse=True)
+            }
         )
 
     def clear_caches(self) -> None:
-        """Call after a change of any roster, or of any site's total or policy."""
+        """Reads fill these caches too, so `apply` must never find an outdated value in one."""
         self.ledger.budgets.clear_cache()
         self.ledger.quotas.clear_cache()
         self.policies.clear_cache()
@@ -305,45 +324,77 @@ class Admission:
         statistic_ids = list(map(get_statistic_id, command.definitions))
         return not self.is_admitted(get_release_id(network_id, statistic_ids))
 
-    def _join_request(self, request: Request, command: Admit) -> Request:
-        """Let an equal request share an open one."""
-        if len(request.idempotency_keys) >= 16 * MAX_REQUESTERS:
+    def _is_superseded(self, request: Request) -> bool:
+        """A roster change takes effect at once, also for the requests that its sweep has left."""
+        is_sweeping = self._state.datasets[request.dataset].supersession_sweep is not None
+        return is_sweeping and self.supersession.needs_dropped_site(request)
+
+    def _join_or_open_request(self, request: Request, command: Admit) -> Request:
+        try:
+            if (existing := self._state.requests.get(request.release_id)) is not None:
+                self._join_request(existing, request, command)
+                return existing
+            self._open_request(request, command)
+        except Refused as error:
+            error.refusal = add_earlier_release(self._state, self._archive, request, error.refusal)
+            raise
+        return request
+
+    def _join_request(self, request: Request, equal: Request, command: Admit) -> None:
+        """Let `equal` share the open `request`. Sites judge only the payer, so check the others."""
+        analyst, [requester] = command.analyst, equal.requesters
+        purposes = [item.purpose for item in request.requesters if item.analyst == analyst]
+        if not purposes:
+            self.policies.check_request(command, request)
+        adds_purpose = bool(command.purpose.strip()) and not any(map(str.strip, purposes))
+        is_new = (not purposes or adds_purpose) and len(request.requesters) < MAX_REQUESTERS
+        # A repeat is never rejected for load. Beyond the analyst's share, it is only not recorded.
+        if not is_new or not self.queue.has_space(analyst, requester.size_bytes):
+            equal.requesters = []
+        is_known = command.source in request.sources
+        if not is_known and not self.queue.has_space(analyst, len(command.source)):
+            equal.sources = {}
+        with self.queue.update_request(request):
+            request.merge_requesters(equal)
+        if equal.requesters and not request.attempt and not request.target_network_id:
+            self._retry_request(request)
+
+    def _join_legacy_request(self, request: Request, command: Admit) -> Request:
+        if len(request.idempotency_keys) >= LEGACY_MAX_IDEMPOTENCY_KEYS:
             raise Refused("rate_limited", "too many equal requests are pending; poll its id")
         is_new = all(other.analyst != command.analyst for other in request.requesters)
-        if not request.attempt and is_new and len(request.requesters) < MAX_REQUESTERS:
+        if not request.attempt and is_new and len(request.requesters) < LEGACY_MAX_REQUESTERS:
             self.policies.check_request(command, request)
-            request.requesters.append(Requester(command.analyst, command.purpose))
+            with self.queue.update_request(request):
+                request.requesters.append(Requester(command.analyst, command.purpose))
             self._retry_request(request)
         return request
 
     def _retry_request(self, request: Request) -> None:
-        self._unindex_request(request)
-        refusal = None
+        if self._is_superseded(request):
+            return
         try:
-            self._try_reserve_request(request)
+            with self.queue.update_request(request):
+                self._try_reserve_request(request)
         except Refused as error:
             refusal = error.refusal
-        self._index_request(request)
-        if refusal is not None:
+            if isinstance(error, QuotaExceeded) and self._state.rules_version:
+                request.personal_refusals |= error.refusals
+                refusal = redact_refusal(refusal)
             self._refuse_request(request, refusal)
 
     def _open_request(self, request: Request, command: Admit) -> None:
-        analyst = request.requesters[0].analyst
         self._registry.check_roster_is_active(request.network_snapshot_id)
-        if (
-            self.open_counts[analyst] >= MAX_OPEN_REQUESTS_PER_ANALYST
-            and not self._state.analysts[analyst].is_administrator
-        ):
-            detail = f"an analyst may have {MAX_OPEN_REQUESTS_PER_ANALYST} pending releases"
-            raise Refused("rate_limited", detail)
-        if len(self._state.requests) >= MAX_OPEN_REQUESTS or self._open_bytes >= MAX_OPEN_BYTES:
-            raise Refused("unavailable", "the queue of pending releases is full")
+        if request.has_margin and self._state.datasets[request.dataset].supersession_sweep:
+            # It may repeat a request that the sweep has yet to move here, with its earlier costs.
+            raise Refused("unavailable", "pending releases are moving to a new roster")
+        self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
-        if not self._try_reserve_request(request) and self._waiting_count >= MAX_WAITING_REQUESTS:
+        is_full = self.queue.waiting_count >= LEGACY_MAX_WAITING_REQUESTS
+        if not self._try_reserve_request(request) and is_full and not self._state.rules_version:
             raise Refused("unavailable", "too many releases wait for reserved budget")
         self.mechanisms.record_admission(request)
-        self._state.requests[request.release_id] = request
-        self._index_request(request)
+        self.queue.add_request(request)
 
     def _try_reserve_request(self, request: Request) -> bool:
         """Start an attempt if the request fits; raise `Refused` if it never can.
@@ -356,9 +407,11 @@ class Admission:
         demand = self.ledger.get_demand(request)
         fits = self.check_budgets(request, demand)
         payer = self.select_payer(request, demand)
-        if not fits or payer is None or self._state.datasets[request.dataset].is_settling:
+        dataset = self._state.datasets[request.dataset]
+        if not fits or payer is None or dataset.is_settling or dataset.supersession_sweep:
             return False
-        request.requesters = [payer]
+        others = [item for item in request.requesters if item != payer]
+        request.requesters = [payer, *others] if self._state.rules_version else [payer]
         self._reserve_request(request, demand)
         return True
 
@@ -369,49 +422,30 @@ class Admission:
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
 
-    def _readmit_request(self, old: Request) -> None:
-        """Make a refunded request wait for a new attempt, as if its analyst had sent it again."""
-        self._remove_request(old)
-        request = self._state.requests[old.release_id] = replace(
-            old, attempt=0, reserved_quota=0, supersedes=[], document_part_keys=[]
-        )
-        self._index_request(request)
+    def _readmit_request(self, old: Request, requesters: list[Requester]) -> None:
+        """Make a refunded request wait for a new attempt, as if `requesters` had sent it again."""
+        self.queue.remove_request(old)
+        request = old.copy_without_attempt()
+        request.requesters = requesters
+        self.queue.add_request(request)
 
-    def _supersede_request(
-        self, old: Request, network_snapshot_id: bytes, keeps_votes: bool
+    def _refuse_payer(self, request: Request, refusal: Refusal) -> None:
+        """Sites judged only the payer's name and purpose, so another requester takes its place."""
+        request.personal_refusals[request.analyst] = refusal
+        if others := request.requesters[1:]:
+            if any(item.analyst == request.analyst for item in others):
+                del request.personal_refusals[request.analyst]
+            self._readmit_request(request, others)
+        else:
+            self._refuse_request(request, redact_refusal(refusal))
+
+    def _save_release(
+        self, request: Request, document: bytes, part_keys: tuple[bytes, ...]
     ) -> None:
-        definitions = self.mechanisms.rebind_definitions(old.definitions, network_snapshot_id)
-        statistic_ids = list(map(get_statistic_id, definitions))
-        amounts = [old.costs[get_statistic_id(definition)] for definition in old.definitions]
-        costs = dict(zip(statistic_ids, amounts, strict=True))
-        release_id = get_release_id(network_snapshot_id, statistic_ids)
-        if old.attempt:
-            self.ledger.refund(old)
-        self._archive.put_release(old.release_id, Redirect(release_id))
-        self._remove_request(old)
-        request = Request(
-            release_id, old.dataset, network_snapshot_id, definitions, costs, old.requesters
-        )
-        request.value_count, request.is_quota_per_site = old.value_count, old.is_quota_per_site
-        self.mechanisms.record_admission(request)
-        predecessors = [old]
-        # Two requests that differed only in the dropped site's snapshot become one.
-        if (existing_request := self._state.requests.get(release_id)) is not None:
-            if existing_request.attempt:
-                self.ledger.refund(existing_request)
-                request.requesters = existing_request.requesters
-            self._remove_request(existing_request)
-            predecessors.append(existing_request)
-        for predecessor in predecessors:
-            request.idempotency_keys += predecessor.idempotency_keys
-            if predecessor.attempt and (keeps_votes or predecessor is existing_request):
-                request.supersedes += [*predecessor.supersedes, predecessor.attempt]
-        if request.supersedes:
-            # Unchecked, because sites may already have charged for it. Its sites are a subset of
-            # each predecessor's, so it reserves no more budget or quota than was just refunded.
-            self._reserve_request(request, self.ledger.get_demand(request))
-        self._state.requests[release_id] = request
-        self._index_request(request)
+        number = self._add_to_catalogue(request, request.release_id, request.network_snapshot_id)
+        self._archive.put_document(number, document)
+        self._archive.put_release(request.release_id, Saved(number, part_keys))
+        index_release(self._state, self._archive, request)
 
     def _charge_sites(self, request: Request, sites: tuple[str, ...]) -> None:
         """Record charges that only `sites` made, under a network snapshot of those sites alone."""
@@ -436,32 +470,4 @@ class Admission:
         return number
 
     def _refuse_request(self, request: Request, refusal: Refusal) -> None:
-        if not request.is_legacy:
-            refusal = add_earlier_release(self._archive, request, refusal)
-        self._archive.put_refusal(request.release_id, refusal)
-        for idempotency_id in request.idempotency_keys:
-            self._archive.put_idempotency(idempotency_id, None)
-        self._remove_request(request)
-
-    def _remove_request(self, request: Request) -> None:
-        del self._state.requests[request.release_id]
-        for key in request.document_part_keys:
-            self._archive.put_document_part(key, b"")  # Left by a leader that did not publish.
-        self._unindex_request(request)
-        self._observer.on_closed(request)
-
-    def _index_request(self, request: Request) -> None:
-        self._open_bytes += request.size_bytes
-        self.open_counts[request.analyst] += 1
-        self.open_network_counts[request.network_snapshot_id] += 1
-        self._waiting_count += not request.attempt
-
-    def _unindex_request(self, request: Request) -> None:
-        self._open_bytes -= request.size_bytes
-        self.open_counts[request.analyst] -= 1
-        if not self.open_counts[request.analyst]:
-            del self.open_counts[request.analyst]
-        self.open_network_counts[request.network_snapshot_id] -= 1
-        if not self.open_network_counts[request.network_snapshot_id]:
-            del self.open_network_counts[request.network_snapshot_id]
-        self._waiting_count -= not request.attempt
+        refuse_request(self._state, self._archive, self.queue, request, refusal)

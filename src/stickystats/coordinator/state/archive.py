@@ -1,10 +1,10 @@
 """The coordinator's unbounded history, as typed views of its replicated records."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
 import msgspec
+from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol.messages import Message, NetworkSnapshot, Refusal, decode_roster, encode
@@ -17,8 +17,9 @@ ID_SIZE_BYTES = 32
 # the history is appended, and only small records have random keys.
 _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
 _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
-_POOLED_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
+_LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 _UNSETTLED, _QUOTA_CHARGES = b"u", b"q"
+_CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -30,6 +31,11 @@ class NetworkRecord(Message, frozen=True):
     sites: tuple[str, ...]
     snapshots: tuple[str, ...]
     as_of: tuple[str | None, ...]
+
+    @property
+    def context(self) -> tuple[int, int]:
+        """What a request's canonical form depends on: the schema version and the site count."""
+        return self.schema_version, len(self.sites)
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,10 +52,13 @@ class Saved(Message, frozen=True, tag=1):
 
 class Redirect(Message, frozen=True, tag=2):
     release_id: bytes
+    # Set if the request was canonicalized again. The target answers only these of its sources.
+    source_digests: tuple[bytes, ...] = ()
 
 
 class RefusedRelease(Message, frozen=True, tag=3):
     refusal: Refusal
+    personal_refusals: dict[str, Refusal] = msgspec.field(default_factory=dict)  # By analyst.
 
 
 ClosedRelease = Saved | Redirect | RefusedRelease
@@ -67,6 +76,7 @@ class CatalogueEntry(Message, frozen=True):
 class IdempotencyRecord(Message, frozen=True):
     request_digest: bytes
     network_snapshot_id: bytes
+    key_group: int = 0  # Shared by the keys of one open request, whose refusal releases them all.
 
 
 class UnsettledAttempt(Message, frozen=True):
@@ -81,6 +91,7 @@ _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
 _decode_release = msgspec.msgpack.Decoder(ClosedRelease).decode
 _decode_catalogue_entry = msgspec.msgpack.Decoder(CatalogueEntry).decode
 _decode_idempotency = msgspec.msgpack.Decoder(IdempotencyRecord).decode
+_decode_bitmaps = msgspec.msgpack.Decoder(dict[str, bytes]).decode
 
 
 def get_idempotency_id(analyst: str, key: str) -> bytes:
@@ -89,6 +100,15 @@ def get_idempotency_id(analyst: str, key: str) -> bytes:
 
 def _get_quota_charges_key(analyst: str, dataset: str) -> bytes:
     return _QUOTA_CHARGES + hash_fields("quota charges", analyst.encode(), dataset.encode())
+
+
+def _omit_empty_end(*fields: object) -> tuple[object, ...]:
+    """Without its newest field, a record has the bytes that earlier versions wrote."""
+    return fields if fields[-1] else fields[:-1]
+
+
+def _get_snapshot_index_key(*names: str) -> bytes:
+    return _SNAPSHOT_INDEX + hash_fields("snapshot index", *map(str.encode, names))
 
 
 @lru_cache(maxsize=64)
@@ -136,13 +156,18 @@ class Archive:
                 return release
         return None
 
-    def put_release(self, release_id: bytes, release: Saved | Redirect) -> None:
+    def put_release(self, release_id: bytes, release: Saved) -> None:
         self._records.put(_RELEASE + release_id, encode(release))
 
-    def put_refusal(self, release_id: bytes, refusal: Refusal) -> None:
-        """Write a `RefusedRelease`. Without `earlier`, it has the bytes of version 0.3.0."""
-        fields = msgspec.structs.astuple(refusal)
-        record = (RefusedRelease.__struct_config__.tag, fields if refusal.earlier else fields[:-1])
+    def put_redirect(self, release_id: bytes, redirect: Redirect) -> None:
+        record = _omit_empty_end(Redirect.__struct_config__.tag, *astuple(redirect))
+        self._records.put(_RELEASE + release_id, encode(record))
+
+    def put_refusal(
+        self, release_id: bytes, refusal: Refusal, personal_refusals: dict[str, Refusal]
+    ) -> None:
+        fields = _omit_empty_end(*astuple(refusal))
+        record = _omit_empty_end(RefusedRelease.__struct_config__.tag, fields, personal_refusals)
         self._records.put(_RELEASE + release_id, encode(record))
 
     def get_document(self, saved: Saved) -> bytes:
@@ -166,21 +191,54 @@ class Archive:
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))
 
-    def iterate_charged_networks(self, dataset: str, statistic_id: bytes) -> Iterator[Network]:
-        """Yield the network snapshots on which the statistic was charged, newest first.
+    def list_charged_network_ids(self, dataset: str, statistic_id: bytes) -> tuple[bytes, ...]:
+        """Return them oldest first. The statistic's bitmaps have all later charges."""
+        if not (ids := self._records.get(_CHARGES + statistic_id + dataset.encode())):
+            return ()
+        starts = range(0, len(ids), ID_SIZE_BYTES)
+        return tuple(ids[start : start + ID_SIZE_BYTES] for start in starts)
 
-        One id stands for a charge at every site, so the ledger does not grow with the site count.
+    def put_charged_network_ids(
+        self, dataset: str, statistic_id: bytes, network_ids: tuple[bytes, ...]
+    ) -> None:
+        self._records.put(_CHARGES + statistic_id + dataset.encode(), b"".join(network_ids))
+
+    def get_charge_bitmaps(self, dataset: str, statistic_id: bytes) -> dict[str, int]:
+        """Return them by site; see `charges`."""
+        record = self._records.get(_CHARGE_BITMAPS + statistic_id + dataset.encode())
+        bitmaps = _decode_bitmaps(record) if record else {}
+        return {site: int.from_bytes(bitmap) for site, bitmap in bitmaps.items()}
+
+    def put_charge_bitmaps(
+        self, dataset: str, statistic_id: bytes, bitmaps: dict[str, int]
+    ) -> None:
+        record = {site: item.to_bytes(item.bit_length() // 8 + 1) for site, item in bitmaps.items()}
+        self._records.put(_CHARGE_BITMAPS + statistic_id + dataset.encode(), encode(record))
+
+    def get_snapshot_index(self, dataset: str, site: str, snapshot: str) -> int | None:
+        record = self._records.get(_get_snapshot_index_key(dataset, site, snapshot))
+        return None if record is None else int.from_bytes(record)
+
+    def allocate_snapshot_index(self, dataset: str, site: str, snapshot: str) -> int:
+        """Return the snapshot's index, which is the site's next one unless it has one already."""
+        if (index := self.get_snapshot_index(dataset, site, snapshot)) is None:
+            count_key = _get_snapshot_index_key(dataset, site)
+            index = int.from_bytes(self._records.get(count_key) or b"")
+            self._records.put(count_key, (index + 1).to_bytes(8))
+            self._records.put(_get_snapshot_index_key(dataset, site, snapshot), index.to_bytes(8))
+        return index
+
+    def list_inherited_contexts(self, identifier: bytes) -> list[tuple[int, int]]:
+        """Return each `NetworkRecord.context` from which a release has kept its definitions.
+
+        `identifier` is a release id, or a network snapshot id for all of its releases.
         """
-        return map(self.get_network, self.iterate_charged_network_ids(dataset, statistic_id))
+        record = self._records.get(_INHERITED_CONTEXTS + identifier)
+        return msgspec.msgpack.decode(record, type=list[tuple[int, int]]) if record else []
 
-    def iterate_charged_network_ids(self, dataset: str, statistic_id: bytes) -> Iterator[bytes]:
-        ids = self._records.get(_CHARGES + statistic_id + dataset.encode()) or b""
-        for end in range(len(ids), 0, -ID_SIZE_BYTES):
-            yield ids[end - ID_SIZE_BYTES : end]
-
-    def add_charged_network(self, dataset: str, statistic_id: bytes, network_id: bytes) -> None:
-        key = _CHARGES + statistic_id + dataset.encode()
-        self._records.put(key, (self._records.get(key) or b"") + network_id)
+    def add_inherited_contexts(self, identifier: bytes, contexts: list[tuple[int, int]]) -> None:
+        contexts = list(dict.fromkeys(self.list_inherited_contexts(identifier) + contexts))
+        self._records.put(_INHERITED_CONTEXTS + identifier, encode(contexts))
 
     def get_quota_charges(self, analyst: str, dataset: str) -> dict[str, int]:
         """Return the amounts by site. They are JSON, since MessagePack holds only 64 bits."""
@@ -190,15 +248,13 @@ class Archive:
     def put_quota_charges(self, analyst: str, dataset: str, charges: dict[str, int]) -> None:
         self._records.put(_get_quota_charges_key(analyst, dataset), msgspec.json.encode(charges))
 
-    def get_latest_pooled_release(self, request_key: bytes) -> tuple[bytes, bytes] | None:
+    def get_latest_release(self, request_key: bytes) -> tuple[bytes, bytes] | None:
         """Return the release id and the network snapshot id."""
-        record = self._records.get(_POOLED_RELEASE + request_key)
+        record = self._records.get(_LATEST_RELEASE + request_key)
         return (record[:ID_SIZE_BYTES], record[ID_SIZE_BYTES:]) if record else None
 
-    def put_latest_pooled_release(
-        self, request_key: bytes, release_id: bytes, network_id: bytes
-    ) -> None:
-        self._records.put(_POOLED_RELEASE + request_key, release_id + network_id)
+    def put_latest_release(self, request_key: bytes, release_id: bytes, network_id: bytes) -> None:
+        self._records.put(_LATEST_RELEASE + request_key, release_id + network_id)
 
     def list_pooled_thresholds(self, network_id: bytes) -> list[int]:
         """Return each `max_colluding` with which a pooled request was admitted, oldest first."""
@@ -210,11 +266,21 @@ class Archive:
             self._records.put(_POOLED_THRESHOLDS + network_id, encode([*thresholds, max_colluding]))
 
     def get_idempotency(self, idempotency_id: bytes) -> IdempotencyRecord | None:
-        record = self._records.get(_IDEMPOTENCY + idempotency_id)
-        return _decode_idempotency(record) if record else None
+        if not (encoded := self._records.get(_IDEMPOTENCY + idempotency_id)):
+            return None
+        record: IdempotencyRecord = _decode_idempotency(encoded)
+        is_released = self._records.get(_RELEASED_KEYS + record.key_group.to_bytes(8)) is not None
+        return None if is_released else record
 
     def put_idempotency(self, idempotency_id: bytes, record: IdempotencyRecord | None) -> None:
-        self._records.put(_IDEMPOTENCY + idempotency_id, b"" if record is None else encode(record))
+        encoded = b"" if record is None else encode(_omit_empty_end(*astuple(record)))
+        self._records.put(_IDEMPOTENCY + idempotency_id, encoded)
+
+    def release_key_group(self, key_group: int) -> None:
+        self._records.put(_RELEASED_KEYS + key_group.to_bytes(8), b"")
+
+    def has_unsettled_attempt(self, number: int) -> bool:
+        return self._records.get(_UNSETTLED + number.to_bytes(8)) is not None
 
     def get_unsettled_attempt(self, number: int) -> UnsettledAttempt:
         record = self._read_record(_UNSETTLED + number.to_bytes(8))

@@ -34,6 +34,23 @@ class Admit(Message, frozen=True, tag=1):
     # Those that the definitions read. An entry that version 0.3.0 or an earlier one logged has
     # `None`, and is replayed by that version's rules, so that it keeps its outcome.
     columns: tuple[str, ...] | None = None
+    # The body that the definitions were derived from, in case a roster change outdates them.
+    source: bytes = b""
+    has_margin: bool = False
+
+
+class ResolveRequest(Message, frozen=True, tag=60):
+    """The canonical form of an unresolved request on its new network snapshot.
+
+    It has no `definitions` if the sources are invalid there, or no longer equivalent.
+    """
+
+    release_id: bytes
+    network_snapshot_id: bytes
+    source_digests: tuple[bytes, ...]
+    definitions: tuple[bytes, ...] = ()
+    costs: tuple[str, ...] = ()  # In the unit of the budgets, one per definition.
+    value_count: int = 0
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):
@@ -214,6 +231,7 @@ class FinishRecovery(Message, frozen=True, tag=46):
 
 Command = (
     Admit
+    | ResolveRequest
     | CreateAnalyst
     | SetQuota
     | UpdateQuota
@@ -289,6 +307,7 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     refusal: Refusal
     charged_sites: tuple[str, ...]
     are_predecessors_void: bool = False  # As in some site's `Votes`.
+    is_personal: bool = False  # It concerns the payer, and not the other requesters.
 
 
 class Readmit(Refuse, frozen=True, tag=22):
@@ -321,6 +340,10 @@ class StartIncarnation(Message, frozen=True, tag=31):
     nonce: bytes = b""  # Random per process, for `CoordinatorState.rollback_id`.
 
 
+class ContinueSweeps(Message, frozen=True, tag=60):
+    """See `admission`."""
+
+
 class SkipAttempts(Message, frozen=True, tag=21):
     """Only in logs of version 0.3.0 or earlier."""
 
@@ -338,6 +361,7 @@ AnyEntry = (
     | SettleAttempts
     | CloseBatch
     | StartIncarnation
+    | ContinueSweeps
     | SkipAttempts
 )
 

@@ -1,19 +1,27 @@
 """The coordinator's replicated state machine: decodes each committed entry and applies it."""
 
+import logging
+from collections import deque
 from collections.abc import Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
-from stickystats.coordinator.state.admission import Admission, Observer
-from stickystats.coordinator.state.archive import Archive, ClosedRelease
+from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
+from stickystats.coordinator.state.earlier import index_legacy_releases
 from stickystats.coordinator.state.model import CoordinatorState, Outcome, Refused, Request, Session
+from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.rollback import detect_rollback
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
+from stickystats.coordinator.state.upgrade import upgrade_state
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 
+logger = logging.getLogger(__name__)
+
 MAX_SESSIONS = 64
+MAX_UNMATCHED_IDS = 8
 
 
 class CoordinatorMachine:
@@ -24,6 +32,10 @@ class CoordinatorMachine:
         self.archive = Archive(records)
         self.registry = Registry(self.state, self.archive)
         self.admission = Admission(self.state, self.archive, self.registry, observer)
+        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
+        # Of the latest documents that matched no attempt. Not replicated.
+        self.unmatched_release_ids: deque[bytes] = deque(maxlen=MAX_UNMATCHED_IDS)
+        self.sweep_entry_count = 0  # `ContinueSweeps` entries that this object has applied.
 
     def get_release(self, release_id: bytes) -> Request | ClosedRelease | None:
         """Return the open request, or else how the release last ended."""
@@ -32,8 +44,7 @@ class CoordinatorMachine:
     def get_oldest_roster_versions(self) -> dict[str, int]:
         """Return, per dataset, the lowest roster version that sites must keep pinned."""
         roster_ids = {dataset.roster_id for dataset in self.state.datasets.values()}
-        network_ids = self.admission.open_network_counts
-        roster_ids.update(self.archive.get_network(item).record.roster_id for item in network_ids)
+        roster_ids.update(self.admission.queue.roster_counts)
         versions: dict[str, int] = {}
         for roster in map(self.archive.get_roster, roster_ids):
             versions[roster.dataset] = min(
@@ -41,7 +52,32 @@ class CoordinatorMachine:
             )
         return versions
 
+    def can_continue_sweeps(self) -> bool:
+        datasets = self.state.datasets.values()
+        return self.state.unindexed_entry_count > 0 or any(
+            dataset.can_continue_sweep for dataset in datasets
+        )
+
     def apply(self, entry: commands.AnyEntry) -> None:
+        rules_version = self.state.rules_version
+        self._apply_entry(entry)
+        if self.state.rules_version and not rules_version:
+            upgrade_state(self.state, self.admission)
+        if isinstance(entry, commands.Submission) and isinstance(entry.command, commands.Admit):
+            return
+        # Only the entries of a release's own course are known to leave the caches valid.
+        if not isinstance(entry, commands.CloseBatch | commands.CloseAttempt):
+            self.admission.clear_caches()
+        self._continue_sweeps()
+
+    def _continue_sweeps(self) -> None:
+        index_legacy_releases(self.state, self.archive)
+        superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
+        self.admission.continue_sweeps()
+        if any(item.proposed_roster_id and not item.supersession_sweep for item in superseding):
+            self._refresh_datasets()
+
+    def _apply_entry(self, entry: commands.AnyEntry) -> None:
         match entry:
             case commands.Submission():
                 self._apply_submission(entry)
@@ -65,6 +101,8 @@ class CoordinatorMachine:
                 detect_rollback(self.state, entry)
                 numbering.start_incarnation(self.state, entry)
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
+            case commands.ContinueSweeps():
+                self.sweep_entry_count += 1
             case commands.SkipAttempts():
                 self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:
@@ -79,7 +117,19 @@ class CoordinatorMachine:
         for site, position in positions.items():
             self.registry.record_position(site, position)
         for entry in entries:
+            if isinstance(entry, commands.Publish) and not self._is_attempt_known(entry):
+                self.unmatched_release_ids.append(entry.release_id)
+                message = "the document of release %s matches no attempt: attempt=%d"
+                logger.error(message, entry.release_id.hex(), entry.attempt)
             self.admission.close(entry)
+
+    def _is_attempt_known(self, entry: commands.Publish) -> bool:
+        """Only a publication or a supersession can end an attempt that every site committed."""
+        if isinstance(release := self.get_release(entry.release_id), Saved | Redirect):
+            return True
+        if isinstance(release, Request) and entry.attempt in (release.attempt, *release.supersedes):
+            return True
+        return self.archive.has_unsettled_attempt(entry.attempt)
 
     def _apply_submission(self, entry: commands.Submission) -> None:
         # A late duplicate of an admission would start a second attempt after the client was told
@@ -104,6 +154,9 @@ class CoordinatorMachine:
         try:
             if isinstance(command, commands.Admit):
                 return Outcome(self.admission.admit(command))
+            if isinstance(command, commands.ResolveRequest):
+                self.admission.supersession.resolve_request(command)
+                return Outcome()
             if isinstance(command, commands.RecordSiteCharges):
                 self.admission.record_site_charges(command)
                 return Outcome()

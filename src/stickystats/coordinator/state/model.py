@@ -10,6 +10,8 @@ from stickystats.protocol.roster import Member
 
 MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
+MAX_REQUESTERS, MAX_SOURCES = 1024, 16  # Per request.
+REQUESTER_OVERHEAD_BYTES = 128
 RULES_VERSION = 1  # See `CoordinatorState.rules_version`.
 
 QuotaLimit = int | Literal["default"] | None  # `None` is no limit.
@@ -70,6 +72,17 @@ class Invitation(msgspec.Struct):
     is_used: bool = False
 
 
+class Sweep(msgspec.Struct):
+    """A pass over open requests, in order of `Request.sequence`, that takes several entries."""
+
+    next_sequence: int
+    last_sequence: int
+
+    @property
+    def is_finished(self) -> bool:
+        return self.next_sequence > self.last_sequence
+
+
 class Dataset(msgspec.Struct):
     lineage: bytes
     unit: Unit
@@ -87,6 +100,11 @@ class Dataset(msgspec.Struct):
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
     default_quota: QuotaLimit = "default"
+    retry_sweep: Sweep | None = None  # Over the waiting requests.
+    needs_retry: bool = False  # Another such sweep must follow.
+    # Until it ends, no attempt starts and no further roster becomes active.
+    supersession_sweep: Sweep | None = None
+    successor_roster_ids: dict[bytes, bytes] = {}  # That sweep's `transitional_roster_ids`.
     schema_aliases: dict[bytes, int] = {}  # See `schemas`.
     aliased_schemas: list[bytes] = []  # Their content, which a restored site needs.
     withdrawn_schema_versions: list[int] = []
@@ -103,6 +121,17 @@ class Dataset(msgspec.Struct):
 
     is_settling: bool = False  # A site of the active roster has an unsettled attempt.
 
+    @property
+    def is_superseding(self) -> bool:
+        """The sweep pauses while a member has no usable snapshot."""
+        return self.supersession_sweep is not None and self.network_snapshot_id is not None
+
+    @property
+    def can_continue_sweep(self) -> bool:
+        if self.supersession_sweep is not None:
+            return self.is_superseding
+        return self.needs_retry or self.retry_sweep is not None
+
     def list_proposed_roster_ids(self) -> list[bytes]:
         """Return the rosters that must all be approved before the proposed one is active."""
         if self.proposed_roster_id is None:
@@ -113,6 +142,10 @@ class Dataset(msgspec.Struct):
 class Requester(msgspec.Struct, frozen=True):
     analyst: str
     purpose: str
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.purpose.encode()) + REQUESTER_OVERHEAD_BYTES
 
 
 class Request(msgspec.Struct):
@@ -131,8 +164,8 @@ class Request(msgspec.Struct):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
     costs: dict[bytes, int]  # By statistic id, in the unit of the budgets.
-    requesters: list[Requester]  # Once reserved, only the one whose quota is held.
-    idempotency_keys: list[bytes] = []
+    requesters: list[Requester]  # The first is the payer: its quota is held, and sites judge it.
+    idempotency_keys: list[bytes] = []  # Those that were bound under `rules_version` 0.
     attempt: int = 0
     reserved_quota: int = 0
     supersedes: list[int] = []
@@ -140,6 +173,14 @@ class Request(msgspec.Struct):
     value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
     document_part_keys: list[bytes] = []  # Saved, but not yet published.
     is_quota_per_site: bool = False  # False if admitted by version 0.3.0 or an earlier one.
+    sequence: int = 0  # Ascends in `CoordinatorState.requests`.
+    key_groups: list[int] = []  # See `IdempotencyRecord`.
+    extra_quota: dict[str, int] = {}  # The `extra` amounts, by site, of the reserved quota.
+    personal_refusals: dict[str, Refusal] = {}  # By former requester; see `refusals`.
+    # Every `Admit.source` that it answers, with its first sender. Empty if any one is unknown.
+    sources: dict[bytes, str] = {}
+    has_margin: bool = False  # In any source.
+    target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
 
     @property
     def is_legacy(self) -> bool:
@@ -153,6 +194,31 @@ class Request(msgspec.Struct):
     @property
     def size_bytes(self) -> int:
         return sum(map(len, self.definitions))
+
+    def list_sizes(self) -> list[tuple[str, int]]:
+        """Return the size in bytes of each part, with the analyst whose share it takes."""
+        return [
+            (self.analyst, self.size_bytes),
+            *[(item.analyst, item.size_bytes) for item in self.requesters],
+            *[(analyst, len(source)) for source, analyst in self.sources.items()],
+        ]
+
+    def copy_without_attempt(self) -> "Request":
+        return msgspec.structs.replace(
+            self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
+        )
+
+    def merge_requesters(self, other: "Request") -> None:
+        """Answer those who wait for `other` too. The payer stays."""
+        self.requesters = list(dict.fromkeys(self.requesters + other.requesters))
+        self.key_groups = self.key_groups + other.key_groups
+        self.has_margin |= other.has_margin
+        self.personal_refusals = self.personal_refusals | other.personal_refusals
+        for requester in self.requesters:
+            self.personal_refusals.pop(requester.analyst, None)
+        sources = self.sources | other.sources | self.sources
+        is_complete = self.sources and other.sources and len(sources) <= MAX_SOURCES
+        self.sources = sources if is_complete else {}
 
 
 class Session(msgspec.Struct):
@@ -187,6 +253,8 @@ class CoordinatorState(msgspec.Struct):
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
     # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
     rules_version: int = 0
+    last_request_sequence: int = 0
+    unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.

@@ -5,14 +5,18 @@ so does the quota. The amounts per site are in the archive. A charge that is the
 of the roster changes only the analyst's account.
 """
 
+from collections import Counter, defaultdict
+
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.budgets import SiteAmounts
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA
+from stickystats.coordinator.state.holders import add_count
 from stickystats.coordinator.state.model import (
     Analyst,
     CoordinatorState,
     QuotaAccount,
     QuotaLimit,
+    Request,
 )
 
 DEFAULT_QUOTA_PERCENT = 1  # Of the smallest site budget.
@@ -27,6 +31,12 @@ class Quotas:
         self._state = state
         self._archive = archive
         self._smallest_budgets: dict[str, int] = {}  # A cache, by dataset.
+        # The sums of the reservations, by analyst and dataset: per roster id, and further per site.
+        self._common_sums: dict[tuple[str, str], dict[bytes, int]] = defaultdict(dict)
+        self._extra_sums: dict[tuple[str, str], dict[str, int]] = defaultdict(dict)
+        for request in state.requests.values():
+            if request.attempt:
+                self._index_reservation(request, 1)
 
     def clear_cache(self) -> None:
         """Call after a change of any roster or any site's total."""
@@ -61,15 +71,32 @@ class Quotas:
         pairs = [(charges[site], cost) for site, cost in amounts.list_amounts()]
         return max(pairs, key=sum, default=(0, 0))
 
-    def add_reservation(self, analyst: str, dataset: str, amount: int) -> None:
-        self._state.analysts[analyst].accounts.setdefault(
-            dataset, QuotaAccount()
-        ).reserved += amount
+    def get_pending_amount(self, analyst: str, dataset: str) -> int:
+        """Return by how much the analyst's reservations can still raise its charged quota."""
+        costs = Counter(self._extra_sums[analyst, dataset])
+        for roster_id, amount in self._common_sums[analyst, dataset].items():
+            costs.update(dict.fromkeys(self._archive.get_roster(roster_id).site_names, amount))
+        if not costs:
+            return 0
+        amounts = SiteAmounts(tuple(costs), 0, costs)
+        maximum = sum(self.find_tightest_site(analyst, dataset, b"", amounts))
+        return max(0, maximum - self.get_account(analyst, dataset).charged)
+
+    def add_reservation(self, request: Request, amounts: SiteAmounts) -> None:
+        request.reserved_quota = amounts.get_maximum()
+        if self._state.rules_version:
+            request.extra_quota = dict(amounts.extra)
+        self._open_account(request.analyst, request.dataset).reserved += request.reserved_quota
+        self._index_reservation(request, 1)
+
+    def remove_reservation(self, request: Request) -> None:
+        self._open_account(request.analyst, request.dataset).reserved -= request.reserved_quota
+        self._index_reservation(request, -1)
 
     def add_charge(
         self, analyst: str, dataset: str, roster_id: bytes, amounts: SiteAmounts
     ) -> None:
-        account = self._state.analysts[analyst].accounts[dataset]
+        account = self._open_account(analyst, dataset)
         if not amounts.extra and account.roster_id == roster_id:
             account.common_charge += amounts.common
             account.roster_maximum += amounts.common
@@ -83,6 +110,32 @@ class Quotas:
             account.roster_id, account.common_charge = roster_id, 0
             account.roster_maximum = max(charges[site] for site in amounts.sites)
         account.charged = max(account.charged, account.roster_maximum)
+
+    def restore_legacy_charges(self) -> None:
+        """Version 0.4.0 lost the sum of 0.3.0 at each site that was off the roster at the time.
+
+        Only analysts from before 0.4.0 had such a sum, and they have no default quota. It was at
+        most what the analyst is charged now, and at most what that site has charged.
+        """
+        for name, analyst in self._state.analysts.items():
+            for dataset, account in analyst.accounts.items():
+                if analyst.has_default_quota or account.legacy_charge or not account.roster_id:
+                    continue
+                charges = self._archive.get_quota_charges(name, dataset)
+                for site, site_account in self._state.datasets[dataset].accounts.items():
+                    charges.setdefault(site, min(account.charged, site_account.charged))
+                self._archive.put_quota_charges(name, dataset, charges)
+
+    def _open_account(self, analyst: str, dataset: str) -> QuotaAccount:
+        return self._state.analysts[analyst].accounts.setdefault(dataset, QuotaAccount())
+
+    def _index_reservation(self, request: Request, sign: int) -> None:
+        key, extra = (request.analyst, request.dataset), request.extra_quota
+        roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
+        common = request.reserved_quota - max(extra.values(), default=0)
+        add_count(self._common_sums[key], roster_id, sign * common)
+        for site, amount in extra.items():
+            add_count(self._extra_sums[key], site, sign * amount)
 
     def _read_charges(self, analyst: str, dataset: str, sites: tuple[str, ...]) -> dict[str, int]:
         """Return what the analyst has caused, by site. The result has every one of `sites`."""

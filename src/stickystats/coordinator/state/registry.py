@@ -1,7 +1,7 @@
 """Analysts, sites, datasets and rosters in the coordinator's replicated state."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -44,6 +44,7 @@ class Registry:
         self._state = state
         self._archive = archive
         self.analysts = Analysts(state)
+        self.open_roster_ids: Iterable[bytes] = ()  # A live view of those of the open requests.
 
     def get_dataset(self, name: str) -> Dataset:
         if name not in self._state.datasets:
@@ -204,8 +205,10 @@ class Registry:
                 dataset.totals[site] = parse_amount(view.total)
                 dataset.account_offsets.setdefault(site, Account())
         proposed_ids = dataset.list_proposed_roster_ids()
-        is_activated = bool(proposed_ids) and not any(
-            self.get_unready_sites(name, roster_id) for roster_id in proposed_ids
+        is_activated = (
+            bool(proposed_ids)
+            and dataset.supersession_sweep is None
+            and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
         )
         if is_activated:
             dataset.roster_id, dataset.proposed_roster_id = proposed_ids[0], None
@@ -455,11 +458,7 @@ class Registry:
         The other sites may have committed such an attempt. An added site could then refuse it, and
         would also charge for draws that the analyst's quota did not reserve.
         """
-        roster_ids = [self._state.datasets[active.dataset].roster_id] + [
-            self._archive.get_network(request.network_snapshot_id).record.roster_id
-            for request in self._state.requests.values()
-            if request.dataset == active.dataset
-        ]
+        roster_ids = [get_roster_id(active), *self._list_open_roster_ids(active.dataset)]
         transitional_ids = {}
         for roster_id in dict.fromkeys(roster_ids):
             members = self._archive.get_roster(roster_id).site_names
@@ -470,6 +469,17 @@ class Registry:
                     active.dataset, active.lineage, active.version, remaining
                 )
         return transitional_ids
+
+    def _list_open_roster_ids(self, name: str) -> list[bytes]:
+        """Return the rosters that the dataset's open requests use, or that a sweep gives them."""
+        if self._state.rules_version:
+            ids = {*self.open_roster_ids, *self._state.datasets[name].successor_roster_ids.values()}
+            return sorted(item for item in ids if self._archive.get_roster(item).dataset == name)
+        return [
+            self._archive.get_network(request.network_snapshot_id).record.roster_id
+            for request in self._state.requests.values()
+            if request.dataset == name
+        ]
 
     def _check_sites_are_joined(self, sites: Sequence[str]) -> None:
         if unknown := [site for site in sites if site not in self._state.sites]:

@@ -189,5 +189,5 @@ class AnalystHandlers:
     def _describe_quota(self, name: str, dataset: str) -> dict[str, Any]:
         ledger = self._backend.machine.admission.ledger
         charged = ledger.quotas.get_account(name, dataset).charged
-        account = Account(charged, ledger.get_pending_quota(name, dataset))
+        account = Account(charged, ledger.quotas.get_pending_amount(name, dataset))
         return describe_account(ledger.quotas.get_total(name, dataset), account)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -71,7 +72,9 @@ def create_estimate(
 ) -> dict[str, Any]:
     """Return the body of an estimate. Changes nothing."""
     admission, network_id = machine.admission, machine.admission.resolve_network(command)
-    release_id = admission.resolve_release_id(get_release_id(network_id, statistic_ids))
+    release_id = get_release_id(network_id, statistic_ids)
+    with suppress(Refused):  # `create_request` raises it again.
+        release_id = admission.resolve_release_id(release_id, command.source)
     release = machine.get_release(release_id)
     unpaid_costs: dict[bytes, int] = {}
     charged_ids: set[bytes] = set()
@@ -81,14 +84,15 @@ def create_estimate(
     except Refused as error:
         refusals = [error.refusal]
     else:
+        uncharged_ids = admission.ledger.list_uncharged_ids(request)
         for statistic_id, cost in request.costs.items():
-            if isinstance(release, Saved) or admission.ledger.is_charged(request, statistic_id):
+            if isinstance(release, Saved) or statistic_id not in uncharged_ids:
                 charged_ids.add(statistic_id)
             else:
                 unpaid_costs[statistic_id] = cost
         refusals = []
         if not isinstance(release, Saved):
-            earlier = find_earlier_release(machine.archive, request)
+            earlier = find_earlier_release(machine.state, machine.archive, request)
             demand = admission.ledger.get_demand(request)
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):

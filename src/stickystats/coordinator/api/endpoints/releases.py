@@ -25,6 +25,8 @@ from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.refusals import select_refusal
+from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
 
 MAX_SCHEMA_RETRIES = 3
@@ -147,7 +149,7 @@ class ReleaseHandlers:
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
-        rejection = self._shedder.find_rejection(caller)
+        rejection = self._shedder.find_rejection(caller) or self._check_capacity(command)
         if rejection is not None and not self._is_saved_or_open(command, parsed):
             raise convert_refusal(rejection)
         with self._shedder.count_arrival(caller.name):
@@ -156,6 +158,15 @@ class ReleaseHandlers:
             return outcome.release_id
         if outcome.refusal.code != STALE_SCHEMA:
             raise convert_refusal(outcome.refusal)
+        return None
+
+    def _check_capacity(self, command: Admit) -> Refusal | None:
+        """Admission checks this again, but its rejection costs a log entry."""
+        size_bytes = sum(map(len, command.definitions)) + len(command.source)
+        try:
+            self._backend.machine.admission.queue.check_capacity(command.analyst, size_bytes)
+        except Refused as error:
+            return error.refusal
         return None
 
     def _find_saved_release(self, command: Admit, parsed: ParsedBody) -> bytes | None:
@@ -175,7 +186,7 @@ class ReleaseHandlers:
     def _is_saved_or_open(self, command: Admit, parsed: ParsedBody) -> bool:
         machine = self._backend.machine
         release_id = parsed.get_release_id(machine.admission.resolve_network(command))
-        return isinstance(machine.get_release(release_id), Saved | Request)
+        return machine.admission.is_admitted(release_id)
 
     async def _wait_for_response(
         self, caller: Caller, release_id: bytes, deadline_s: float
@@ -192,7 +203,7 @@ class ReleaseHandlers:
         if release is None:
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
-            raise convert_refusal(release.refusal)
+            raise convert_refusal(select_refusal(release, caller.name, caller.is_administrator))
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)

@@ -3,6 +3,8 @@
 The last two report only whether a site is up. When it answered a round depends on its records.
 """
 
+from collections.abc import Collection
+from itertools import islice
 from typing import Any
 
 from stickystats.coordinator.api.authentication import Authenticator
@@ -48,18 +50,17 @@ class StatusHandlers:
 
     async def list_pending(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
-        pending = [
-            item
-            for item in self._backend.machine.state.requests.values()
-            if caller.is_administrator or caller.name in [r.analyst for r in item.requesters]
-        ]
+        machine = self._backend.machine
+        pending: Collection[Request] = machine.state.requests.values()
+        if not caller.is_administrator:
+            pending = machine.admission.queue.list_requests(caller.name)
         down_sites = self._get_down_sites()
         releases = [
             self._describe_request(
                 item, item.requesters[0].analyst if caller.is_administrator else caller.name
             )
             | {"down_sites": self._select_sites(item, down_sites)}
-            for item in pending[:MAX_LISTED_REQUESTS]
+            for item in islice(pending, MAX_LISTED_REQUESTS)
         ]
         return create_json_response({"count": len(pending), "releases": releases})
 

@@ -100,4 +100,5 @@ class BodyCache:
     def _put_body(self, digest: bytes, parsed: ParsedBody) -> None:
         definitions = parsed.canonical.definitions
         size_bytes = sum(len(item) + STATISTIC_OVERHEAD_BYTES for item in definitions)
-        self.cache.put(digest, parsed, size_bytes + len(parsed.canonical.purpose))
+        size_bytes += len(parsed.canonical.purpose) + len(parsed.canonical.source)
+        self.cache.put(digest, parsed, size_bytes)

@@ -1,0 +1,85 @@
+"""Canonicalizes the unresolved requests again, on the leader; see `state.supersession`."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+from itertools import islice
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.server.canonicalization import canonicalize_body
+from stickystats.coordinator.server.pool import WorkerError, WorkerPool
+from stickystats.coordinator.state.commands import ResolveRequest
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.supersession import get_source_digest
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.pricing import get_definition_cost
+from stickystats.query.request import Pooling
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.25
+MAX_CONCURRENT_REQUESTS = 32
+
+
+def create_resolution_job(
+    machine: CoordinatorMachine, request: Request
+) -> Callable[[], ResolveRequest]:
+    dataset, network_id = machine.state.datasets[request.dataset], request.target_network_id
+    schema_version, site_count = machine.archive.get_network(network_id).record.context
+    mechanism = machine.admission.mechanisms.get_current(network_id)
+    sources = tuple(request.sources)
+    return partial(
+        _resolve_sources,
+        ResolveRequest(request.release_id, network_id, tuple(map(get_source_digest, sources))),
+        sources,
+        dataset.schemas[schema_version - 1],
+        Pooling(dataset.unit, site_count, mechanism),
+    )
+
+
+def _resolve_sources(
+    command: ResolveRequest, sources: tuple[bytes, ...], schema: bytes, pooling: Pooling
+) -> ResolveRequest:
+    """`sex <> 'male'` and `sex = 'female'` can share a request, and differ under `schema`."""
+    try:
+        first, *others = (canonicalize_body(source, schema, pooling) for source in sources)
+        costs = tuple(get_definition_cost(item, pooling.unit) for item in first.definitions)
+    except InvalidRequest:
+        return command
+    if any(other.definitions != first.definitions for other in others):
+        return command
+    return replace(
+        command, definitions=first.definitions, costs=costs, value_count=first.value_count
+    )
+
+
+async def resolve_requests(backend: Backend, pool: WorkerPool) -> None:
+    """Run until cancelled."""
+
+    async def submit_result(job: Callable[[], ResolveRequest]) -> None:
+        try:
+            await backend.submit_command(await pool.run_job(job, is_heavy=True))
+        except (WorkerError, Problem) as error:
+            logger.warning("resolving a superseded request failed, and is repeated: %s", error)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def create_jobs() -> list[Callable[[], ResolveRequest]]:
+        machine = backend.machine
+        is_sweeping = any(item.is_superseding for item in machine.state.datasets.values())
+        if backend.host.application.driver is None or is_sweeping:
+            return []
+        needs_dropped_site = machine.admission.supersession.needs_dropped_site
+        requests = machine.admission.queue.unresolved.values()
+        current = (request for request in requests if not needs_dropped_site(request))
+        selected = islice(current, MAX_CONCURRENT_REQUESTS)
+        return [create_resolution_job(machine, request) for request in selected]
+
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        while jobs := create_jobs():
+            await asyncio.gather(*map(submit_result, jobs))
