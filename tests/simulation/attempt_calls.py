@@ -15,6 +15,7 @@ class Prepare(Message, frozen=True):
     purpose: str
     supersedes: tuple = ()
     schema_version: int = 0
+    vote_signatures: bytes = b""
 
 
 class Commit(Message, frozen=True):
