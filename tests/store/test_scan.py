@@ -146,8 +146,7 @@ def list_requests():
 
 
 def read_store_layout(store):
-    with (store.directory / ROWS_NAME).open("rb") as file:
-        return read_layout(file, Layout)
+    return read_layout((store.directory / ROWS_NAME).read_bytes(), Layout)
 
 
 def compile_requests(store):

@@ -7,8 +7,8 @@ A bitmap has one bit per row, in chunks of CHUNK_ROWS rows. A block has BLOCK_RO
 position in it fits a uint16. Every offset is in bytes from the start of the file.
 """
 
-import os
-from typing import BinaryIO, TypeVar
+import mmap
+from typing import TypeVar
 
 import msgspec
 
@@ -21,6 +21,7 @@ CODE_SUFFIX = b"\x00"
 PREFIX_SUFFIX = b"\xff"
 _SIZE_FIELD_BYTES = 8
 
+Content = bytes | mmap.mmap  # Of a whole data file.
 AnyLayout = TypeVar("AnyLayout", bound=msgspec.Struct)
 
 
@@ -60,9 +61,8 @@ def encode_layout(layout: Layout) -> bytes:
     return encoded + len(encoded).to_bytes(_SIZE_FIELD_BYTES, "little")
 
 
-def read_layout(file: BinaryIO, layout_type: type[AnyLayout]) -> AnyLayout:
-    """Raises ValueError or OSError if the file does not end with a layout."""
-    stop = file.seek(-_SIZE_FIELD_BYTES, os.SEEK_END)
-    size_bytes = min(int.from_bytes(file.read(_SIZE_FIELD_BYTES), "little"), stop)
-    file.seek(stop - size_bytes)
-    return msgspec.msgpack.decode(file.read(size_bytes), type=layout_type)
+def read_layout(content: Content, layout_type: type[AnyLayout]) -> AnyLayout:
+    """Raises ValueError if `content` does not end with a layout."""
+    size_bytes = int.from_bytes(content[-_SIZE_FIELD_BYTES:], "little")
+    encoded = content[-_SIZE_FIELD_BYTES - size_bytes : -_SIZE_FIELD_BYTES]
+    return msgspec.msgpack.decode(encoded, type=layout_type)

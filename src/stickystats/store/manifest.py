@@ -11,6 +11,9 @@ from stickystats.store.source_files import FileMonitor, StatSignature, hash_file
 
 STORE_FORMAT = 4
 MIN_STORE_FORMAT = 2  # build/migration.py rewrites the older formats.
+# No checksum covers the format number. Later formats start here, so that one damaged byte of an
+# existing manifest cannot name one.
+MIN_FUTURE_STORE_FORMAT = 10
 MANIFEST_NAME = "manifest.json"
 
 
@@ -24,6 +27,10 @@ class UnsupportedStore(DamagedStore):
 
 class MigrationPending(Exception):
     """A store is intact, but has yet to be rewritten in STORE_FORMAT."""
+
+    def __init__(self, message: str, size_bytes: int = 0) -> None:
+        super().__init__(message)
+        self.size_bytes = size_bytes  # What the new file is known to need.
 
 
 class StoreFile(msgspec.Struct, frozen=True):
@@ -69,7 +76,8 @@ def decode_manifest(data: bytes) -> Manifest:
         if hashlib.sha256(envelope.content).hexdigest() != envelope.checksum:
             raise DamagedStore(f"{MANIFEST_NAME} does not match its checksum")
         if not MIN_STORE_FORMAT <= envelope.format <= STORE_FORMAT:
-            raise UnsupportedStore(
+            is_newer = envelope.format >= MIN_FUTURE_STORE_FORMAT
+            raise (UnsupportedStore if is_newer else DamagedStore)(
                 f"the store has format {envelope.format}, and this version of stickystats reads "
                 f"formats {MIN_STORE_FORMAT} to {STORE_FORMAT}"
             )

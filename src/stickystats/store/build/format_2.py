@@ -1,7 +1,6 @@
 """Reading the rows of a store of format 2, from versions 0.1.0 to 0.3.0."""
 
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +8,7 @@ import numpy as np
 
 from stickystats.store.build.output import Array, read_array
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
-from stickystats.store.layout import read_layout
+from stickystats.store.layout import Content, read_layout
 from stickystats.store.manifest import Manifest
 
 _LINE_ROWS = 512
@@ -66,15 +65,17 @@ class _Layout(msgspec.Struct):
 
 
 class Format2Table:
-    def __init__(self, path: Path, manifest: Manifest) -> None:
-        self.read_array = partial(read_array, path)
-        with path.open("rb") as file:
-            self.layout = read_layout(file, _Layout)
+    def __init__(self, content: Content, manifest: Manifest) -> None:
+        self.read_array = partial(read_array, content)
+        self.layout = read_layout(content, _Layout)
         self.schema, self.row_count = manifest.schema, manifest.row_count
         columns = self.layout.codes_columns
         self.vocabularies = {name: self._read_codes(column) for name, column in columns.items()}
         self.code_ids = {name: np.arange(column.index.id_count) for name, column in columns.items()}
-        self.runs = [_Block(self, start) for start in range(0, self.row_count, _BLOCK_ROWS)]
+
+    @property
+    def runs(self) -> list["_Block"]:
+        return [_Block(self, start) for start in range(0, self.row_count, _BLOCK_ROWS)]
 
     def _read_codes(self, column: _CodesColumn) -> list[str]:
         size_bytes, offsets_offset, text_offset, _ = column.vocabulary

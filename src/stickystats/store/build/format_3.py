@@ -1,16 +1,19 @@
 """Reading the rows of a store of format 3, from version 0.4.0."""
 
+from abc import ABC, abstractmethod
+from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
-from pathlib import Path
+from typing import Protocol
 
 import msgspec
 import numpy as np
 
+from stickystats.query.schema import Schema
 from stickystats.query.work import get_plane_count
 from stickystats.store.build.output import Array, read_array
 from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.layout import CODE_SUFFIX, read_layout
+from stickystats.store.layout import CODE_SUFFIX, Content, read_layout
 from stickystats.store.manifest import Manifest
 
 _CHUNK_ROWS = 4096
@@ -39,21 +42,20 @@ class _Layout(msgspec.Struct):
 
 
 class Format3Table:
-    def __init__(self, path: Path, manifest: Manifest) -> None:
-        self.read_array = partial(read_array, path)
-        with path.open("rb") as file:
-            self.layout = read_layout(file, _Layout)
+    def __init__(self, content: Content, manifest: Manifest) -> None:
+        self.read_array = partial(read_array, content)
+        self.layout = layout = read_layout(content, _Layout)
         self.schema, columns = manifest.schema, self.layout.codes_columns
-        self.vocabularies = {name: self._read_codes(column) for name, column in columns.items()}
+        self.vocabularies = {name: read_vocabulary(content, column.text_offsets_offset, column.code_count) for name, column in columns.items()}
         self.code_ids = {name: np.arange(column.code_count) for name, column in columns.items()}
         self.bitmap_offsets = {name: self._get_bitmap_offsets(name) for name in columns}
-        block_count = -(-self.layout.chunk_count // _BLOCK_CHUNKS)
-        self.runs = [_Block(self, index) for index in range(block_count)]
+        self.row_counts = self.read_array(layout.row_counts_offset, np.uint16, 0, layout.chunk_count)
+        self.planes_offsets = layout.planes_offsets
 
-    def _read_codes(self, column: _CodesColumn) -> list[str]:
-        offsets = self.read_array(column.text_offsets_offset, np.int64, 0, column.code_count + 1)
-        text = self.read_array(offsets[0], np.uint8, 0, offsets[-1] - offsets[0]).tobytes()
-        return [text[start:stop].decode() for start, stop in pairwise(offsets - offsets[0])]
+    @property
+    def runs(self) -> list["_Block"]:
+        block_count = -(-self.layout.chunk_count // _BLOCK_CHUNKS)
+        return [_Block(self, index) for index in range(block_count)]
 
     def _get_bitmap_offsets(self, column_name: str) -> dict[int, int]:
         """Return them by code id. The bitmaps of prefixes are redundant."""
@@ -65,20 +67,33 @@ class Format3Table:
         }
 
 
-class _Block:
-    def __init__(self, table: Format3Table, index: int) -> None:
+def read_vocabulary(content: Content, text_offsets_offset: int, code_count: int) -> list[str]:
+    offsets = read_array(content, text_offsets_offset, np.int64, 0, code_count + 1).tolist()
+    return [content[start:stop].decode() for start, stop in pairwise(offsets)]
+
+
+class _PlaneTable(Protocol):
+    schema: Schema
+    code_ids: dict[str, Array]
+    row_counts: Array  # By chunk.
+    planes_offsets: dict[str, int]
+
+    @property
+    def read_array(self) -> Callable[..., Array]: ...
+
+
+class PlaneBlock(ABC):
+    """A block of format 3 or 4, which differ only in their codes columns."""
+
+    def __init__(self, table: _PlaneTable, index: int) -> None:
         self.code_ids = table.code_ids
         self._table = table
         self._index = index
-        first_chunk, layout = index * _BLOCK_CHUNKS, table.layout
-        length = min(_BLOCK_CHUNKS, layout.chunk_count - first_chunk)
-        self._row_counts = table.read_array(
-            layout.row_counts_offset, np.uint16, first_chunk, length
-        )
+        self._row_counts = table.row_counts[index * _BLOCK_CHUNKS :][:_BLOCK_CHUNKS]
 
     def get_ordinals(self, column_name: str) -> Array:
         column = self._table.schema.get_column(column_name)
-        offset, dtype = self._table.layout.planes_offsets[column_name], get_ordinal_dtype(column)
+        offset, dtype = self._table.planes_offsets[column_name], get_ordinal_dtype(column)
         ordinals = np.zeros(len(self._row_counts) * _CHUNK_ROWS, dtype)
         for bit, plane in enumerate(self._read_planes(offset, get_plane_count(column))):
             ordinals |= plane.astype(dtype) << bit
@@ -103,8 +118,15 @@ class _Block:
         planes = data.reshape(length, plane_count, -1).swapaxes(0, 1).reshape(plane_count, -1)
         return np.unpackbits(planes, 1, bitorder="little")
 
+    @abstractmethod
     def _read_postings(self, column_name: str) -> tuple[Array, Array]:
         """Return parallel arrays of rows of the block, and ids."""
+
+
+class _Block(PlaneBlock):
+    _table: Format3Table
+
+    def _read_postings(self, column_name: str) -> tuple[Array, Array]:
         table, column = self._table, self._table.layout.codes_columns[column_name]
         offset = int(table.read_array(column.block_offsets_offset, np.int64, self._index, 1)[0])
         directory = table.read_array(offset, np.uint32, 0, 2 * (column.code_count // 32 + 1))

@@ -1,6 +1,6 @@
 """A codes column's index: per block and code, postings or a bitmap. See CodesColumn."""
 
-from collections.abc import Callable
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -14,8 +14,7 @@ from stickystats.store.scan._scan import BLOCK_ROWS, LINE_BYTES
 MIN_BITMAP_ROWS = 512
 MAX_POSTING_ROWS = 3 * MIN_BITMAP_ROWS
 
-# Returns each row's number of codes, and their ids.
-BlockReader = Callable[[slice], tuple[Array, Array]]
+BlockCodes = tuple[Array, Array]  # Each row's number of codes, and their ids.
 
 
 def choose_bitmaps(row_counts: Array) -> Array:
@@ -67,11 +66,11 @@ def _write_vocabulary(output: StoreOutput, codes: list[bytes]) -> int:
     return output.append_array(np.cumsum([text_offset, *map(len, codes), 0], dtype=np.uint64))
 
 
-def write_index(output: StoreOutput, codes: list[bytes], read_block: BlockReader) -> CodesColumn:
+def write_index(output: StoreOutput, codes: list[bytes], block_codes: Iterable[BlockCodes]) -> CodesColumn:
     key_dtype: Any = np.uint32 if len(codes) < 1 << 16 else np.uint64
 
-    def build_block(block: slice) -> Array:
-        code_counts, ids = read_block(block)
+    def build_block(block: BlockCodes) -> Array:
+        code_counts, ids = block
         # An id's postings are ordered by bit within the word, so that consecutive ones set bits of
         # different words and do not wait for each other's stores.
         rows = _rotate_rows(np.arange(len(code_counts), dtype=np.uint16), 11)
@@ -79,7 +78,7 @@ def write_index(output: StoreOutput, codes: list[bytes], read_block: BlockReader
         keys.sort()
         return _encode_block(_rotate_rows(keys.astype(np.uint16), 5), keys >> 16, len(codes))
 
-    blocks = output.map_items(build_block, output.blocks)
+    blocks = output.map_items(build_block, block_codes)
     block_offsets = np.array([output.append_array(block) for block in blocks], np.uint64)
     return CodesColumn(
         len(codes), _write_vocabulary(output, codes), output.append_array(block_offsets)

@@ -3,84 +3,145 @@
 It is never scanned, since a scan's duration would reveal the counts that chose its layout.
 """
 
-import errno
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
+import numpy as np
+import numpy.typing as npt
+
+from stickystats.store.build.comparison import check_equal_rows
 from stickystats.store.build.format_2 import Format2Table
 from stickystats.store.build.format_3 import Format3Table
-from stickystats.store.build.writer import write_store
+from stickystats.store.build.format_4 import Format4Table
+from stickystats.store.build.output import Array, StoreOutput
+from stickystats.store.build.writer import Table, write_rows
+from stickystats.store.disk_space import extend_file, get_reserved_bytes
 from stickystats.store.layout import ROWS_NAME
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,
+    DamagedStore,
     Manifest,
     MigrationPending,
-    StoreMonitor,
     read_manifest,
     sync_path,
     write_manifest,
 )
 from stickystats.store.options import LoadOptions, ignore_progress
+from stickystats.store.verified_file import evict_cached_pages, read_verified_file
 
 MIGRATED_ROWS_NAME = "rows-4.bin"
 _OLD_ROWS_NAMES = {ROWS_NAME, "rows-3.bin"}
 _WORK_DIRECTORY_NAME = "migration"
 _SIZE_RATIO = 1.25  # An estimate of the new file's size over the old one's.
+_REPEAT_SIZE_RATIO = 1.02  # The layout is random, so two builds differ in size.
+_OPTIONS = LoadOptions()
 
 
-def migrate_store(directory: Path, spare_bytes: int = 0) -> None:
+class _AllocatedOutput(StoreOutput):
+    """Uses no disk space beyond the `allocated_bytes` of its file, and drops writes past them."""
+
+    max_code_ids_bytes = 512 << 20
+
+    def __init__(self, file: BinaryIO, work_directory: Path, allocated_bytes: int) -> None:
+        super().__init__(file, work_directory, _OPTIONS)
+        self._allocated_bytes = allocated_bytes
+
+    def write_array(self, offset: int, array: Array) -> None:
+        if offset + array.nbytes <= self._allocated_bytes:
+            super().write_array(offset, array)
+
+    def create_temporary_array(self, length: int, dtype: npt.DTypeLike) -> Array:
+        return np.zeros(length, dtype)
+
+
+def migrate_store(directory: Path, min_size_bytes: int = 0) -> None:
     """Bring a store to STORE_FORMAT. Raises DamagedStore or MigrationPending.
 
     Replacing the manifest switches to the new file, so a crash leaves one format intact.
-    `spare_bytes` of the disk are left free.
+    `min_size_bytes` is the `size_bytes` of the previous attempt's MigrationPending.
     """
-    manifest, work_directory = read_manifest(directory), directory / _WORK_DIRECTORY_NAME
-    size_bytes = int(_SIZE_RATIO * sum(file.size_bytes for file in manifest.files.values()))
+    migration = _Migration(directory, min_size_bytes)
     try:
-        if manifest.format != STORE_FORMAT:
-            _allocate_rows_file(work_directory, size_bytes, spare_bytes)
-            manifest = _rewrite_store(directory, manifest, work_directory)
-            for name in (MIGRATED_ROWS_NAME, MANIFEST_NAME):
-                sync_path(work_directory / name)
-                (work_directory / name).replace(directory / name)
-                sync_path(directory)
-        for name in _OLD_ROWS_NAMES - manifest.files.keys():
-            (directory / name).unlink(missing_ok=True)
+        migration.migrate_files()
     except OSError as error:
+        size_mib = (migration.size_bytes + get_reserved_bytes(directory) >> 20) + 1
         raise MigrationPending(
-            f"the rewrite needs {(size_bytes + spare_bytes >> 20) + 1} MiB free in {directory}, "
-            f"and failed: {error.strerror}"
+            f"the rewrite needs {size_mib} MiB free in {directory}, "
+            f"and failed: {os.strerror(error.errno) if error.errno else error}",
+            migration.size_bytes,
         ) from error
-    finally:
-        if work_directory.exists():
-            shutil.rmtree(work_directory)
 
 
-def _allocate_rows_file(work_directory: Path, size_bytes: int, spare_bytes: int) -> None:
-    """Replicas that share a disk would otherwise all start, and all run out of space."""
-    if work_directory.exists():
-        shutil.rmtree(work_directory)
-    work_directory.mkdir(mode=0o700)
-    if shutil.disk_usage(work_directory).free < size_bytes + spare_bytes:
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-    with (work_directory / ROWS_NAME).open("wb") as file:
-        if hasattr(os, "posix_fallocate"):
-            os.posix_fallocate(file.fileno(), 0, size_bytes)
+class _Migration:
+    def __init__(self, directory: Path, min_size_bytes: int) -> None:
+        self._directory, self._work_directory = directory, directory / _WORK_DIRECTORY_NAME
+        self._manifest = read_manifest(directory)
+        old_size_bytes = sum(file.size_bytes for file in self._manifest.files.values())
+        self.size_bytes = max(int(_SIZE_RATIO * old_size_bytes), min_size_bytes)
 
+    def migrate_files(self) -> None:
+        manifest = self._manifest
+        self._remove_work_directory()
+        if manifest.format != STORE_FORMAT:
+            self._work_directory.mkdir(mode=0o700)
+            try:
+                manifest = self._check_new_store(self._write_new_store())
+                for name in (MIGRATED_ROWS_NAME, MANIFEST_NAME):
+                    (self._work_directory / name).replace(self._directory / name)
+                    sync_path(self._directory)
+            finally:
+                self._remove_work_directory()
+        for path in self._directory.iterdir():
+            if path.name in _OLD_ROWS_NAMES and path.name not in manifest.files:
+                sync_path(self._directory)  # An earlier attempt may have failed to.
+                path.unlink()
 
-def _rewrite_store(directory: Path, manifest: Manifest, work_directory: Path) -> Manifest:
-    monitor = StoreMonitor(directory, manifest)
-    monitor.verify_files()
-    (name,) = manifest.files
-    table = (Format2Table if manifest.format == 2 else Format3Table)(directory / name, manifest)
-    write_store(table, work_directory, work_directory, LoadOptions(), ignore_progress)
-    monitor.verify_files()  # Otherwise damage during the read would get a valid checksum.
-    (work_directory / ROWS_NAME).replace(work_directory / MIGRATED_ROWS_NAME)
-    if hasattr(os, "posix_fadvise"):
-        # Small writes are cached in small pages. Read back, the file gets huge ones.
-        with (work_directory / MIGRATED_ROWS_NAME).open("rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    return write_manifest(work_directory, manifest.schema, manifest.row_count, manifest.fingerprint)
+    def _remove_work_directory(self) -> None:
+        with suppress(FileNotFoundError):
+            shutil.rmtree(self._work_directory)
+
+    def _write_new_store(self) -> Table:
+        """Return the old store's table."""
+        manifest, work_directory = self._manifest, self._work_directory
+        with (work_directory / MIGRATED_ROWS_NAME).open("wb") as file:
+            # Replicas that share a disk would otherwise all start, and all run out of space.
+            extend_file(file.fileno(), work_directory, self.size_bytes)
+            table = self._read_old_table()
+            while True:
+                output = _AllocatedOutput(file, work_directory, self.size_bytes)
+                if (size_bytes := write_rows(table, output, ignore_progress)) <= self.size_bytes:
+                    break
+                self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes)
+                extend_file(file.fileno(), work_directory, self.size_bytes)
+            file.truncate(size_bytes)
+        write_manifest(work_directory, manifest.schema, manifest.row_count, manifest.fingerprint)
+        return table
+
+    def _read_old_table(self) -> Table:
+        manifest = self._manifest
+        content = read_verified_file(self._directory, manifest)
+        try:
+            return (Format2Table if manifest.format == 2 else Format3Table)(content, manifest)
+        except ValueError as error:  # No checksum covers the manifest's format number.
+            raise DamagedStore(
+                f"{self._directory} does not have format {manifest.format}: {error}"
+            ) from error
+
+    def _check_new_store(self, old_table: Table) -> Manifest:
+        """Sync the new store, read it back from the device, and compare it with `old_table`."""
+        for name in (MIGRATED_ROWS_NAME, MANIFEST_NAME):
+            sync_path(self._work_directory / name)
+            evict_cached_pages(self._work_directory / name)
+        try:
+            manifest = read_manifest(self._work_directory)
+            table = Format4Table(read_verified_file(self._work_directory, manifest), manifest)
+            check_equal_rows(old_table, table, self._manifest.row_count, _OPTIONS.threads)
+        except (DamagedStore, LookupError, ValueError) as error:
+            raise MigrationPending(
+                f"the rewrite in {self._directory} failed verification: {error}", self.size_bytes
+            ) from error
+        return manifest

@@ -1,6 +1,6 @@
 """The file that a store's arrays are written to, and the memory that its build may use."""
 
-import os
+import sys
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -10,7 +10,8 @@ from typing import Any, BinaryIO
 import numpy as np
 import numpy.typing as npt
 
-from stickystats.store.layout import ALIGNMENT_BYTES
+from stickystats.store.disk_space import extend_file
+from stickystats.store.layout import ALIGNMENT_BYTES, Content
 from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import Item, Result, map_in_order
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS
@@ -19,6 +20,8 @@ Array = npt.NDArray[Any]
 
 
 class StoreOutput:
+    max_code_ids_bytes = sys.maxsize  # A codes column with more is written in several passes.
+
     def __init__(self, file: BinaryIO, work_directory: Path, options: LoadOptions) -> None:
         self.set_chunk_count(0)
         self.size_bytes = 0  # Reserved so far.
@@ -44,6 +47,7 @@ class StoreOutput:
 
     def write_array(self, offset: int, array: Array) -> None:
         with self._file_lock:
+            extend_file(self._file.fileno(), self._work_directory, offset + array.nbytes)
             self._file.seek(offset)
             self._file.write(np.ascontiguousarray(array).data)
 
@@ -59,8 +63,7 @@ class StoreOutput:
             return np.zeros(length, dtype)
         with tempfile.TemporaryFile(dir=self._work_directory) as file:
             # A write to an unallocated page of a full disk would raise SIGBUS.
-            if hasattr(os, "posix_fallocate"):
-                os.posix_fallocate(file.fileno(), 0, size_bytes)
+            extend_file(file.fileno(), self._work_directory, size_bytes)
             return np.asarray(np.memmap(file, dtype, "r+", shape=length))
 
     def map_items(
@@ -78,6 +81,11 @@ def pack_bitmap(flags: Array) -> Array:
     return np.packbits(flags, bitorder="little")
 
 
-def read_array(path: Path, offset: int, dtype: npt.DTypeLike, start: int, length: int) -> Array:
-    """Return `length` items from index `start` of the array at byte `offset` of a file."""
-    return np.fromfile(path, dtype, length, offset=offset + start * np.dtype(dtype).itemsize)
+def read_array(
+    content: Content, offset: int, dtype: npt.DTypeLike, start: int, length: int
+) -> Array:
+    """Return `length` items from index `start` of the array at byte `offset` of `content`.
+
+    Raises ValueError if `content` ends before them.
+    """
+    return np.frombuffer(content, dtype, length, offset + start * np.dtype(dtype).itemsize)

@@ -1,16 +1,17 @@
 """Writing rows as a store's data file (see layout.py), one column at a time."""
 
-from collections.abc import Callable, Mapping, Sequence
-from itertools import accumulate, pairwise
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import accumulate, chain, groupby, pairwise
 from pathlib import Path
 from typing import Protocol
 
 import numpy as np
+import numpy.typing as npt
 
 from stickystats.query.schema import Column, Schema
 from stickystats.query.work import get_plane_count
 from stickystats.store.build import ordering
-from stickystats.store.build.indexing import write_index
+from stickystats.store.build.indexing import BlockCodes, write_index
 from stickystats.store.build.output import Array, StoreOutput, pack_bitmap
 from stickystats.store.encoding import get_ordinal_dtype
 from stickystats.store.layout import ROWS_NAME, CodesColumn, Layout, count_chunks, encode_layout
@@ -46,24 +47,28 @@ def write_store(
     options: LoadOptions,
     on_progress: ProgressCallback,
 ) -> None:
+    with (store_directory / ROWS_NAME).open("wb") as file:
+        write_rows(table, StoreOutput(file, work_directory, options), on_progress)
+
+
+def write_rows(table: Table, output: StoreOutput, on_progress: ProgressCallback) -> int:
+    """Return the size of the data file in bytes."""
     columns = table.schema.columns
     on_progress(Progress("write", 0, len(columns)))
-    (path := store_directory / ROWS_NAME).touch()
-    with path.open("r+b") as file:  # It keeps any space that the caller has allocated.
-        output = StoreOutput(file, work_directory, options)
-        writer = _Writer(table, output)
-        layout = writer.arrange_rows()
-        for step, column in enumerate(columns, 1):
-            if column.type == "codes":
-                layout.codes_columns[column.name] = writer.write_codes(column.name)
-            else:
-                layout.planes_offsets[column.name] = writer.write_planes(column)
-            on_progress(Progress("write", step, len(columns)))
-        output.append_array(np.frombuffer(encode_layout(layout), np.uint8))
-        file.truncate()
+    writer = _Writer(table, output)
+    layout = writer.arrange_rows()
+    for step, column in enumerate(columns, 1):
+        if column.type == "codes":
+            layout.codes_columns[column.name] = writer.write_codes(column.name)
+        else:
+            layout.planes_offsets[column.name] = writer.write_planes(column)
+        on_progress(Progress("write", step, len(columns)))
+    encoded_layout = np.frombuffer(encode_layout(layout), np.uint8)
+    return output.append_array(encoded_layout) + len(encoded_layout)
 
 
-def _count_rows(run: Run, column: Column) -> int:
+def count_rows(run: Run, schema: Schema) -> int:
+    column = schema.columns[0]
     return len((run.get_code_counts if column.type == "codes" else run.get_ordinals)(column.name))
 
 
@@ -75,7 +80,7 @@ class _Writer:
     def __init__(self, table: Table, output: StoreOutput) -> None:
         self._table = table
         self._output = output
-        run_lengths = [_count_rows(run, table.schema.columns[0]) for run in table.runs]
+        run_lengths = [count_rows(run, table.schema) for run in table.runs]
         self._row_count = sum(run_lengths)
         # Per run, where each of its rows is stored.
         positions = output.create_temporary_array(self._row_count, np.uint32)
@@ -120,20 +125,36 @@ class _Writer:
         for rows in output.blocks:
             block_starts = row_starts[rows.start : rows.stop + 1]
             block_starts[:] = np.cumsum(block_starts)
-        ids = output.create_temporary_array(int(row_starts[-1]), np.min_scalar_type(len(codes)))
+        dtype = np.min_scalar_type(len(codes))
+        ids_per_pass = output.max_code_ids_bytes // dtype.itemsize
+        passes = groupby(output.blocks, lambda rows: row_starts[rows.start] // ids_per_pass)
+        block_codes = (self._gather_codes(name, dtype, row_starts, list(blocks)) for _, blocks in passes)
+        return write_index(output, codes, chain.from_iterable(block_codes))
+
+    def _gather_codes(
+        self, name: str, dtype: npt.DTypeLike, row_starts: Array, blocks: list[slice]
+    ) -> Iterator[BlockCodes]:
+        """Read every run, and yield the codes of the consecutive `blocks`."""
+        first_row, stop_row = blocks[0].start, blocks[-1].stop
+        first_index = int(row_starts[first_row])
+        ids = self._output.create_temporary_array(int(row_starts[stop_row]) - first_index, dtype)
 
         def scatter_ids(run: Run, positions: Array) -> None:
-            lengths = run.get_code_counts(name)
-            destinations = np.repeat(row_starts[positions] - np.cumsum(lengths) + lengths, lengths)
+            lengths, local_ids = run.get_code_counts(name), run.get_local_ids(name)
+            is_selected = (first_row <= positions) & (positions < stop_row)
+            if not is_selected.all():
+                local_ids = local_ids[np.repeat(is_selected, lengths)]
+                positions, lengths = positions[is_selected], lengths[is_selected]
+            starts = row_starts[positions] - first_index
+            destinations = np.repeat(starts - np.cumsum(lengths) + lengths, lengths)
             destinations += np.arange(len(destinations))
-            ids[destinations] = run.code_ids[name].astype(ids.dtype).take(run.get_local_ids(name))
-
-        def read_block(rows: slice) -> tuple[Array, Array]:
-            starts = row_starts[rows.start : rows.stop + 1]
-            return np.diff(starts), ids[starts[0] : starts[-1]]
+            ids[destinations] = run.code_ids[name].astype(dtype).take(local_ids)
 
         self._process_runs(scatter_ids)
-        return write_index(output, codes, read_block)
+        for rows in blocks:
+            starts = row_starts[rows.start : rows.stop + 1] - first_index
+            # A view would keep `ids` in memory during the next pass.
+            yield np.diff(starts), ids[starts[0] : starts[-1]].copy()
 
     def _replace_keys(self) -> Array:
         """Replace each row's sort key by its position. Return the number of rows with each key."""

@@ -3,12 +3,10 @@
 import mmap
 import os
 import random
-import sys
 import threading
 import time
 import weakref
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -31,11 +29,9 @@ from stickystats.store.scan import _scan
 from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.source_files import StatSignature, get_stat_signature
+from stickystats.store.verified_file import read_verified_file
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
-_MADV_HUGEPAGE = 14
-_MADV_POPULATE_READ = 22  # Linux 5.14 and later.
-_POPULATE_CHUNK_BYTES = 4 << 20  # mmap.madvise holds the GIL.
 _DELAY_S_PER_WORK = 20e-9  # The mean. One chunk takes up to 6 ns per unit of work.
 
 _random = random.SystemRandom()
@@ -43,7 +39,7 @@ _random = random.SystemRandom()
 
 @dataclass
 class _MappedFile:
-    """Unmapped when the last evaluation that uses it ends."""
+    """A verified copy of the file in anonymous memory. Freed when the last scan of it ends."""
 
     mapping: mmap.mmap
     layout: Layout
@@ -75,6 +71,10 @@ class Store:
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
         self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._file is not None
 
     def verify(self) -> None:
         """Raise DamagedStore unless every file matches its checksum. Cheap if none changed."""
@@ -143,7 +143,7 @@ class Store:
             output = np.empty(program.output_length, np.int64)
             if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block, shift):
                 raise DamagedStore(
-                    f"cannot scan {self.directory / self._file_name}: unreadable page"
+                    f"cannot scan {self.directory / self._file_name}: invalid offset"
                 )
             return output
 
@@ -159,19 +159,14 @@ class Store:
         with self._lock:
             if self._file is None or self._file.version != version:
                 path = self.directory / self._file_name
+                self._file = None
+                mapping = read_verified_file(self.directory, self.manifest)
                 try:
-                    with path.open("rb") as file:
-                        layout = read_layout(file, Layout)
-                        mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-                        planner = Planner(self.manifest.schema, layout)
-                        descriptor = os.dup(file.fileno())
+                    layout = read_layout(mapping, Layout)
+                    planner = Planner(self.manifest.schema, layout)
+                    descriptor = os.open(path, os.O_RDONLY)
                 except (OSError, ValueError) as error:
-                    raise DamagedStore(f"cannot map {path}: {error}") from error
-                _advise_kernel(mapping, _MADV_HUGEPAGE, 0, len(mapping))
-                # Otherwise a scan's page faults would depend on which pages hold its postings.
-                for start in range(0, len(mapping), _POPULATE_CHUNK_BYTES):
-                    _advise_kernel(mapping, _MADV_POPULATE_READ, start, _POPULATE_CHUNK_BYTES)
-                _scan.install_fault_handler()
+                    raise DamagedStore(f"cannot read {path}: {error}") from error
                 self._file = _MappedFile(mapping, layout, planner, version, descriptor)
             return self._file
 
@@ -192,13 +187,6 @@ def sample_delay_s(work: int) -> float:
     With less work, a chunk takes under 0.1 ms, and ordinary jitter hides it.
     """
     return _random.expovariate(1) * work * _DELAY_S_PER_WORK if work > MAX_ZONED_WORK else 0
-
-
-def _advise_kernel(mapping: mmap.mmap, advice: int, start: int, size_bytes: int) -> None:
-    """Advice affects only speed, so a kernel that refuses it is not an error."""
-    if sys.platform == "linux":
-        with suppress(OSError):
-            mapping.madvise(advice, start, size_bytes)
 
 
 def open_store(directory: Path) -> Store:
