@@ -11,6 +11,7 @@ from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
+from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,
@@ -40,6 +41,20 @@ def stores_directory(tmp_path):
             archive.extraction_filter = getattr(tarfile, "data_filter", None)
             archive.extractall(tmp_path)
     return tmp_path
+
+
+def limit_disk(monkeypatch, directory, free_bytes):
+    """Simulate a disk with `free_bytes` besides the reserved space."""
+
+    def get_used_bytes():
+        return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+    capacity_bytes = get_used_bytes() + free_bytes + RESERVED_SPACE_BYTES
+    monkeypatch.setattr(
+        shutil,
+        "disk_usage",
+        lambda _: SimpleNamespace(total=1 << 40, free=capacity_bytes - get_used_bytes()),
+    )
 
 
 def list_file_names(directory):
@@ -106,10 +121,11 @@ def test_damaged_store_is_not_migrated(stores_directory):
     assert list_file_names(directory) == [MANIFEST_NAME, "rows.bin"]
 
 
-def test_full_disk_leaves_the_store_intact_and_unscanned(stores_directory):
+def test_full_disk_leaves_the_store_intact_and_unscanned(stores_directory, monkeypatch):
+    limit_disk(monkeypatch, stores_directory, 0)
     directory = stores_directory / "default"
     with pytest.raises(MigrationPending, match=r"needs [0-9]+ MiB free .* No space"):
-        migrate_store(directory, spare_bytes=1 << 60)
+        migrate_store(directory)
     assert list_file_names(directory) == [MANIFEST_NAME, "rows.bin"]
     open_store(directory).verify()
     with pytest.raises(MigrationPending):

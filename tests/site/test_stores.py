@@ -11,6 +11,7 @@ from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import stores as stores_module
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.store import source_files
+from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from tests.support.ages import SCHEMA_TEXT, corrupt_store, write_rows
 from tests.support.stores import build_store
 
@@ -64,7 +65,7 @@ def test_invalid_upload_is_refused_and_erased(built_store, tmp_path, fault):
 
 
 def test_upload_leaves_space_for_the_log(tmp_path, monkeypatch):
-    usage = SimpleNamespace(total=1 << 40, free=stores_module.RESERVED_SPACE_BYTES + 4)
+    usage = SimpleNamespace(total=1 << 40, free=RESERVED_SPACE_BYTES + 4)
     monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
     stores = StoreDirectory(tmp_path)
     stores.write_chunk(UPLOAD_ID, "file", 0, bytes(4))
@@ -121,6 +122,9 @@ def test_newer_store_is_refused_and_a_damaged_one_is_not(installed):
     content = manifest_path.read_bytes()
     manifest_path.write_bytes(content[:-10])
     stores.check_formats()
-    manifest_path.write_bytes(content.replace(b'"format":4', b'"format":5', 1))
-    with pytest.raises(UnsupportedFormat, match=r"has format 5.*upgrade stickystats"):
+    for digit in b"0123456789":
+        manifest_path.write_bytes(content.replace(b'"format":4', b'"format":%c' % digit, 1))
+        stores.check_formats()
+    manifest_path.write_bytes(content.replace(b'"format":4', b'"format":10', 1))
+    with pytest.raises(UnsupportedFormat, match=r"has format 10.*upgrade stickystats"):
         stores.check_formats()

@@ -259,7 +259,7 @@ def test_truncation_during_a_scan_is_an_error_and_not_a_crash(site, monkeypatch)
             store.evaluate([statistic])
         path.write_bytes(content)
         assert store.evaluate([statistic])[0].tolist() == expected
-    assert results == [False, False]
+    assert results == [True, True]  # The scan read the verified copy.
 
 
 def test_variance_is_exact_for_a_narrow_clamp_of_large_values(tmp_path):

@@ -211,7 +211,7 @@ def show_ledger(
 
 def _warn_of_pending_erasures(reasons: Mapping[str, str]) -> None:
     for replica, reason in reasons.items():
-        print_warning(f"{replica} may hold the retired rows until it rejoins the site: {reason}")
+        print_warning(f"{replica} may hold the retired rows: {reason}")
     if reasons:
         print_warning("the erasure is not confirmed by every replica; check with `site erasure`")
 

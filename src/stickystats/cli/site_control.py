@@ -14,6 +14,7 @@ from stickystats.protocol.policy import get_policy_fields
 from stickystats.site.server.methods import DatasetStatus, GetDataset
 from stickystats.site.state.commands import UpdatePolicy
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.steward.erasure import erase_retired_rows
 
 app = typer.Typer()
 
@@ -99,14 +100,22 @@ def show_policy(
 
 @app.command("erasure")
 def confirm_erasure(
-    site_directory: SiteDirectory, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+    site_directory: SiteDirectory,
+    erased_machine: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOSTNAME",
+            help="State that no rows of an interrupted command remain there. Repeatable.",
+        ),
+    ] = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Ask every replica to confirm that it holds no retired rows. Fail unless all do."""
     with StewardClient(site_directory, timeout_s) as client:
-        failures = client.erase_retired_stores()
+        failures = erase_retired_rows(client, site_directory, erased_machine or ())
     rows = [
         [name, f"not confirmed: {failures[name]}" if name in failures else "erased"]
-        for name in client.replica_names
+        for name in dict.fromkeys([*client.replica_names, *failures])
     ]
     print_table(["replica", "retired rows"], rows, text_count=2)
     if failures:

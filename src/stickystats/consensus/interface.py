@@ -78,8 +78,8 @@ class Group(Protocol):
         across leader changes.
         """
 
-    def transfer_leadership(self) -> None:
-        """Hand leadership to the most up-to-date trusted follower, if there is one."""
+    def transfer_leadership(self, successor: str | None = None) -> None:
+        """Hand leadership to `successor`, or the most up-to-date follower, if it is trusted."""
 
 
 class Application(Protocol):

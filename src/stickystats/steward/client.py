@@ -25,7 +25,6 @@ from stickystats.site.state.offers import Approval
 
 DEFAULT_TIMEOUT_S = 30.0
 LEADER_CALL_TIMEOUT_S = 4.0
-ERASE_TIMEOUT_S = 10.0
 ACTOR_VARIABLE = "STICKYSTATS_ACTOR"
 MAX_ACTOR_LENGTH = 200
 
@@ -140,7 +139,9 @@ class StewardClient:
         self, directory: Path, key: StoreKey, erasure_count: int, on_progress: UploadCallback
     ) -> dict[str, str]:
         return self._runner.run(
-            upload_to_majority(self._channels, directory, key, erasure_count, on_progress)
+            upload_to_majority(
+                self._channels, directory, key, erasure_count, on_progress, self._timeout_s
+            )
         )
 
     def check_sources(self, request: methods.CheckSources) -> dict[str, bytes]:
@@ -157,19 +158,20 @@ class StewardClient:
         self._run_on_replicas(check_on_replica)
         return results
 
-    def erase_retired_stores(self) -> dict[str, str]:
-        """Return the reason for each replica that did not confirm; it erases them by itself."""
-        failures = {}
+    def call_replicas(
+        self, request: Request[ResponseT], timeout_s: float
+    ) -> dict[str, ResponseT | RpcError]:
+        """Send `request` to every replica at once, and return each one's response or error."""
+        results: dict[str, ResponseT | RpcError] = {}
 
-        async def erase_on_replica(name: str) -> None:
+        async def call_replica(name: str) -> None:
             try:
-                request = methods.EraseRetiredStores()
-                await call_method(self._channels[name], request, ERASE_TIMEOUT_S)
+                results[name] = await call_method(self._channels[name], request, timeout_s)
             except RpcError as error:
-                failures[name] = str(error)
+                results[name] = error
 
-        self._run_on_replicas(erase_on_replica)
-        return failures
+        self._run_on_replicas(call_replica)
+        return results
 
     def _run_on_replicas(self, function: Callable[[str], Awaitable[None]]) -> None:
         async def run_all() -> None:

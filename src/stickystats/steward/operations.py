@@ -3,12 +3,8 @@
 A refused or failed operation raises RpcError, and an invalid argument or source ValueError.
 """
 
-import fcntl
-import os
-import shutil
-import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
@@ -28,7 +24,9 @@ from stickystats.site.server.transfer import UploadCallback
 from stickystats.site.state import commands
 from stickystats.site.state.administration import check_snapshot_id
 from stickystats.site.state.offers import Approval
+from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.steward.erasure import erase_retired_rows
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
 from stickystats.store.options import LoadOptions, ProgressCallback
 
@@ -36,7 +34,6 @@ if TYPE_CHECKING:
     from stickystats.store.ingest.load import LoadReport
 
 MIN_REFRESH_ROW_SHARE = 0.5
-_BUILD_DIRECTORY_PREFIX = ".publish-"
 
 
 @dataclass(frozen=True)
@@ -86,7 +83,7 @@ def publish_snapshot(
         options = msgspec.structs.replace(
             options or LoadOptions(), limits_row_codes=snapshot not in status.snapshots
         )
-        with _create_build_directory(Path(site_directory)) as build_directory:
+        with create_build_directory(client, Path(site_directory)) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
             _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
@@ -110,7 +107,7 @@ def publish_snapshot(
             status.erasure_count,
         )
         event_number = client.submit_command(command)
-        erase_failures = client.erase_retired_stores() if retire_previous else {}
+        erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
     is_rebinding = snapshot in status.snapshots
     return Publication(report, is_rebinding, is_readable, upload_failures, erase_failures)
@@ -128,7 +125,10 @@ def validate_snapshot(
     from stickystats.store.ingest.load import validate_sources
 
     schema = decode_schema(get_dataset_status(site_directory, dataset, timeout_s).schemas[-1])
-    with _create_build_directory(Path(site_directory)) as build_directory:
+    with (
+        StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
+        create_build_directory(client, Path(site_directory)) as build_directory,
+    ):
         return validate_sources(schema, sources, options, on_load_progress, build_directory)
 
 
@@ -138,7 +138,7 @@ def retire_snapshot(
     """Retire `snapshot`; return the reason for each replica that has yet to erase its store."""
     with StewardClient(site_directory, timeout_s) as client:
         event_number = client.submit_command(commands.RetireSnapshot(dataset, snapshot))
-        erase_failures = client.erase_retired_stores()
+        erase_failures = erase_retired_rows(client, Path(site_directory))
         client.wait_for_coordinator(
             event_number, f"the retirement of snapshot {snapshot}", erase_failures
         )
@@ -219,18 +219,16 @@ def _list_refresh_doubts(
 
 
 def _read_row_count(client: StewardClient, key: StoreKey) -> int | None:
-    """Return None if no replica has an intact store. The log holds no row count."""
+    """Return None if no replica has an intact manifest. The log holds no row count."""
     # The leader comes first, since it is known to answer.
     calls: list[Callable[[Any], Any]] = [client.call_leader]
     calls += [partial(client.call_replica, name) for name in client.replica_names]
     for call_method in calls:
-        with suppress(RpcError, DamagedStore, KeyError):
-            size_bytes = call_method(methods.ListStoreFiles(key))[MANIFEST_NAME]
-            chunks = (
-                call_method(methods.ReadChunk(key, MANIFEST_NAME, offset))
-                for offset in range(0, size_bytes, methods.CHUNK_SIZE_BYTES)
-            )
-            return decode_manifest(b"".join(chunks)).row_count
+        with suppress(RpcError, DamagedStore):
+            content = b""
+            while chunk := call_method(methods.ReadChunk(key, MANIFEST_NAME, len(content))):
+                content += chunk
+            return decode_manifest(content).row_count
     return None
 
 
@@ -275,24 +273,3 @@ def _select_schema_version(status: DatasetStatus, snapshot: str, as_of: str | No
             "which this site has not approved"
         )
     return bound.schema_version
-
-
-@contextmanager
-def _create_build_directory(site_directory: Path) -> Iterator[Path]:
-    """Yield a directory with mode 0700, and erase the rows that a killed publication left.
-
-    Every running publication holds a shared lock on `site_directory`.
-    """
-    descriptor = os.open(site_directory, os.O_RDONLY)
-    try:
-        with suppress(BlockingIOError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            for path in site_directory.glob(f"{_BUILD_DIRECTORY_PREFIX}*"):
-                shutil.rmtree(path)
-        fcntl.flock(descriptor, fcntl.LOCK_SH)
-        with tempfile.TemporaryDirectory(
-            prefix=_BUILD_DIRECTORY_PREFIX, dir=site_directory
-        ) as name:
-            yield Path(name)
-    finally:
-        os.close(descriptor)

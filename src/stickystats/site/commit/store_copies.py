@@ -11,6 +11,7 @@ Rows never enter the log, so a replica that has the whole log may still lack the
 A replica is caught up only when none of its stores is checking or copying.
 """
 
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
@@ -29,6 +30,7 @@ CopyState = Literal["checking", "intact", "copying", "lost"]
 RepairOutcome = Literal["repaired", "pending", "lost"]
 FetchOutcome = Literal["installed", "damaged", "failed"]
 FileSizes = dict[str, int]
+Listing = FileSizes | Literal["verifying"] | None
 
 
 class StoreKey(msgspec.Struct, frozen=True):
@@ -65,7 +67,7 @@ class Replica(Protocol):
     @property
     def is_leader(self) -> bool: ...
 
-    def transfer_leadership(self) -> None: ...
+    def transfer_leadership(self, successor: str) -> None: ...
 
 
 class StoreOperations(Protocol):
@@ -80,7 +82,7 @@ class StoreOperations(Protocol):
         key: StoreKey,
         peer: str,
         is_full_read: bool,
-        callback: Callable[[FileSizes | None], None],
+        callback: Callable[[Listing], None],
     ) -> None:
         """The result is empty if `peer` has no intact store, and `None` if it is unreachable."""
 
@@ -102,6 +104,7 @@ class _Copy:
     was_fetch_damaged: bool = False
     install_count: int = 0
     missing_since_ms: float = 0.0
+    holders: deque[str] = field(default_factory=deque)  # The peers that offer it in this repair.
     waiters: list[Callable[[RepairOutcome], None]] = field(default_factory=list)
 
 
@@ -110,7 +113,7 @@ class _Repair:
     """One round over the peers. It fetches from them in the order of their answers."""
 
     copy: _Copy
-    listings: dict[str, FileSizes | None] = field(default_factory=dict)
+    listings: dict[str, Listing] = field(default_factory=dict)
     tried_peers: set[str] = field(default_factory=set)
     is_finished: bool = False
 
@@ -209,6 +212,7 @@ class StoreCopies:
         if copy.state in ("checking", "intact"):
             copy.state, copy.missing_since_ms = "copying", self._get_monotonic_ms()
         repair = _Repair(copy)
+        copy.holders.clear()
         for peer in self._peers:
             # After a damaged fetch the peers read their whole stores, since a peer that is
             # unaware of its damage would offer its store for ever.
@@ -216,8 +220,10 @@ class StoreCopies:
             self._operations.start_listing(copy.key, peer, copy.was_fetch_damaged, callback)
         self._continue_repair(repair)
 
-    def _record_listing(self, repair: _Repair, peer: str, file_sizes: FileSizes | None) -> None:
-        repair.listings[peer] = file_sizes
+    def _record_listing(self, repair: _Repair, peer: str, listing: Listing) -> None:
+        repair.listings[peer] = listing
+        if isinstance(listing, dict) and listing and not repair.is_finished:
+            repair.copy.holders.append(peer)
         self._continue_repair(repair)
 
     def _finish_fetch(self, repair: _Repair, outcome: FetchOutcome) -> None:
@@ -234,7 +240,7 @@ class StoreCopies:
         if copy.state == "intact":
             return self._finish_repair(repair, "repaired")
         for peer, file_sizes in repair.listings.items():
-            if file_sizes and peer not in repair.tried_peers:
+            if isinstance(file_sizes, dict) and file_sizes and peer not in repair.tried_peers:
                 repair.tried_peers.add(peer)
                 copy.state, copy.is_fetching = "copying", True
                 callback = partial(self._finish_fetch, repair)
@@ -243,7 +249,8 @@ class StoreCopies:
         if len(repair.listings) < len(self._peers):
             return
         is_waiting = self.get_stalled_duration_ms(copy.key) < UNREACHABLE_PEER_TIMEOUT_MS
-        if repair.tried_peers or (is_waiting and None in repair.listings.values()):
+        listings = repair.listings.values()
+        if repair.tried_peers or "verifying" in listings or (is_waiting and None in listings):
             return self._finish_repair(repair, "pending")
         copy.state = "lost"
         self._finish_repair(repair, "lost")
@@ -255,7 +262,8 @@ class StoreCopies:
     def _yield_leadership(self, copy: _Copy) -> None:
         """A fetch can take minutes, and never ends if this replica's disk is full."""
         if self._replica.is_leader and (copy.waiters or self.is_current(copy.key)):
-            self._replica.transfer_leadership()
+            self._replica.transfer_leadership(copy.holders[0])
+            copy.holders.rotate(-1)  # That peer may be recovering.
         self._notify_waiters(copy, "pending")
 
     def _notify_waiters(self, copy: _Copy, outcome: RepairOutcome) -> None:

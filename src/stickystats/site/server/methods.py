@@ -1,6 +1,8 @@
 """The RPC methods of a site replica. A request's type names its method and its response type."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from typing import Annotated, Any, Generic, Literal, TypeVar, get_args
 
 import msgspec
@@ -110,8 +112,43 @@ class BeginUpload(Request[bool], frozen=True):
     erasure_count: int
 
 
-class ListStoreFiles(Request[dict[FileName, Offset]], frozen=True):
-    """Return the size in bytes of each file; empty if the store is missing or damaged."""
+class RenewStore(Request[bool], frozen=True):
+    """As `BeginUpload`, for the leader that is about to bind the store."""
+
+    key: StoreKey
+
+
+class CanServeStore(Request[bool], frozen=True):
+    """Return whether the replica could scan this store, and every current one, now."""
+
+    key: StoreKey
+
+
+class IsLedgerComplete(Request[bool], frozen=True):
+    """Return whether the replica leads, and has the ledger position that the coordinator knows."""
+
+
+class Build(msgspec.Struct, frozen=True, order=True):
+    """A directory in which a steward's command holds rows."""
+
+    machine: str  # Its host name.
+    path: str
+
+
+class RecordBuild(Request[None], frozen=True):
+    build: Build
+    is_erased: bool = False
+
+
+class ListBuilds(Request[list[Build]], frozen=True):
+    """Return the builds that the replica does not know to be erased."""
+
+
+class ListStoreFiles(Request[dict[FileName, Offset] | Literal["verifying"] | None], frozen=True):
+    """Return the size in bytes of each file; empty if the store is missing or damaged.
+
+    After "verifying", an equal request gets the result of the same verification.
+    """
 
     key: StoreKey
     is_full_read: bool = False
@@ -142,7 +179,7 @@ class DiscardUpload(Request[None], frozen=True):
 
 
 class EraseRetiredStores(Request[None], frozen=True):
-    """Return once every store and upload that was retired before this call is erased."""
+    """Erase the retired stores and uploads, and fail unless no copy of their rows can remain."""
 
 
 async def call_method(channel: Channel, request: Request[ResponseT], timeout_s: float) -> ResponseT:
@@ -151,6 +188,25 @@ async def call_method(channel: Channel, request: Request[ResponseT], timeout_s: 
     (response_type,) = get_args(request_type.__orig_bases__[0])
     response: ResponseT = msgspec.msgpack.decode(payload, type=response_type)
     return response
+
+
+async def poll_replicas(
+    channels: Mapping[str, Channel], request: Request[bool], required_count: int, timeout_s: float
+) -> dict[str, bool]:
+    """Return the answers by replica, once `required_count` are true or every call has ended."""
+    answers: dict[str, bool] = {}
+
+    async def call_replica(name: str) -> None:
+        with suppress(RpcError):
+            answers[name] = await call_method(channels[name], request, timeout_s)
+
+    async with asyncio.TaskGroup() as task_group:
+        pending = {task_group.create_task(call_replica(name)) for name in channels}
+        while pending and sum(answers.values()) < required_count:
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        for task in pending:
+            task.cancel()
+    return answers
 
 
 def register_method(

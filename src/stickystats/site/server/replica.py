@@ -67,9 +67,9 @@ class SiteReplica:
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         self._host.deliver_input(self._host.application.finish_job, job, values)
 
-    def transfer_leadership(self) -> None:
+    def transfer_leadership(self, successor: str) -> None:
         self._host.wake()
-        self._host.group.transfer_leadership()
+        self._host.group.transfer_leadership(successor)
 
     async def read_machine(self) -> SiteMachine:
         """On the leader, return a state that includes every entry committed before this call."""

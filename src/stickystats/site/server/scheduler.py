@@ -82,14 +82,22 @@ class Scheduler(Generic[Task, Result]):
         self._is_dispatch_scheduled = False
         for lane in (self._light_lane, self._heavy_lane):
             while lane.queues and lane.free_slot_count and not self._is_closed:
-                lane.free_slot_count -= 1
-                inbox = lane.idle_inboxes.pop() if lane.idle_inboxes else self._start_thread(lane)
-                inbox.put(lane.take_batch())
+                tasks = lane.take_batch()
+                try:
+                    inbox = (
+                        lane.idle_inboxes.pop() if lane.idle_inboxes else self._start_thread(lane)
+                    )
+                except (RuntimeError, MemoryError) as error:  # A limit on tasks or on memory.
+                    for task in tasks:
+                        self._complete_task(task, error)
+                else:
+                    lane.free_slot_count -= 1
+                    inbox.put(tasks)
 
     def _start_thread(self, lane: _Lane[Task]) -> _Inbox[Task]:
         inbox: _Inbox[Task] = SimpleQueue()
-        self._inboxes.append(inbox)
         threading.Thread(target=self._run_batches, args=(inbox, lane), name="draw").start()
+        self._inboxes.append(inbox)
         return inbox
 
     def _run_batches(self, inbox: _Inbox[Task], lane: _Lane[Task]) -> None:

@@ -16,6 +16,7 @@ from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
+from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
 from stickystats.site.server.history_server import HistoryServer
@@ -86,7 +87,7 @@ def _start_services(
     }
     uploads = UploadReceiver(replica, stores, config.data_directory)
     store_sync = StoreSync(replica, stores, uploads, peers, task_group)
-    host.is_ready = store_sync.copies.can_lead
+    host.is_ready = store_sync.can_lead
     source_checks = SourceChecks(replica, config.data_directory)
     drift_monitor = DriftMonitor(replica, config.name, host_names, peers, source_checks, task_group)
     confirmation = drift_monitor.confirmation
@@ -97,6 +98,7 @@ def _start_services(
     cleanup.callback(drift_monitor.close)
     store_sync.register_methods(transport)
     source_checks.register_methods(transport)
+    BuildRecords(config.data_directory).register_methods(transport)
     AuditServer(replica).register_methods(transport)
     key_replacement = KeyReplacement(replica, config.name, peers)
     key_replacement.register_methods(transport)

@@ -9,13 +9,15 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.participant import LeadershipLost
+from stickystats.site.commit.store_copies import StoreKey, list_store_keys
 from stickystats.site.server import methods
 from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.key_replacement import KeyReplacement
 from stickystats.site.server.methods import DatasetStatus, LedgerEntry, register_method
 from stickystats.site.server.replica import SiteReplica, wait_for_callback
 from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.state.commands import ReplaceKeys, StewardCommand
+from stickystats.site.state.administration import OBSOLETE_PUBLICATION
+from stickystats.site.state.commands import PublishSnapshot, ReplaceKeys, StewardCommand
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
 from stickystats.site.state.offers import Approval, list_approvals
 from stickystats.site.state.policy import get_period_spending
@@ -91,10 +93,24 @@ class StewardServer:
     async def _submit_command(self, request: methods.SubmitCommand) -> int:
         if member := await self._key_replacement.find_new_member(request.command):
             await self._apply_command(ReplaceKeys(member), request.actor)
+        if isinstance(command := request.command, PublishSnapshot):
+            await self._check_store(command)
         await self._apply_command(request.command, request.actor)
         self._store_sync.request_sync()
         self._drift_monitor.request_check()
         return self._replica.machine.state.event_number
+
+    async def _check_store(self, command: PublishSnapshot) -> None:
+        """A publication can pause for longer than the replicas keep an unbound store."""
+        machine = await self._replica.read_machine()
+        key = StoreKey(command.dataset, command.snapshot, command.fingerprint)
+        dataset = machine.administration.get_dataset(key.dataset)
+        machine.administration.check_publish(dataset, key.snapshot, key.fingerprint)
+        is_obsolete = command.erasure_count not in (None, dataset.erasure_count)
+        if is_obsolete and key.snapshot not in dataset.snapshots:
+            raise ValueError(OBSOLETE_PUBLICATION)
+        if key not in list_store_keys(machine.state):
+            await self._store_sync.renew_on_majority(key)
 
     async def _apply_command(self, command: StewardCommand, actor: str) -> None:
         errors: asyncio.Queue[Exception | None] = asyncio.Queue(maxsize=1)

@@ -1,13 +1,15 @@
 """Keeps one replica's stores equal to the snapshots in the replicated state.
 
-It performs the verifications and fetches that `StoreCopies` decides on, erases retired and
-abandoned stores, and keeps the current one open so that a failover does not wait for it.
+It performs the verifications and fetches that `StoreCopies` decides on, and keeps the current
+store in memory so that a failover does not wait for it.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine, Mapping
+import time
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from contextlib import nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 
 from stickystats.runtime.host import get_monotonic_ms
@@ -16,13 +18,15 @@ from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.store_copies import (
     FetchOutcome,
     FileSizes,
+    Listing,
     RepairOutcome,
     StoreCopies,
     StoreKey,
     list_store_keys,
 )
 from stickystats.site.server import methods
-from stickystats.site.server.methods import Channel, call_method, register_method
+from stickystats.site.server.erasure import StoreEraser
+from stickystats.site.server.methods import Channel, call_method, poll_replicas, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.site.server.transfer import fetch_store
@@ -31,9 +35,9 @@ from stickystats.store.manifest import STORE_FORMAT, MigrationPending
 
 SYNC_INTERVAL_S = 2.0
 LIST_TIMEOUT_S = 10.0
-UPLOAD_IDLE_TIMEOUT_S = 600.0
-# How long an installed store may wait for the binding of its snapshot id.
-UNBOUND_STORE_TIMEOUT_S = 3600.0
+LISTING_LIFETIME_S = 30.0  # How long a slow verification's result waits for the next request.
+RENEWAL_TIMEOUT_S = 3.0
+MAX_RENEWAL_AGE_S = 60.0  # Far below UNBOUND_STORE_TIMEOUT_S.
 
 Result = TypeVar("Result")
 
@@ -60,27 +64,56 @@ class StoreSync:
         self._wake_event = asyncio.Event()
         self._background_lock = asyncio.Lock()  # Old snapshots must not delay the current one.
         self._tasks: dict[asyncio.Task[None], StoreKey] = {}
+        self._slow_listings: dict[methods.ListStoreFiles, asyncio.Task[Listing]] = {}
+        self._is_seeking_successor = False
+        self._eraser = StoreEraser(
+            replica, stores, uploads, self.copies, peers, self._cancel_operations
+        )
 
     def register_methods(self, transport: Transport) -> None:
         self._uploads.register_methods(transport)
         register_method(transport, methods.ListStoreFiles, self._list_store_files)
         register_method(transport, methods.ReadChunk, self._read_chunk)
-        register_method(transport, methods.EraseRetiredStores, self._confirm_erasure)
+        register_method(transport, methods.RenewStore, self._renew_store)
+        register_method(transport, methods.CanServeStore, self._can_serve_store)
+        self._eraser.register_methods(transport)
 
     async def run(self) -> None:
         while True:
             self._wake_event.clear()
             self.copies.verify_stores()
-            try:
-                await self._erase_retired_stores()
-                await self._erase_abandoned_stores()
-            except OSError as error:
-                logger.warning("cannot erase a store", extra={"error": str(error)})
+            await self._eraser.erase_stores()
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._wake_event.wait(), SYNC_INTERVAL_S)
 
     def request_sync(self) -> None:
         self._wake_event.set()
+
+    def can_lead(self) -> bool:
+        is_migrating = any(map(self.copies.is_current, list(self.migration_statuses)))
+        return self.copies.can_lead() and not is_migrating
+
+    def request_successor(self, key: StoreKey) -> None:
+        """Transfer the leadership to a peer that has already migrated its store of `key`."""
+        if self._replica.is_leader and not self._is_seeking_successor:
+            self._is_seeking_successor = True
+            self._task_group.create_task(self._seek_successor(key))
+
+    async def renew_on_majority(self, key: StoreKey) -> None:
+        """Raise unless a majority has the store, and keeps it for long enough to bind it now."""
+        start_s, request = time.time(), methods.RenewStore(key)
+        majority = (len(self._peers) + 1) // 2 + 1
+        required_count = majority - await self._renew_store(request)
+        answers = await poll_replicas(self._peers, request, required_count, RENEWAL_TIMEOUT_S)
+        missing_count = required_count - sum(answers.values())
+        problem = f"fewer than {majority} replicas have the store of snapshot {key.snapshot}"
+        if missing_count > len(self._peers) - len(answers):
+            raise ValueError(
+                f"{problem}, which is deleted an hour after its upload; "
+                "nothing was published, so publish again"
+            )
+        if missing_count > 0 or time.time() - start_s > MAX_RENEWAL_AGE_S:
+            raise NotLeader(f"{problem} and answer")
 
     async def recover_store(self, key: StoreKey) -> RepairOutcome:
         outcomes: asyncio.Queue[RepairOutcome] = asyncio.Queue(maxsize=1)
@@ -97,7 +130,7 @@ class StoreSync:
         key: StoreKey,
         peer: str,
         is_full_read: bool,
-        callback: Callable[[FileSizes | None], None],
+        callback: Callable[[Listing], None],
     ) -> None:
         request = methods.ListStoreFiles(key, is_full_read)
         self._start_operation(key, lambda: self._list_peer_files(peer, request), callback)
@@ -131,10 +164,27 @@ class StoreSync:
                 await asyncio.to_thread(self._check_store, key, is_full_read, is_current)
             except OSError as error:
                 if not self.copies.get_stalled_duration_ms(key):
-                    details = {"snapshot": key.snapshot, "error": str(error)}
-                    logger.warning("a store is missing or damaged", extra=details)
+                    self._task_group.create_task(self._log_unavailable_store(key, str(error)))
                 return False
+        if is_current and key in self.migration_statuses:
+            self.request_successor(key)
         return True
+
+    async def _log_unavailable_store(self, key: StoreKey, error: str) -> None:
+        """After a restart, the applied state can precede the retirement that erased the store."""
+        while key in list_store_keys(self._replica.machine.state):
+            with suppress(NotLeader):
+                await self._replica.wait_for_read_index()
+                if key in list_store_keys(self._replica.machine.state):
+                    details = {"snapshot": key.snapshot, "error": error}
+                    logger.warning("a store is missing or damaged", extra=details)
+                return
+
+    async def _seek_successor(self, key: StoreKey) -> None:
+        answers = await poll_replicas(self._peers, methods.CanServeStore(key), 1, SYNC_INTERVAL_S)
+        self._is_seeking_successor = False
+        for name in filter(answers.get, answers):
+            self._replica.transfer_leadership(name)
 
     def _check_store(self, key: StoreKey, is_full_read: bool, is_current: bool) -> None:
         """A store whose migration fails is still intact. The next check tries again."""
@@ -149,15 +199,9 @@ class StoreSync:
             self.migration_statuses[key] = str(error)
             return
         self.migration_statuses.pop(key, None)
-        if is_current:
-            with self._stores.acquire(key) as store:
-                store.load()  # On followers too, so that a new leader's first scan is fast.
-        else:
-            self._stores.release_memory(key)
+        self._stores.update_memory(key, is_current)
 
-    async def _list_peer_files(
-        self, peer: str, request: methods.ListStoreFiles
-    ) -> FileSizes | None:
+    async def _list_peer_files(self, peer: str, request: methods.ListStoreFiles) -> Listing:
         try:
             return await call_method(self._peers[peer], request, LIST_TIMEOUT_S)
         except RpcError:
@@ -174,61 +218,49 @@ class StoreSync:
         self.request_sync()
         return "installed"
 
-    def _list_bound_keys(self) -> list[StoreKey]:
-        return list_store_keys(self._replica.machine.state)
-
-    async def _erase_retired_stores(self) -> None:
-        await self._uploads.erase_obsolete_uploads(self._list_bound_keys)
-        # A retirement is final, so acting on a stale state is safe.
-        keys = set(list_store_keys(self._replica.machine.state, is_retired=True))
-        if not keys:
-            return
+    async def _cancel_operations(self, keys: Collection[StoreKey]) -> None:
         while tasks := [task for task, key in self._tasks.items() if key in keys]:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
-        installed_names = await asyncio.to_thread(self._stores.get_store_ages)
-        for key in keys:
-            self.copies.forget_store(key)
-            if key.directory_name in installed_names:
-                await asyncio.to_thread(self._stores.erase, key.directory_name)
-                logger.info("erased a retired store", extra={"snapshot": key.snapshot})
 
-    async def _erase_abandoned_stores(self) -> None:
-        def discard_uploads_and_read_ages() -> dict[str, float]:
-            self._stores.discard_idle_uploads(UPLOAD_IDLE_TIMEOUT_S)
-            return self._stores.get_store_ages()
-
-        if not self._find_abandoned_stores(await asyncio.to_thread(discard_uploads_and_read_ages)):
-            return
-        # To a replica with a stale or empty log, bound stores look abandoned too.
-        with suppress(NotLeader):
-            await self._replica.wait_for_read_index()
-            ages_s = await asyncio.to_thread(self._stores.get_store_ages)
-            names = self._find_abandoned_stores(ages_s)
-            for key in self.copies.list_intact_keys():
-                if key.directory_name in names:
-                    self.copies.forget_store(key)
-            for name in names:
-                await asyncio.to_thread(self._stores.erase, name)
-                logger.info("erased an abandoned store", extra={"directory": name})
-
-    def _find_abandoned_stores(self, ages_s: dict[str, float]) -> set[str]:
-        if not self._replica.machine.is_serving:
-            return set()
-        names = {name for name, age_s in ages_s.items() if age_s >= UNBOUND_STORE_TIMEOUT_S}
-        return names - {key.directory_name for key in self._list_bound_keys()}
-
-    async def _confirm_erasure(self, _: methods.EraseRetiredStores) -> None:
-        await self._replica.wait_for_read_index()
-        await self._erase_retired_stores()
-
-    async def _list_store_files(self, request: methods.ListStoreFiles) -> FileSizes:
+    async def _renew_store(self, request: methods.RenewStore) -> bool:
         try:
-            list_files = self._stores.list_files
-            return await asyncio.to_thread(list_files, request.key, request.is_full_read)
+            return await asyncio.to_thread(self._stores.renew, request.key, False)
+        except OSError as error:
+            logger.warning("cannot renew a store", extra={"error": str(error)})
+            return False
+
+    async def _can_serve_store(self, request: methods.CanServeStore) -> bool:
+        is_intact = request.key in self.copies.list_intact_keys()
+        return is_intact and request.key not in self.migration_statuses and self.can_lead()
+
+    async def _list_store_files(self, request: methods.ListStoreFiles) -> Listing:
+        """A hash can outlast the call, and a peer that never answers counts as having no store."""
+        task = self._slow_listings.get(request) or self._task_group.create_task(
+            asyncio.to_thread(self._list_local_files, request)
+        )
+        await asyncio.wait([task], timeout=LIST_TIMEOUT_S / 2)
+        if task.done():
+            self._forget_listing(request, task)
+            return task.result()
+        if request not in self._slow_listings:
+            self._slow_listings[request] = task
+            loop, forget_listing = task.get_loop(), partial(self._forget_listing, request, task)
+            task.add_done_callback(lambda _: loop.call_later(LISTING_LIFETIME_S, forget_listing))
+        return "verifying"
+
+    def _forget_listing(self, request: methods.ListStoreFiles, task: asyncio.Task[Listing]) -> None:
+        if self._slow_listings.get(request) is task:
+            del self._slow_listings[request]
+
+    def _list_local_files(self, request: methods.ListStoreFiles) -> Listing:
+        try:
+            return self._stores.list_files(request.key, request.is_full_read)
         except StoreUnavailable:
             return {}
+        except OSError:  # As if unreachable: the store may be intact.
+            return None
 
     async def _read_chunk(self, request: methods.ReadChunk) -> bytes:
         arguments = (request.key, request.file_name, request.offset, methods.CHUNK_SIZE_BYTES)

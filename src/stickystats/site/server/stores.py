@@ -5,12 +5,12 @@ Each snapshot has its own copy, even if two have the same rows: a snapshot id is
 so erasing a retired snapshot's store cannot race with a publication.
 """
 
-import errno
+import math
 import os
 import shutil
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,22 +21,26 @@ import msgspec
 from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.store.build.migration import migrate_store
+from stickystats.store.disk_space import check_free_space
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,
     DamagedStore,
     Manifest,
+    MigrationPending,
     StoreMonitor,
     UnsupportedStore,
     read_manifest,
     sync_path,
 )
 from stickystats.store.scan.snapshot import Store, open_store
+from stickystats.store.verified_file import evict_cached_pages
 
 # `stat` detects a modified file; only reading it again detects corruption by the device.
 SCRUB_INTERVAL_S = 24 * 3600
-# Stores leave this much, or 5% of a smaller disk, for the log: a failed append stops a replica.
-RESERVED_SPACE_BYTES = 256 << 20
+# An earlier snapshot stays in memory for this long after a scan, since loading it takes a hash.
+IDLE_TIMEOUT_S = 60.0
+MAX_IDLE_STORES = 1  # Of earlier snapshots, which stay in memory while a scan loads another.
 WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the time.
 MAX_WRITE_PAUSE_S = 0.05
 
@@ -54,14 +58,30 @@ class _Entry:
     condition: threading.Condition = field(default_factory=threading.Condition)
     store: Store | None = None
     reader_count: int = 0
+    closer_count: int = 0  # New readers wait for these threads, so that they cannot starve.
     scrubbed_at_s: float = 0.0
+    scanned_at_s: float = -math.inf
+    is_current: bool = False
+    migration_size_bytes: int = 0  # Of the latest MigrationPending.
 
     def close(self) -> None:
         """Wait for the readers to finish, then close the store."""
+        self.closer_count += 1
         self.condition.wait_for(lambda: self.reader_count == 0)
+        self.closer_count -= 1
+        self.condition.notify_all()
         if self.store is not None:
             self.store.close()
             self.store = None
+
+    def is_loaded(self) -> bool:
+        return (store := self.store) is not None and store.is_loaded
+
+    def release_memory(self) -> None:
+        """Free the rows of a store that has no reader. Its next scan loads them again."""
+        with self.condition:
+            if self.store is not None and self.reader_count == 0:
+                self.store.close()
 
 
 class StoreDirectory:
@@ -95,6 +115,7 @@ class StoreDirectory:
         entry = self._get_entry(key.directory_name)
         try:
             with entry.condition:
+                entry.condition.wait_for(lambda: not entry.closer_count)
                 if entry.store is None:
                     _read_bound_manifest(self._get_path(key), key)
                     entry.store = open_store(self._get_path(key))
@@ -110,6 +131,17 @@ class StoreDirectory:
         except DamagedStore as error:
             raise StoreUnavailable(str(error)) from error
 
+    def record_scan(self, key: StoreKey) -> None:
+        """Call this before a scan. It bounds the number of stores in memory."""
+        entry = self._get_entry(key.directory_name)
+        entry.scanned_at_s = time.monotonic()
+        if not entry.is_loaded():
+            others = [
+                it for it in list(self._entries.values()) if it.is_loaded() and not it.is_current
+            ]
+            for other in sorted(others, key=lambda it: it.scanned_at_s)[:-MAX_IDLE_STORES]:
+                other.release_memory()
+
     def verify(self, key: StoreKey, is_full_read: bool = False) -> Manifest:
         """Return the manifest of an intact store; raise StoreUnavailable otherwise.
 
@@ -119,10 +151,13 @@ class StoreDirectory:
         with self.acquire(key) as store:
             manifest = _read_bound_manifest(path, key)
             if manifest == store.manifest:
-                store.verify()
                 if not is_full_read and time.monotonic() - entry.scrubbed_at_s < SCRUB_INTERVAL_S:
+                    store.verify()
                     return manifest
+                for name in manifest.files:
+                    evict_cached_pages(path / name)
                 with suppress(DamagedStore):
+                    store.verify()
                     StoreMonitor(path, manifest).verify_files()
                     entry.scrubbed_at_s = time.monotonic()
                     return manifest
@@ -140,17 +175,22 @@ class StoreDirectory:
             if entry.store is not None and entry.store.manifest.format != STORE_FORMAT:
                 entry.close()
             try:
-                migrate_store(self._get_path(key), self._get_reserved_bytes())
+                migrate_store(self._get_path(key), entry.migration_size_bytes)
+            except MigrationPending as error:
+                entry.migration_size_bytes = error.size_bytes
+                raise
             except DamagedStore as error:
                 raise StoreUnavailable(str(error)) from error
 
-    def renew(self, key: StoreKey) -> bool:
-        """Return whether the store is intact on a full read, and reset its age."""
+    def renew(self, key: StoreKey, is_full_read: bool = True) -> bool:
+        """Return whether the store is intact and durable, and reset its age."""
         try:
-            os.utime(self._get_path(key))
-            self.verify(key, is_full_read=True)
+            with self._get_entry(key.directory_name).condition:
+                os.utime(self._get_path(key))
+            self.verify(key, is_full_read)
         except (FileNotFoundError, StoreUnavailable):
             return False
+        self._sync_directories()  # Its installation may have failed at this step.
         return True
 
     def list_files(self, key: StoreKey, is_full_read: bool = False) -> dict[str, int]:
@@ -162,15 +202,7 @@ class StoreDirectory:
 
     def check_free_space(self, size_bytes: int) -> None:
         """Raise OSError if writing `size_bytes` would use the space reserved for the log."""
-        data_directory = self._stores_directory.parent
-        usage = shutil.disk_usage(data_directory)
-        reserved_bytes = self._get_reserved_bytes()
-        if usage.free - size_bytes < reserved_bytes:
-            raise OSError(
-                errno.ENOSPC,
-                f"no space for the store in {data_directory}: {usage.free >> 20} MiB are free, "
-                f"and {reserved_bytes >> 20} MiB are reserved for the log",
-            )
+        check_free_space(self._stores_directory.parent, size_bytes)
 
     def write_chunk(self, upload_id: bytes, file_name: str, offset: int, content: bytes) -> None:
         """Sync each chunk, then pause: a log sync waits for every write queued before it."""
@@ -194,6 +226,7 @@ class StoreDirectory:
         try:
             for path in (*upload_directory.iterdir(), upload_directory):
                 sync_path(path)
+                evict_cached_pages(path)
             manifest = _read_bound_manifest(upload_directory, key)
             StoreMonitor(upload_directory, manifest).verify_files()
             entry = self._get_entry(key.directory_name)
@@ -202,9 +235,7 @@ class StoreDirectory:
                     self.erase(key.directory_name)
                     self._stores_directory.mkdir(mode=0o700, exist_ok=True)
                     upload_directory.rename(self._get_path(key))
-            # Without these syncs, a power loss could remove a store that was acknowledged.
-            sync_path(self._stores_directory)
-            sync_path(self._stores_directory.parent)
+            self._sync_directories()
             self.verify(key)  # Opens the store, so that its first scan does not hash it.
         except DamagedStore as error:
             raise StoreUnavailable(f"the copy failed verification: {error}") from error
@@ -215,34 +246,83 @@ class StoreDirectory:
         shutil.rmtree(self._uploads_directory / upload_id.hex(), ignore_errors=True)
 
     def discard_idle_uploads(self, idle_timeout_s: float) -> None:
-        for name, age_s in _get_directory_ages(self._uploads_directory).items():
-            if age_s >= idle_timeout_s:
-                shutil.rmtree(self._uploads_directory / name, ignore_errors=True)
+        """After an error, the next call tries again, and an erasure reports what remains."""
+        with suppress(OSError):
+            for name, age_s in _get_directory_ages(self._uploads_directory).items():
+                if age_s >= idle_timeout_s:
+                    shutil.rmtree(self._uploads_directory / name, ignore_errors=True)
 
     def get_store_ages(self) -> dict[str, float]:
         """Return the seconds since each store directory was installed or renewed, by name."""
         return _get_directory_ages(self._stores_directory)
 
-    def release_memory(self, key: StoreKey) -> None:
-        """Drop the caches of a store that has no reader. Its next scan loads them again."""
+    def list_row_directories(self) -> list[Path]:
+        """Return every store and upload. The removal of any other is durable."""
+        paths = []
+        for directory in (self._uploads_directory, self._stores_directory):
+            paths += list_directory(directory)
+            with suppress(FileNotFoundError):
+                sync_path(directory)
+        return paths
+
+    def match_stores(
+        self,
+        names: Collection[str],
+        snapshots: Collection[tuple[str, str]],
+        matches_unreadable: bool,
+    ) -> set[str]:
+        """Return the `names` of the stores of `snapshots`, each a dataset and a snapshot id."""
+        matches = set()
+        for name in names:
+            try:
+                fingerprint = read_manifest(self._stores_directory / name).fingerprint
+                is_match = any(
+                    StoreKey(*it, fingerprint).directory_name == name for it in snapshots
+                )
+            except DamagedStore:
+                is_match = matches_unreadable
+            if is_match:
+                matches.add(name)
+        return matches
+
+    def update_memory(self, key: StoreKey, is_current: bool) -> None:
+        """Load a current store, so that a new leader's first scan is fast, and free an idle one."""
         entry = self._get_entry(key.directory_name)
+        if entry.is_current and not is_current:
+            entry.scanned_at_s = -math.inf  # Only a pinned request keeps it after a rotation.
+        entry.is_current = is_current
+        if is_current:
+            with self.acquire(key) as store:
+                store.load()
+        elif time.monotonic() - entry.scanned_at_s >= IDLE_TIMEOUT_S:
+            entry.release_memory()
+
+    def erase_old(self, directory_name: str, min_age_s: float) -> bool:
+        """Erase a store and return True, unless it was renewed within `min_age_s`."""
+        entry = self._get_entry(directory_name)
         with entry.condition:
-            if entry.store is not None and entry.reader_count == 0:
-                entry.store.close()
+            entry.close()
+            if is_old := self.get_store_ages().get(directory_name, 0) >= min_age_s:
+                self.erase(directory_name)
+        return is_old
 
     def erase(self, directory_name: str) -> None:
         """Delete a store once its readers have finished."""
         entry = self._get_entry(directory_name)
         with entry.condition:
             entry.close()
-            with suppress(FileNotFoundError):
-                shutil.rmtree(self._stores_directory / directory_name)
-                sync_path(self._stores_directory)
+            path = self._stores_directory / directory_name
+            try:
+                with suppress(FileNotFoundError):
+                    shutil.rmtree(path)
+                    sync_path(self._stores_directory)
+            except OSError as error:
+                raise OSError(f"cannot erase {path}: {error}") from error
 
-    def _get_reserved_bytes(self) -> int:
-        return min(
-            RESERVED_SPACE_BYTES, shutil.disk_usage(self._stores_directory.parent).total // 20
-        )
+    def _sync_directories(self) -> None:
+        """Otherwise a power loss could remove a store that was acknowledged."""
+        sync_path(self._stores_directory)
+        sync_path(self._stores_directory.parent)
 
     def _get_entry(self, directory_name: str) -> _Entry:
         return self._entries.get(directory_name) or self._entries.setdefault(
@@ -256,6 +336,14 @@ class StoreDirectory:
 def get_file_sizes(directory: Path, manifest: Manifest) -> dict[str, int]:
     """Return the size in bytes of each file of the store in `directory`, by name."""
     return {name: (directory / name).stat().st_size for name in (*manifest.files, MANIFEST_NAME)}
+
+
+def list_directory(directory: Path) -> list[Path]:
+    """Only a directory that does not exist is empty. `Path.glob` would hide other errors too."""
+    try:
+        return list(directory.iterdir())
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 def read_file_range(path: Path, offset: int, size_bytes: int) -> bytes:
@@ -273,7 +361,7 @@ def _read_bound_manifest(directory: Path, key: StoreKey) -> Manifest:
 
 def _get_directory_ages(parent_directory: Path) -> dict[str, float]:
     ages_s = {}
-    for path in parent_directory.glob("*"):
+    for path in list_directory(parent_directory):
         with suppress(FileNotFoundError):
             ages_s[path.name] = time.time() - path.stat().st_mtime
     return ages_s

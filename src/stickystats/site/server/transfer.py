@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.site.server.methods import CHUNK_SIZE_BYTES, Channel, call_method
@@ -22,6 +22,8 @@ MIN_DISK_BYTES_PER_S = 2 << 20
 # Once a majority has a store, the others get this long plus the time that the majority took.
 # A replica that misses the deadline fetches the store from a peer later.
 STRAGGLER_TIMEOUT_S = 2.0
+RETRY_INTERVAL_S = 0.25
+MAX_UPLOAD_INTERRUPTIONS = 5  # Per replica.
 
 UploadCallback = Callable[[str, int, int], None]  # (replica, sent bytes, total bytes)
 
@@ -30,19 +32,33 @@ async def fetch_store(
     channel: Channel, stores: StoreDirectory, key: StoreKey, file_sizes: Mapping[str, int]
 ) -> None:
     """Copy a store from the peer behind `channel`, verify it and install it."""
-    upload_id = secrets.token_bytes(16)
+    upload_id = bytes.fromhex(key.directory_name)  # So an erasure can tell whose rows these are.
 
     async def copy_chunk(file_name: str, offset: int) -> None:
         request = methods.ReadChunk(key, file_name, offset)
         content = await call_method(channel, request, CHUNK_TIMEOUT_S)
-        await asyncio.to_thread(stores.write_chunk, upload_id, file_name, offset, content)
+        await _run_to_completion(stores.write_chunk, upload_id, file_name, offset, content)
 
     await asyncio.to_thread(stores.check_free_space, sum(file_sizes.values()))
     try:
         await _copy_chunks(file_sizes, copy_chunk)
-        await asyncio.to_thread(stores.install, upload_id, key)
+        await _run_to_completion(stores.install, upload_id, key)
     finally:
-        await asyncio.to_thread(stores.discard_upload, upload_id)
+        await _run_to_completion(stores.discard_upload, upload_id)
+
+
+async def _run_to_completion(function: Callable[..., None], *arguments: object) -> None:
+    """Call `function` on a thread, and delay a cancellation until that thread writes no more."""
+    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    try:
+        await asyncio.wait([future])
+    finally:
+        while not future.done():
+            with suppress(asyncio.CancelledError):
+                await asyncio.wait([future])
+        error = future.exception()
+    if error is not None:
+        raise error
 
 
 async def upload_to_majority(
@@ -51,18 +67,46 @@ async def upload_to_majority(
     key: StoreKey,
     erasure_count: int,
     on_progress: UploadCallback,
+    timeout_s: float,
 ) -> dict[str, str]:
     """Upload the store in `directory` to every replica, and raise RpcError without a majority.
 
-    Returns the reason for each replica that does not have the store.
+    Returns the reason for each replica that does not have the store. Until a majority has it, a
+    replica that is unavailable, as during a restart, is tried again for `timeout_s`.
     """
     file_sizes = get_file_sizes(directory, read_manifest(directory))
-    tasks = {
-        asyncio.create_task(
-            _upload_store(replica, channel, directory, key, erasure_count, file_sizes, on_progress)
-        ): replica
-        for replica, channel in channels.items()
-    }
+    has_majority = asyncio.Event()
+
+    async def upload_with_retries(replica: str) -> str | None:
+        """Return None once `replica` has an intact store, or else the reason."""
+        deadline_s = time.monotonic() + timeout_s
+        interruption_count, has_progress = 0, False
+
+        def record_progress(sent_bytes: int, total_bytes: int) -> None:
+            nonlocal has_progress
+            has_progress = True
+            on_progress(replica, sent_bytes, total_bytes)
+
+        while True:
+            try:
+                await _upload_store(
+                    channels[replica], directory, key, erasure_count, file_sizes, record_progress
+                )
+                return None
+            except RpcError as error:
+                reason = str(error) if replica in str(error) else f"replica {replica}: {error}"
+                if not isinstance(error, RpcUnavailable):
+                    return reason
+            if has_progress:
+                deadline_s, has_progress = time.monotonic() + timeout_s, False
+                interruption_count += 1
+            if time.monotonic() >= deadline_s or interruption_count > MAX_UPLOAD_INTERRUPTIONS:
+                return reason
+            with suppress(TimeoutError):
+                await asyncio.wait_for(has_majority.wait(), RETRY_INTERVAL_S)
+                return reason
+
+    tasks = {asyncio.create_task(upload_with_retries(replica)): replica for replica in channels}
     majority = len(tasks) // 2 + 1
     started_at_s = time.monotonic()
     pending = set(tasks)
@@ -80,9 +124,10 @@ async def upload_to_majority(
                 )
             finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             record_failures(finished)
+        has_majority.set()
         if pending:
-            timeout_s = STRAGGLER_TIMEOUT_S + time.monotonic() - started_at_s
-            finished, pending = await asyncio.wait(pending, timeout=timeout_s)
+            wait_s = STRAGGLER_TIMEOUT_S + time.monotonic() - started_at_s
+            finished, pending = await asyncio.wait(pending, timeout=wait_s)
             record_failures(finished)
     finally:
         for task in pending:
@@ -92,15 +137,13 @@ async def upload_to_majority(
 
 
 async def _upload_store(
-    replica: str,
     channel: Channel,
     directory: Path,
     key: StoreKey,
     erasure_count: int,
     file_sizes: Mapping[str, int],
-    on_progress: UploadCallback,
-) -> str | None:
-    """Return None once `replica` has an intact store, or else the reason."""
+    on_progress: Callable[[int, int], None],
+) -> None:
     upload_id = secrets.token_bytes(16)
     sent_bytes, total_bytes = 0, sum(file_sizes.values())
     verify_timeout_s = CHUNK_TIMEOUT_S + total_bytes / MIN_DISK_BYTES_PER_S
@@ -112,21 +155,17 @@ async def _upload_store(
         request = methods.WriteChunk(upload_id, file_name, offset, content)
         await call_method(channel, request, CHUNK_TIMEOUT_S)
         sent_bytes += len(content)
-        on_progress(replica, sent_bytes, total_bytes)
+        on_progress(sent_bytes, total_bytes)
 
-    try:
-        request = methods.BeginUpload(upload_id, key, erasure_count)
-        if not await call_method(channel, request, verify_timeout_s):
-            try:
-                await _copy_chunks(file_sizes, copy_chunk)
-            except BaseException:
-                with suppress(RpcError):
-                    await call_method(channel, methods.DiscardUpload(upload_id), DISCARD_TIMEOUT_S)
-                raise
-            await call_method(channel, methods.InstallStore(upload_id, key), verify_timeout_s)
-    except RpcError as error:
-        return str(error) if replica in str(error) else f"replica {replica}: {error}"
-    return None
+    request = methods.BeginUpload(upload_id, key, erasure_count)
+    if not await call_method(channel, request, verify_timeout_s):
+        try:
+            await _copy_chunks(file_sizes, copy_chunk)
+        except BaseException:
+            with suppress(RpcError):
+                await call_method(channel, methods.DiscardUpload(upload_id), DISCARD_TIMEOUT_S)
+            raise
+        await call_method(channel, methods.InstallStore(upload_id, key), verify_timeout_s)
 
 
 async def _copy_chunks(

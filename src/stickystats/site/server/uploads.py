@@ -3,14 +3,15 @@
 Such an upload, or the unbound store that it became, may hold the rows that the steward withdrew.
 So before its first byte, an upload gets a durable record of its store and of the dataset's
 `erasure_count` at the start of its publication. It is obsolete once the replicated count is
-higher. The state machine refuses to bind an obsolete upload, so a replica can erase it on any
-state, however stale, and a replica that was down erases it when it catches up.
+higher, or its snapshot id is retired. The state machine refuses to bind an obsolete upload, so a
+replica can erase it on any state, however stale, and one that was down does so when it catches up.
 """
 
 import asyncio
 import os
 import time
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -43,14 +44,25 @@ class UploadReceiver:
             try:
                 upload = msgspec.json.decode(path.read_bytes(), type=BeginUpload)
                 self._uploads[upload.upload_id] = upload
-            except msgspec.DecodeError:
-                path.unlink()  # A crash interrupted the write, so the upload never began.
+            except (OSError, ValueError):
+                # Without its record, an unbound store fails each erasure until it is abandoned.
+                with suppress(OSError):
+                    path.unlink()
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, BeginUpload, self._begin_upload)
         register_method(transport, methods.WriteChunk, self._write_chunk)
         register_method(transport, methods.InstallStore, self._install_store)
         register_method(transport, methods.DiscardUpload, self._discard_upload)
+
+    def get_directory_names(self, excluded_datasets: Collection[str]) -> set[str]:
+        """Return the names of the other datasets' uploads, and of the stores that they became."""
+        return {
+            name
+            for upload in self._uploads.values()
+            if upload.key.dataset not in excluded_datasets
+            for name in (upload.upload_id.hex(), upload.key.directory_name)
+        }
 
     async def erase_obsolete_uploads(
         self, get_bound_keys: Callable[[], Collection[StoreKey]]
@@ -78,7 +90,12 @@ class UploadReceiver:
 
     def _is_obsolete(self, upload: BeginUpload) -> bool:
         dataset = self._replica.machine.state.datasets.get(upload.key.dataset)
-        return dataset is not None and upload.erasure_count < dataset.erasure_count
+        if dataset is None:
+            return False
+        snapshot = dataset.snapshots.get(upload.key.snapshot)
+        return upload.erasure_count < dataset.erasure_count or bool(
+            snapshot and snapshot.is_retired
+        )
 
     async def _begin_upload(self, upload: BeginUpload) -> bool:
         async with self._lock:

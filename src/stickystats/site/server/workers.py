@@ -90,6 +90,8 @@ class DrawWorkers:
 
     def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
         is_store_unavailable = isinstance(result, StoreUnavailable)
+        if isinstance(result, MigrationPending):
+            self._store_sync.request_successor(task.key)
         if isinstance(result, MigrationPending) or (is_store_unavailable and task.job.is_delegated):
             result = "retry"  # StoreSync reports the cause. A leader must not wait for its repair.
         elif is_store_unavailable and not task.is_after_repair:
@@ -133,6 +135,7 @@ class DrawWorkers:
         jobs = [task.job for task in tasks if self._replica.is_job_needed(task.job)]
         noisy_values: dict[DrawJob, list[bytes]] = {}
         if jobs:
+            self._stores.record_scan(first.key)
             with self._stores.acquire(first.key) as store:
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
             for job, true_values in zip(jobs, outputs, strict=True):

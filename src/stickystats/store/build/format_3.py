@@ -46,10 +46,15 @@ class Format3Table:
         self.read_array = partial(read_array, content)
         self.layout = layout = read_layout(content, _Layout)
         self.schema, columns = manifest.schema, self.layout.codes_columns
-        self.vocabularies = {name: read_vocabulary(content, column.text_offsets_offset, column.code_count) for name, column in columns.items()}
+        self.vocabularies = {
+            name: read_vocabulary(content, column.text_offsets_offset, column.code_count)
+            for name, column in columns.items()
+        }
         self.code_ids = {name: np.arange(column.code_count) for name, column in columns.items()}
         self.bitmap_offsets = {name: self._get_bitmap_offsets(name) for name in columns}
-        self.row_counts = self.read_array(layout.row_counts_offset, np.uint16, 0, layout.chunk_count)
+        self.row_counts = self.read_array(
+            layout.row_counts_offset, np.uint16, 0, layout.chunk_count
+        )
         self.planes_offsets = layout.planes_offsets
 
     @property

@@ -45,7 +45,7 @@ class _Block(PlaneBlock):
         positions = read_array(offset, np.uint32, len(directory), len(posted_ids) + 1)
         first, stop = positions[[0, -1]].tolist()
         rows = [read_array(offset, np.uint16, first, stop - first)]
-        ids = [np.repeat(posted_ids, np.diff(positions.astype(np.int64)))]
+        ids = [np.repeat(posted_ids, np.diff(positions))]
         bitmaps = _find_members(directory[2::4], directory[3::4], BLOCK_ROWS // 8 // LINE_BYTES)
         for code_id, line in zip(*bitmaps, strict=True):
             bitmap = read_array(offset, np.uint8, line * LINE_BYTES, BLOCK_ROWS // 8)

@@ -66,7 +66,9 @@ def _write_vocabulary(output: StoreOutput, codes: list[bytes]) -> int:
     return output.append_array(np.cumsum([text_offset, *map(len, codes), 0], dtype=np.uint64))
 
 
-def write_index(output: StoreOutput, codes: list[bytes], block_codes: Iterable[BlockCodes]) -> CodesColumn:
+def write_index(
+    output: StoreOutput, codes: list[bytes], block_codes: Iterable[BlockCodes]
+) -> CodesColumn:
     key_dtype: Any = np.uint32 if len(codes) < 1 << 16 else np.uint64
 
     def build_block(block: BlockCodes) -> Array:

@@ -128,7 +128,9 @@ class _Writer:
         dtype = np.min_scalar_type(len(codes))
         ids_per_pass = output.max_code_ids_bytes // dtype.itemsize
         passes = groupby(output.blocks, lambda rows: row_starts[rows.start] // ids_per_pass)
-        block_codes = (self._gather_codes(name, dtype, row_starts, list(blocks)) for _, blocks in passes)
+        block_codes = (
+            self._gather_codes(name, dtype, row_starts, list(blocks)) for _, blocks in passes
+        )
         return write_index(output, codes, chain.from_iterable(block_codes))
 
     def _gather_codes(

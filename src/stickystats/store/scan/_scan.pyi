@@ -26,9 +26,6 @@ CLAMP_ABOVE: int
 def get_kernel_names() -> tuple[str, ...]:
     """Return the kernels that this CPU supports, fastest first."""
 
-def install_fault_handler() -> None:
-    """Make SIGBUS in a scan's mapping end that scan. Any other goes to the previous handler."""
-
 def scan_rows(
     kernel_name: str,
     mapping: mmap,

@@ -1,8 +1,6 @@
 /* The Python module: chooses a kernel, and runs a program without the GIL. */
 #include "parser.h"
 
-#include <setjmp.h>
-#include <signal.h>
 #include <string.h>
 
 typedef struct {
@@ -13,38 +11,6 @@ typedef struct {
 static Kernel kernels[3]; /* Those that this CPU supports, fastest first. */
 static size_t kernel_count;
 
-/* Reading a page of a truncated file or a failing disk raises SIGBUS. That ends the scan only. */
-typedef struct {
-    const Program *program;
-    sigjmp_buf jump_buffer;
-} FaultGuard;
-
-static _Thread_local FaultGuard *volatile fault_guard;
-static struct sigaction previous_action;
-
-static void handle_bus_error(int signal_number, siginfo_t *information, void *context) {
-    (void)context;
-    FaultGuard *guard = fault_guard;
-    if (guard && (uintptr_t)information->si_addr - (uintptr_t)guard->program->mapping <
-                     guard->program->mapping_size_bytes)
-        siglongjmp(guard->jump_buffer, 1);
-    sigaction(signal_number, &previous_action, NULL);
-    previous_action = (struct sigaction){.sa_handler = SIG_DFL}; /* It may pass the signal back. */
-    raise(signal_number);
-}
-
-static PyObject *install_fault_handler(PyObject *module, PyObject *unused) {
-    (void)module, (void)unused;
-    /* SA_NODEFER leaves the signal unblocked after the jump, which restores no signal mask. */
-    struct sigaction action = {.sa_sigaction = handle_bus_error,
-                               .sa_flags = SA_SIGINFO | SA_NODEFER};
-    struct sigaction replaced_action;
-    sigemptyset(&action.sa_mask);
-    if (sigaction(SIGBUS, &action, &replaced_action)) return PyErr_SetFromErrno(PyExc_OSError);
-    if (replaced_action.sa_sigaction != handle_bus_error) previous_action = replaced_action;
-    Py_RETURN_NONE;
-}
-
 static bool run_program(const Program *program, const Kernel *kernel) {
     for (size_t index = 0; index < program->instruction_count; index++) {
         const Instruction *instruction = &program->instructions[index];
@@ -52,17 +18,6 @@ static bool run_program(const Program *program, const Kernel *kernel) {
             return false;
     }
     return kernel->run_blocks(program);
-}
-
-static bool run_guarded_program(const Program *program, const Kernel *kernel) {
-    FaultGuard guard = {.program = program};
-    volatile bool is_intact = false;
-    if (sigsetjmp(guard.jump_buffer, 0) == 0) {
-        fault_guard = &guard;
-        is_intact = run_program(program, kernel);
-    }
-    fault_guard = NULL;
-    return is_intact;
 }
 
 static const Kernel *find_kernel(const char *name) {
@@ -103,7 +58,7 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
         PyThreadState *thread_state = PyEval_SaveThread();
         /* Otherwise a row that is alone in its page of the output would add a page fault. */
         memset(output.buf, 0, (size_t)output.len);
-        bool is_intact = run_guarded_program(&parser.program, kernel);
+        bool is_intact = run_program(&parser.program, kernel);
         PyEval_RestoreThread(thread_state);
         result = PyBool_FromLong(is_intact);
     }
@@ -136,7 +91,6 @@ static PyObject *get_kernel_names(PyObject *module, PyObject *unused) {
 static PyMethodDef methods[] = {
     {"scan_rows", scan_rows, METH_VARARGS, NULL},
     {"get_kernel_names", get_kernel_names, METH_NOARGS, NULL},
-    {"install_fault_handler", install_fault_handler, METH_NOARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

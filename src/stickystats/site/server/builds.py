@@ -1,0 +1,62 @@
+"""A replica's records of the directories in which stewards' commands hold rows.
+
+A command that is killed leaves its directory, possibly on a machine that runs no replica.
+"""
+
+import asyncio
+import hashlib
+import socket
+from pathlib import Path
+
+import msgspec
+
+from stickystats.runtime.files import write_private_file
+from stickystats.runtime.net.transport import Transport
+from stickystats.site.server.methods import Build, ListBuilds, RecordBuild, register_method
+from stickystats.site.server.stores import list_directory
+
+BUILD_DIRECTORY_PREFIX = ".publish-"
+
+
+def list_local_builds(site_directory: Path) -> list[Build]:
+    return [
+        Build(socket.gethostname(), str(path))
+        for path in list_directory(site_directory.resolve())
+        if path.name.startswith(BUILD_DIRECTORY_PREFIX)
+    ]
+
+
+class BuildRecords:
+    def __init__(self, data_directory: Path) -> None:
+        self._directory = data_directory / "build-records"
+        self._site_directory = data_directory.parent.parent  # In the default layout.
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, RecordBuild, lambda it: asyncio.to_thread(self._save_record, it))
+        register_method(transport, ListBuilds, lambda _: asyncio.to_thread(self._list_builds))
+
+    def _save_record(self, request: RecordBuild) -> None:
+        content = msgspec.json.encode(request.build)
+        path = self._directory / f"{hashlib.sha256(content).hexdigest()[:32]}.v1"
+        if request.is_erased:
+            path.unlink(missing_ok=True)
+        else:
+            self._directory.mkdir(mode=0o700, exist_ok=True)
+            write_private_file(path, content)
+
+    def _list_builds(self) -> list[Build]:
+        builds = []
+        if (self._site_directory / "group.toml").is_file():  # Versions up to 0.5.0 kept no records.
+            builds += list_local_builds(self._site_directory)
+        for path in list_directory(self._directory):
+            try:
+                if path.suffix == ".v1":
+                    builds.append(msgspec.json.decode(path.read_bytes(), type=Build))
+            except FileNotFoundError:
+                continue  # Its command has just finished.
+            except (OSError, ValueError) as error:
+                raise ValueError(
+                    f"cannot read {path}: {error}; delete it, and every {BUILD_DIRECTORY_PREFIX}* "
+                    "directory in each copy of the site's directory"
+                ) from error
+        return builds
