@@ -10,17 +10,13 @@ from hypothesis import strategies as st
 from stickystats.store.ingest.columns import ScalarNormalizer
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError
-from tests.support.loading import create_schema, load_column, load_rows, write_parquet
+from tests.support.loading import create_schema, get_days, load_column, load_rows, write_parquet
 
 DECIMAL = 'type = "decimal", scale = 1, min = -5000, max = 5000, nullable = true'
 INTEGER = 'type = "integer", min = -5, max = 5000, nullable = true'
 DATE = 'type = "date", min = 2000-01-01, max = 2030-12-31, nullable = true'
 CODES = 'type = "codes", ignore_characters = ".", ignore_case = true, pattern = "[A-Z][0-9]+"'
 TIES = ["0.05", "0.15", "0.25", "0.35", "-0.25", "-0.35", "2.45", "2.451", "1000.55"]
-
-
-def get_days(text):
-    return (datetime.date.fromisoformat(text) - datetime.date(1970, 1, 1)).days
 
 
 @pytest.mark.parametrize(

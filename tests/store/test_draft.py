@@ -1,4 +1,5 @@
 import datetime
+import shlex
 
 import pytest
 
@@ -45,13 +46,33 @@ def test_draft_declares_every_type_and_loads_its_source(tmp_path):
 @pytest.mark.parametrize(
     "row", ["X;900;950;612,5;17.03.1931;No;intersex;", "X;900;-4;98765432109,1;01.12.2999;No;x;"]
 )
-def test_one_extreme_patient_is_accepted_and_does_not_change_the_draft(tmp_path, row):
+def test_one_extreme_patient_is_reported_and_does_not_change_the_draft(tmp_path, row):
     expected = draft_schema([write_source(tmp_path)]).text
     path = write_source(tmp_path, row)
-    assert draft_schema([path]).text == expected
-    report = validate_sources(parse_schema(expected), [path], LoadOptions(null_tokens=("NA",)))
-    assert (report.row_count, report.rare_counts) == (201, {"Sex": 1})
-    assert list(report.invalid_counts.values()) == [1, 1, 1]
+    draft = draft_schema([path])
+    assert draft.text == expected
+    assert draft.warnings[0].count("is outside the declared range") == 3
+    with pytest.raises(LoadError, match="the sources have 3 problems"):
+        validate_sources(parse_schema(expected), [path], LoadOptions(null_tokens=("NA",)))
+
+
+@pytest.mark.parametrize("values", [("+", "-"), ("Mild", "None"), ("EU", "NA")])
+def test_recommended_token_erases_no_category_value(tmp_path, values):
+    path = write_table(tmp_path, "id,x,bmi", lambda i: f"{i},{values[i % 2]},{i % 50 or values[1]}")
+    draft = draft_schema([path])
+    options = LoadOptions(null_tokens=tuple(shlex.split(draft.null_flags)[1::2]))
+    report = validate_sources(parse_schema(draft.text), [path], options)
+    assert (report.null_counts, report.rare_counts) == ({"x": 0, "bmi": 6}, {})
+
+
+def test_redcap_headers_are_drafted(tmp_path):
+    header = "record_id,race___1,race____1," + "question " * 20
+    path = write_table(tmp_path, header, lambda i: f"{i},{i % 2},{i % 7},1")
+    columns = parse_schema(draft_schema([path]).text).columns
+    assert [(it.name, it.type) for it in columns] == [
+        ("race___1", "boolean"),
+        ("race____1", "integer"),
+    ]
 
 
 def write_table(directory, header, create_row, row_count=300, name="source.csv"):

@@ -166,7 +166,7 @@ def test_text_order_is_found_in_earlier_statements(tmp_path, kind):
     ("values", "suffix", "message"),
     [
         (["1.0", "0.0"], "SEMI JOIN source AS t(k, v) ON id = v", "different formats"),
-        (["0071", "0072"], "WHERE id IN (SELECT raw_value FROM source)", "different formats"),
+        (["0001", "0072"], "WHERE id IN (SELECT raw_value FROM source)", "different formats"),
         (["7", "7.0"], "QUALIFY count(*) OVER (PARTITION BY raw_value) = 2", "different formats"),
         (["1.50", "2"], "WHERE raw_value = '1.5'", "different formats"),
         (["True", "False"], "WHERE raw_value IN ('true', 'x')", "different formats"),

@@ -1,5 +1,6 @@
 """Small schemas and sources for the tests of loading and scanning."""
 
+import datetime
 import json
 import tempfile
 from functools import partial
@@ -40,6 +41,10 @@ patient_id,age,sex,smoker,last_visit,bmi,diagnoses
 def create_schema(declaration):
     """Return a schema with the key `id` and one column `x`."""
     return parse_schema(f'dataset = "d"\nkey = "id"\n[columns]\nx = {{ {declaration} }}')
+
+
+def get_days(text):
+    return (datetime.date.fromisoformat(text) - datetime.date(1970, 1, 1)).days
 
 
 def write_csv(directory, text, name="source.csv", encoding="utf-8"):

@@ -5,15 +5,18 @@ import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
+BINARY_TYPES = (pa.binary(), pa.large_binary(), pa.binary_view())
+
 
 class ColumnTypeError(ValueError):
     """A source column's type cannot hold the schema column's values."""
 
 
 def is_text_type(data_type: pa.DataType) -> bool:
+    """Includes binary, because Impala writes strings without the UTF8 annotation."""
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
-    return data_type in (pa.string(), pa.large_string(), pa.string_view())
+    return data_type in (pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES)
 
 
 def is_list_type(data_type: pa.DataType) -> bool:
@@ -31,10 +34,23 @@ def replace_nan(array: pa.Array) -> pa.Array:
 
 def convert_to_text(array: pa.Array) -> pa.Array:
     """Cast to the text that a CSV export would hold: a float becomes its shortest spelling."""
+    if pa.types.is_duration(array.type) or pa.types.is_interval(array.type):
+        raise ColumnTypeError(
+            "a duration is not a number until its unit is chosen; convert it with --sql, as in "
+            "epoch(COLUMN) / 86400 for days"
+        )
     try:
         return replace_nan(array).cast(pa.string())
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise ColumnTypeError(f"cannot read values of type {array.type}: {error}") from None
+
+
+def format_decimals(array: pa.Array) -> pa.Array:
+    """Return decimals as text without trailing zeros, and any other array unchanged."""
+    if not pa.types.is_decimal(array.type):
+        return array
+    texts = pc.replace_substring_regex(convert_to_text(array), r"^0E-\d+$", "0")
+    return pc.replace_substring_regex(texts, r"(\.\d*[1-9])0+$|\.0+$", r"\1")
 
 
 def convert_float_identifiers(array: pa.Array) -> pa.Array:

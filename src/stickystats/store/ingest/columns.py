@@ -15,7 +15,7 @@ import pyarrow as pa
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import Column
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
-from stickystats.store.ingest.arrays import encode_dictionary, is_numeric_type
+from stickystats.store.ingest.arrays import encode_dictionary, format_decimals, is_numeric_type
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, ParseError
 from stickystats.store.ingest.values import UNDECLARED_VALUE, Conventions, ValueParser
@@ -116,6 +116,8 @@ class ScalarNormalizer:
         column = self._column
         if column.type == "date" and pa.types.is_timestamp(array.type):
             array = array.cast(pa.date32())
+        elif column.type == "boolean":
+            array = format_decimals(array)
         if column.type in ("integer", "decimal") and is_numeric_type(array.type):
             ordinals = self._convert_numbers(array)
         else:

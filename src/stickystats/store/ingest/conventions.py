@@ -1,63 +1,125 @@
-"""Inferring how a source writes its numbers and dates."""
+"""Inferring how a file writes its numbers and dates.
 
+Only a valid value that is no `--null` token is evidence, and every row of the file is examined.
+"""
+
+import contextlib
+from collections.abc import Iterable, Mapping
+
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
+from stickystats.query.units import ColumnType
 from stickystats.store.ingest import spelling
-from stickystats.store.ingest.arrays import is_text_type
+from stickystats.store.ingest.arrays import ColumnTypeError, convert_to_text, is_text_type
 from stickystats.store.ingest.nulls import get_null_tokens
 from stickystats.store.ingest.source import Source
-from stickystats.store.ingest.values import Conventions
-from stickystats.store.options import DecimalSeparator, LoadOptions
+from stickystats.store.ingest.values import Conventions, ValueParser
+from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
-MAX_INFERENCE_VALUES = 5_000
+INFERRED_TYPES = ("integer", "decimal", "date")
 
 
-def sample_distinct_texts(array: pa.ChunkedArray) -> list[str]:
-    texts: list[str] = (
-        pc.unique(array.combine_chunks()).drop_null()[:MAX_INFERENCE_VALUES].to_pylist()
-    )
-    return texts
+class Evidence:
+    """What the values of one column of one file prove."""
+
+    def __init__(self, column: Column, conventions: Conventions) -> None:
+        self.separators: set[DecimalSeparator] = set()
+        self.has_ambiguous_value = False
+        self._column = column
+        self._parser = ValueParser(column, conventions)
+        self._has_comma = False
+        self._orders_by_date: dict[str, set[DateOrder]] = {}
+
+    def add_texts(self, array: pa.Array) -> None:
+        is_date = self._column.type == "date"
+        distinct = pc.utf8_trim_whitespace(convert_to_text(pc.unique(array)))
+        is_relevant = pc.match_substring_regex(distinct, get_evidence_pattern(self._column))
+        add_text = self._add_date if is_date else self._add_number
+        for text in distinct.filter(is_relevant).to_pylist():
+            with contextlib.suppress(spelling.ParseError):
+                add_text(text)
+
+    def get_separator(
+        self, file_evidence: Iterable["Evidence"], is_comma_separated: bool
+    ) -> DecimalSeparator | None:
+        separators = self.separators or {it for other in file_evidence for it in other.separators}
+        if separators:
+            return next(iter(separators)) if len(separators) == 1 else None
+        # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
+        is_plain = is_comma_separated and not self._has_comma and self._column.type == "decimal"
+        return "." if is_plain else None
+
+    def get_date_order(self) -> DateOrder | None:
+        return spelling.select_date_order(self._orders_by_date.values())
+
+    def _add_number(self, text: str) -> None:
+        self._has_comma |= "," in text
+        if spelling.is_ambiguous_number(text):
+            self.has_ambiguous_value = True
+        elif text.strip("-0123456789") not in self.separators:
+            readings = spelling.parse_number(text)
+            if len(readings) == 1 and self._parser.parse_units(text) is not None:
+                self.separators.update(readings)
+
+    def _add_date(self, text: str) -> None:
+        date_text = spelling.remove_time(text)
+        if date_text in self._orders_by_date:
+            return
+        self._orders_by_date[date_text] = set()
+        readings = spelling.parse_date(text)
+        self.has_ambiguous_value |= len(set(map(frozenset, readings.values()))) > 1
+        self.has_ambiguous_value |= "ymd" in readings
+        dates = [date for candidates in readings.values() for date in candidates]
+        if any(map(self._parser.is_date_in_range, dates)) and not self._parser.is_null(text):
+            self._orders_by_date[date_text] = set(filter(None, readings))
+
+
+def get_evidence_pattern(column: Column) -> str:
+    """Return an RE2 expression that finds every value that is ambiguous or proves a convention."""
+    return r"^\D*\d\d?[a-z]*[-/., ]+\d" if column.type == "date" else "[.,]"
+
+
+def get_unbounded_column(name: str, column_type: ColumnType) -> Column:
+    """Return the domain of a query's input that the schema does not declare."""
+    return Column(name, column_type, True, -(2**63), 2**63)
+
+
+def get_declared_conventions(name: str, schema: Schema | None, options: LoadOptions) -> Conventions:
+    """Return what `options` state about the column `name`."""
+    tokens = get_null_tokens(options, name, schema)
+    return Conventions(tokens, options.decimal_separator, options.date_order)
 
 
 def infer_conventions(
-    source: Source, schema: Schema, names: dict[str, str], sample: pa.Table, options: LoadOptions
-) -> dict[str, Conventions]:
-    """Take each column's conventions from `options`, or else from what `sample` requires."""
-    columns = [column for column in schema.columns if column.name in names]
-    texts = {
-        column.name: sample_distinct_texts(array)
-        for column in columns
-        for array in [sample[names[column.name]]]
-        if column.type in ("integer", "decimal", "date") and is_text_type(array.type)
-    }
-    separators = {
-        column.name: spelling.find_decimal_separators(texts[column.name])
-        for column in columns
-        if column.name in texts and column.type != "date"
-    }
-
-    def get_separator(column: Column) -> DecimalSeparator | None:
-        if column.name not in separators:
-            return "."  # Typed numbers are cast to text with a decimal point.
-        if options.decimal_separator:
-            return options.decimal_separator
-        required = separators[column.name] or set().union(*separators.values())
-        if len(required) == 1:
-            return next(iter(required))
-        # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
-        has_comma = any("," in text for text in texts[column.name])
-        is_plain = source.uses_decimal_point() and not required and not has_comma
-        return "." if is_plain and column.type == "decimal" else None
-
-    return {
-        column.name: Conventions(
-            get_null_tokens(options, column.name, schema),
-            get_separator(column),
-            (options.date_order or spelling.find_date_order(texts.get(column.name, ())))
-            if column.type == "date"
-            else None,
+    source: Source, headers: Mapping[Column, str], schema: Schema | None, options: LoadOptions
+) -> dict[Column, Conventions]:
+    """Take each column's conventions from `options`, or else from a pass over `source`."""
+    if (known_conventions := source.get_conventions(headers)) is not None:
+        return known_conventions
+    conventions = {it: get_declared_conventions(it.name, schema, options) for it in headers}
+    evidence = {}
+    for column, header in headers.items():
+        if not is_text_type(source.get_column_type(header)):
+            conventions[column] = conventions[column].convert_to_typed()
+        elif needs_inference(column, options):
+            evidence[column] = Evidence(column, conventions[column])
+    names = list({headers[column] for column in evidence})
+    with contextlib.suppress(LoadError, ColumnTypeError):  # The pass that loads reports these.
+        for batch in source.read_batches(names) if names else ():
+            for column, item in evidence.items():
+                item.add_texts(batch.table[headers[column]].combine_chunks())
+    for column, item in evidence.items():
+        conventions[column] = msgspec.structs.replace(
+            conventions[column],
+            inferred_separator=item.get_separator(evidence.values(), source.uses_decimal_point()),
+            inferred_date_order=item.get_date_order(),
         )
-        for column in columns
-    }
+    return conventions
+
+
+def needs_inference(column: Column, options: LoadOptions) -> bool:
+    option = options.date_order if column.type == "date" else options.decimal_separator
+    return column.type in INFERRED_TYPES and option is None

@@ -3,7 +3,7 @@
 import csv
 import re
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +13,8 @@ from stickystats.store.options import LoadError, LoadOptions
 DELIMITERS = (",", ";", "\t", "|")
 MAX_HEADER_LINE = 100
 
+Records = list[tuple[int, list[str]]]  # The last line number and the fields of each.
+
 
 @dataclass(frozen=True)
 class HeaderHints:
@@ -20,6 +22,7 @@ class HeaderHints:
 
     names: Collection[str] = ()
     is_match_required: bool = False
+    key_name: str = ""  # Counts twice, because a title or a value is unlikely to equal it.
 
 
 def create_reader(
@@ -37,7 +40,6 @@ def find_header(
     source_name: str, lines: list[str], hints: HeaderHints, options: LoadOptions
 ) -> tuple[str, int, list[str]]:
     """Return the delimiter, last line number and fields of the best candidate for a header."""
-    expected = set(map(fold_name, hints.names))
     best_score, best = (0, 0, 0), None
     for delimiter in [options.delimiter] if options.delimiter else DELIMITERS:
         reader = create_reader(lines, delimiter, options)
@@ -45,15 +47,8 @@ def find_header(
             records = [(reader.line_num, fields) for fields in reader]
         except csv.Error:
             continue  # With a wrong delimiter, a field can exceed the parser's limit.
-        # The right delimiter gives most lines one width, and a title fills few of its fields.
-        width_counts = Counter(len(fields) for _, fields in records if len(fields) > 1)
-        for index, (_, fields) in enumerate(records):
-            names = [fold_name(field) for field in fields if field.strip()]
-            match_count = len(expected.intersection(names))
-            if match_count == 1 and not hints.is_match_required:
-                match_count = 0  # One of a query's words can equal a value by chance.
-            score = (match_count, width_counts[len(fields)] * _is_filled(fields), len(fields))
-            if names and score > best_score:
+        for index, score in _score_records(records, hints):
+            if score > best_score:
                 best_score, best = score, (delimiter, index, records)
     if best is None:
         raise LoadError(f"{source_name} is empty: it needs at least a header line")
@@ -71,18 +66,78 @@ def find_header(
             f"{source_name}, line {line}: the header has a number, a date or a value like those "
             "below it, so it looks like a row; add a header line, or rename that column"
         )
-    previous = records[index - 1][1] if index else []
-    if (
-        len(previous) == len(header)
-        and _is_filled(previous)
-        and any(map(is_number_or_date, previous))
-        and any(_get_shape(row[0]) == _get_shape(previous[0]) for row in rows[1:] or [previous])
-    ):
-        raise LoadError(
-            f"{source_name}, line {line}: the line above the header looks like a row, as in a "
-            "sorted file; move the header to the top"
-        )
+    _check_titles(source_name, records[:index], line, header, rows[1:])
     return delimiter, line, header
+
+
+def is_other_header(fields: Sequence[str], header: Sequence[str]) -> bool:
+    """Return whether `fields` name some columns of `header`, as a second export's header does."""
+    names, candidates = list(map(fold_name, header)), list(map(fold_name, fields))
+    shared_names = set(candidates).intersection(names) - {""}
+    other_fields = [field for field in fields if fold_name(field) not in shared_names]
+    if not shared_names or any(map(is_number_or_date, other_fields)):
+        return False
+    # In the row `P1,asthma,copd` below `id,asthma,copd`, the names are values.
+    return candidates[0] == names[0] != "" or (
+        len(shared_names) >= 2
+        and (names[0] in shared_names or not any(map(has_digit, other_fields)))
+    )
+
+
+def _score_records(
+    records: Records, hints: HeaderHints
+) -> Iterator[tuple[int, tuple[int, int, int]]]:
+    """Yield the index and the score of each record that can be the header."""
+    expected = set(map(fold_name, hints.names))
+    # The right delimiter gives most lines one width, and a title fills few of its fields.
+    width_counts = Counter(len(fields) for _, fields in records if len(fields) > 1)
+    for index, (_, fields) in enumerate(records):
+        matches = expected.intersection(map(fold_name, fields)) - {""}
+        match_count = len(matches) + (fold_name(hints.key_name) in matches)
+        if matches and not hints.is_match_required and fold_name(hints.key_name) not in matches:
+            # A query's words can also be a title, or the values of a row.
+            others = [it for _, it in records if len(it) == len(fields) and it != fields]
+            is_title = (
+                not _is_filled(fields) or 2 * width_counts[len(fields)] < width_counts.total()
+            )
+            if (is_title and match_count == 1) or any(_compare_with_rows(fields, others)):
+                match_count = 0
+        if any(map(str.strip, fields)):
+            yield index, (match_count, width_counts[len(fields)] * _is_filled(fields), len(fields))
+
+
+def _check_titles(
+    source_name: str, titles: Records, header_line: int, header: list[str], rows: list[list[str]]
+) -> None:
+    """Raise LoadError if a record above the header may be a row, which skipping would lose."""
+    rows = [row for row in rows if row != header]
+    first_shapes = {_get_shape(row[0]) for row in rows}
+    header_widths = set()  # Of the other headers above the current record.
+    for line, fields in titles:
+        if len(fields) == 1:  # Another export may have another delimiter.
+            fields = max((fields[0].split(it) for it in DELIMITERS), key=len)
+        if len(fields) == 1 < len(header) or not any(map(fold_name, fields)):
+            continue
+        if is_other_header(fields, header):
+            header_widths.add(len(fields))
+            continue
+        is_similar = _compare_with_rows(fields, rows)
+        if (
+            len(fields) in header_widths
+            or is_similar[0]
+            or sum(is_similar) >= 2
+            or (
+                len(fields) == len(header)
+                and _is_filled(fields)
+                and any(map(is_number_or_date, fields))
+                and (not rows or has_digit(fields[0]) or _get_shape(fields[0]) in first_shapes)
+            )
+        ):
+            raise LoadError(
+                f"{source_name}, line {line}: this line above the header looks like a row; move "
+                f"the header from line {header_line} to the top, or if the file has several "
+                "exports, save each as a separate file"
+            )
 
 
 def _is_filled(fields: Sequence[str]) -> bool:
@@ -94,13 +149,14 @@ def _get_shape(text: str) -> str:
 
 
 def _is_row(candidate: list[str], rows: list[list[str]]) -> bool:
-    for index, field in enumerate(map(str.strip, candidate)):
-        values = [row[index].strip() for row in rows]
-        shape_count = list(map(_get_shape, values)).count(_get_shape(field))
-        if (
-            is_number_or_date(field)
-            or (field and field in values)
-            or (has_digit(field) and 2 * shape_count > len(values))
-        ):
-            return True
-    return False
+    return any(map(is_number_or_date, candidate)) or any(_compare_with_rows(candidate, rows))
+
+
+def _compare_with_rows(fields: list[str], rows: list[list[str]]) -> list[bool]:
+    """Return, per field, whether it is a value of its column in `rows`, or has their shape."""
+    results = []
+    for index, field in enumerate(map(str.strip, fields)):
+        values = [row[index].strip() for row in rows if index < len(row) and row[index].strip()]
+        shape_count = has_digit(field) and list(map(_get_shape, values)).count(_get_shape(field))
+        results.append(field in values or 2 * shape_count > len(values))
+    return results

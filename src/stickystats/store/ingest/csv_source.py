@@ -24,8 +24,11 @@ from stickystats.store.ingest.csv_header import (
     HeaderHints,
     create_reader,
     find_header,
+    is_other_header,
 )
+from stickystats.store.ingest.keys import TOTAL_LABEL
 from stickystats.store.ingest.source import Source, SourceBatch
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
@@ -39,6 +42,7 @@ class CsvSource(Source):
     def __init__(self, path: Path, hints: HeaderHints, options: LoadOptions) -> None:
         self.name = str(path)
         self._options = options
+        self._compression = "gzip" if path.suffix.lower() == ".gz" else "detect"
         # The limit is process-wide, and its default of 128 KiB refuses fields that Arrow reads.
         csv.field_size_limit(max(csv.field_size_limit(), MAX_BLOCK_BYTES))
         is_utf8 = codecs.lookup(options.encoding).name in ("utf-8", "utf-8-sig")
@@ -49,13 +53,15 @@ class CsvSource(Source):
         self.column_names = [name.strip() for name in header]
 
     def uses_decimal_point(self) -> bool:
-        return self._delimiter == ","
+        return self._delimiter == "," and len(self.column_names) > 1
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         indexes = [self.column_names.index(name) for name in column_names]
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = False
+        total_indexes: list[int] = []
+        last_index = -1
 
         def handle_other_width(row: pyarrow.csv.InvalidRow) -> str:
             nonlocal needs_check
@@ -66,22 +72,34 @@ class CsvSource(Source):
             return "skip"
 
         try:
-            with self._open_reader(handle_other_width) as reader:
+            with (
+                self._open_stream() as stream,
+                self._open_reader(stream, handle_other_width) as reader,
+            ):
                 for batch in reader:
                     # Arrow reads the rows after a stray quote as one field, which would lose them.
                     if _has_line_break(batch):
                         needs_check = True
-                    is_row = self._find_rows(batch)
+                    is_row = self._find_rows(batch, record_count)
                     table = pa.table([batch[index] for index in indexes], column_names)
                     table = table if is_row.all() else table.filter(is_row)
-                    yield SourceBatch(table, record_count + np.flatnonzero(is_row))
+                    record_indexes = record_count + np.flatnonzero(is_row)
+                    yield SourceBatch(table, record_indexes)
+                    is_total = pc.match_substring_regex(batch[0], TOTAL_LABEL)
+                    total_indexes += (record_count + np.flatnonzero(is_total)[:2]).tolist()
+                    last_index = int(record_indexes.max(initial=last_index))
                     record_count += batch.num_rows
                     row_count += table.num_rows
-        except (pa.ArrowException, UnicodeError) as error:
+        except (pa.ArrowException, UnicodeError, OSError) as error:
             if self._check_records():  # Arrow also rejects a file that ends after its header.
                 raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
         if needs_check:
             self._check_records()
+        if total_indexes == [last_index]:
+            raise LoadError(
+                f"{self.locate_records(total_indexes)[last_index]}: the first field marks a "
+                "summary row; remove the row"
+            )
         if footer_counts and row_count not in (footer_counts[-1], sum(footer_counts)):
             raise LoadError(
                 f"{self.name} has {row_count:,} rows, but its footer states "
@@ -100,11 +118,14 @@ class CsvSource(Source):
                 locations[index] += f" (line {line})"
         return locations
 
-    def _open_reader(self, handle_other_width: Callable[[Any], str]) -> Any:
+    def _open_stream(self) -> pa.NativeFile:
+        return pa.input_stream(self.name, self._compression)
+
+    def _open_reader(self, stream: pa.NativeFile, handle_other_width: Callable[[Any], str]) -> Any:
         names = [str(index) for index in range(len(self.column_names))]
         block_bytes = self._options.memory_limit_bytes // (16 * (self._options.threads + 4))
         return pyarrow.csv.open_csv(
-            self.name,
+            stream,
             pyarrow.csv.ReadOptions(
                 use_threads=False,
                 block_size=max(1 << 20, min(MAX_BLOCK_BYTES, block_bytes)),
@@ -121,20 +142,51 @@ class CsvSource(Source):
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         )
 
-    def _find_rows(self, batch: pa.RecordBatch) -> Any:
+    def _find_rows(self, batch: pa.RecordBatch, first_index: int) -> Any:
         """Return a mask without the empty records, the rulers and the repeated headers."""
-        is_empty = is_header = is_ruler = pa.array(np.ones(batch.num_rows, np.bool_))
-        for name, array in zip(self.column_names, batch.columns, strict=True):
+        is_empty = is_ruler = pa.array(np.ones(batch.num_rows, np.bool_))
+        for array in batch.columns:
             fields = pc.utf8_trim(array, " \t\u00a0\ufeff")
             is_empty = pc.and_(is_empty, pc.equal(fields, ""))
-            is_header = pc.and_(is_header, pc.equal(fields, name))
             is_ruler = pc.and_(is_ruler, pc.starts_with(fields, "-"))
             if is_ruler.true_count:
                 is_ruler = pc.and_(is_ruler, pc.equal(pc.ascii_trim(fields, "-"), ""))
-            is_skipped = pc.or_(pc.or_(is_empty, is_header), is_ruler)
+            is_skipped = pc.or_(is_empty, is_ruler)
             if not is_skipped.true_count:
                 break
-        return ~is_skipped.to_numpy(zero_copy_only=False)
+        is_row = ~is_skipped.to_numpy(zero_copy_only=False)
+        names = list(map(fold_name, self.column_names))
+        for index in self._find_header_candidates(batch):
+            record = [array[index].as_py() for array in batch.columns]
+            if list(map(fold_name, record)) == names:
+                is_row[index] = False
+            elif is_other_header(record, self.column_names):
+                (location,) = self.locate_records([first_index + index]).values()
+                raise LoadError(
+                    f"{location} is a header that differs from the one on line "
+                    f"{self._header_line}; save each export as a separate file"
+                )
+        return is_row
+
+    def _find_header_candidates(self, batch: pa.RecordBatch) -> list[int]:
+        """Return the indexes of the records that have a column's name and no other number."""
+        names = _fold_fields(
+            pa.array([it for it in self.column_names if fold_name(it)], pa.string())
+        )
+        indexes = np.arange(batch.num_rows)
+        name_counts = np.zeros(batch.num_rows, np.int32)
+        for column_index, array in enumerate(batch.columns):
+            fields = array.take(indexes)
+            is_number = pc.match_substring_regex(fields, r"^\W*\d[\d[:punct:] ]*$")
+            is_number = pc.and_not(is_number, pc.is_in(fields, pa.array(self.column_names)))
+            is_candidate = ~is_number.to_numpy(zero_copy_only=False)
+            indexes, name_counts = indexes[is_candidate], name_counts[is_candidate]
+            if not len(indexes):
+                break
+            encoded = pc.dictionary_encode(fields.filter(is_candidate))
+            is_name = pc.is_in(_fold_fields(encoded.dictionary), names).take(encoded.indices)
+            name_counts += is_name.to_numpy(zero_copy_only=False) * (1 if column_index else 2)
+        return list(indexes[name_counts >= 2].tolist())
 
     def _is_row_text(self, text: str) -> bool:
         text = text.replace(self._delimiter, "").strip()
@@ -163,7 +215,7 @@ class CsvSource(Source):
 
     def _iterate_lines(self) -> Iterator[str]:
         with io.TextIOWrapper(
-            pa.input_stream(self.name), self._text_encoding, "surrogateescape", newline=""
+            self._open_stream(), self._text_encoding, "surrogateescape", newline=""
         ) as file:
             line_number = 1
             try:
@@ -175,6 +227,8 @@ class CsvSource(Source):
                     line_number += 1
             except UnicodeError:
                 self._raise_encoding_error(line_number)
+            except OSError as error:
+                raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
 
     def _raise_encoding_error(self, line: int) -> NoReturn:
         raise LoadError(
@@ -212,6 +266,10 @@ class CsvSource(Source):
                 "separate rows with stray quotes or one row with a quoted field; pass "
                 "--quoting none for separate rows, or --quoting double for one"
             )
+
+
+def _fold_fields(fields: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(pc.utf8_lower(fields), r"[^\pL\pN]+", "")
 
 
 def _has_line_break(batch: pa.RecordBatch) -> bool:

@@ -1,6 +1,7 @@
 """Which `--null` tokens apply to a column."""
 
-from collections.abc import Callable, Iterable
+import datetime
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import cache
@@ -8,7 +9,7 @@ from functools import cache
 from stickystats.query.schema import Schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.spelling import AmbiguousValue, fold_name
-from stickystats.store.options import DecimalSeparator, LoadError, LoadOptions
+from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
 AMBIGUOUS_TOKEN = "is both a valid value and a --null token"
 
@@ -19,21 +20,23 @@ class NullTokens:
     unqualified: frozenset[str] = frozenset()  # From `--null TOKEN`.
 
     def get_numbers(self) -> set[Decimal]:
-        return _parse_token_numbers(self.qualified | self.unqualified)
+        return _parse_token_numbers(self.qualified | self.unqualified, ".")
 
     def is_null(
         self,
         text: str,
         is_valid: Callable[[str], bool],
-        separators: Iterable[DecimalSeparator] = (),
+        separators: Collection[DecimalSeparator] = (),
+        date_orders: Collection[DateOrder] = (),
     ) -> bool:
         """Raises AmbiguousValue if a token that names no column would erase a valid value.
 
-        With the possible decimal `separators` of `text`, the token 999 also matches 999.0.
+        With the possible decimal `separators` of `text`, the token 999 also matches 999.0. With
+        its possible `date_orders`, 1900-01-01 also matches 01JAN1900:00:00:00.
         """
-        if not text or _matches_token(text, self.qualified, separators):
+        if not text or _matches_token(text, self.qualified, separators, date_orders):
             return True
-        if not _matches_token(text, self.unqualified, separators):
+        if not _matches_token(text, self.unqualified, separators, date_orders):
             return False
         if is_valid(text):
             raise AmbiguousValue(
@@ -77,15 +80,50 @@ def _split_argument(argument: str) -> tuple[str, str]:
 
 
 def _matches_token(
-    text: str, tokens: frozenset[str], separators: Iterable[DecimalSeparator]
+    text: str,
+    tokens: frozenset[str],
+    separators: Collection[DecimalSeparator],
+    date_orders: Collection[DateOrder],
 ) -> bool:
-    if text in tokens or not (token_numbers := _parse_token_numbers(tokens)):
+    """Raises AmbiguousValue if only some readings of `text` equal a token."""
+    if text in tokens or not any(map(spelling.has_digit, tokens)):
         return text in tokens
-    readings = spelling.parse_number(text)
-    numbers = {readings[separator] for separator in separators if separator in readings}
-    return len(numbers) == 1 and numbers <= token_numbers
+    numbers = spelling.parse_number(text)
+    number_matches = {
+        number in _parse_token_numbers(tokens, separator)
+        for separator, number in numbers.items()
+        if separator in separators or (separators and len(numbers) == 1)
+    }
+    date_matches = set()
+    declared_order = next(iter(date_orders)) if len(date_orders) == 1 else None
+    for order in date_orders:
+        if token_dates := _parse_token_dates(tokens, order, declared_order):
+            dates = _parse_dates(text, order, declared_order)
+            date_matches |= {dates in token_dates or {date} in token_dates for date in dates}
+    for matches, flag in ((number_matches, "--decimal-separator"), (date_matches, "--date-order")):
+        if len(matches) > 1:
+            raise AmbiguousValue(
+                "is ambiguous, and one of its readings is a --null token",
+                f"; pass {flag}, or spell the token as the source does",
+            )
+    return True in number_matches | date_matches
 
 
 @cache
-def _parse_token_numbers(tokens: frozenset[str]) -> set[Decimal]:
-    return {readings["."] for readings in map(spelling.parse_number, tokens) if "." in readings}
+def _parse_token_numbers(tokens: frozenset[str], separator: DecimalSeparator) -> set[Decimal]:
+    readings = filter(None, map(spelling.parse_number, tokens))
+    return {it.get(separator, next(iter(it.values()))) for it in readings}
+
+
+@cache
+def _parse_token_dates(
+    tokens: frozenset[str], order: DateOrder, declared_order: DateOrder | None
+) -> list[set[datetime.date]]:
+    return list(filter(None, (_parse_dates(token, order, declared_order) for token in tokens)))
+
+
+def _parse_dates(
+    text: str, order: DateOrder, declared_order: DateOrder | None
+) -> set[datetime.date]:
+    readings = spelling.parse_date(text, declared_order)
+    return next(iter(readings.values())) if len(readings) == 1 else readings.get(order, set())

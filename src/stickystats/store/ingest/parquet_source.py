@@ -1,5 +1,6 @@
 """Parquet files as sources."""
 
+import base64
 import itertools
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -37,9 +38,11 @@ class ParquetSource(Source):
         self._options = options
         try:
             self._metadata = pq.read_metadata(path)
-            self.column_names = self._metadata.schema.to_arrow_schema().names
+            self._schema = self._metadata.schema.to_arrow_schema()
+            self._time_types = _read_time_types(self._metadata)
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{path} is not a readable Parquet file: {error}") from None
+        self.column_names = self._schema.names
         stored_names = set(map(fold_name, self.column_names))
         self._partition_values = {
             name: value
@@ -59,7 +62,9 @@ class ParquetSource(Source):
     def get_column_type(self, column_name: str) -> pa.DataType:
         if column_name in self._partition_values:
             return pa.string()
-        return self._metadata.schema.to_arrow_schema().field(column_name).type
+        data_type = self._schema.field(self.column_names.index(column_name)).type
+        data_type = self._time_types.get(column_name, data_type)
+        return pa.timestamp(data_type.unit) if pa.types.is_timestamp(data_type) else data_type
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         limits = get_batch_limits(self._options, len(column_names))
@@ -111,12 +116,32 @@ class ParquetSource(Source):
                 for name, value in self._partition_values.items():
                     if name in column_names:
                         batch = batch.append_column(name, pa.repeat(value, batch.num_rows))
-                yield _convert_to_local_times(batch)
+                yield self._convert_times(batch)
+
+    def _convert_times(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """Drop each timestamp column's time zone, so that its dates are those of that zone."""
+        for index, field in enumerate(batch.schema):
+            data_type = self._time_types.get(field.name, field.type)
+            if pa.types.is_timestamp(field.type) and getattr(data_type, "tz", None):
+                instants = batch[index].cast(pa.timestamp(field.type.unit, data_type.tz))
+                batch = batch.set_column(index, field.name, pc.local_timestamp(instants))
+            elif pa.types.is_duration(data_type):
+                batch = batch.set_column(index, field.name, batch[index].cast(data_type))
+        return batch
 
 
-def _convert_to_local_times(batch: pa.RecordBatch) -> pa.RecordBatch:
-    """Drop each timestamp column's time zone, so that its dates are those of that zone."""
-    for index, field in enumerate(batch.schema):
-        if pa.types.is_timestamp(field.type) and field.type.tz:
-            batch = batch.set_column(index, field.name, pc.local_timestamp(batch[index]))
-    return batch
+def _read_time_types(metadata: pq.FileMetaData) -> dict[str, pa.DataType]:
+    """Return the types with which timestamps and durations were written.
+
+    Arrow's reader drops the zone or the unit of an INT96 or a dictionary-encoded column.
+    """
+    encoded = (metadata.metadata or {}).get(b"ARROW:schema")
+    fields = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(encoded))) if encoded else ()
+    return {
+        field.name: data_type
+        for field in fields
+        for data_type in [
+            field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        ]
+        if pa.types.is_timestamp(data_type) or pa.types.is_duration(data_type)
+    }

@@ -2,7 +2,7 @@
 
 import abc
 import difflib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,9 +10,10 @@ import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from stickystats.query.schema import Schema
+from stickystats.query.schema import Column, Schema
 from stickystats.store.ingest.arrays import is_list_type, is_text_type
 from stickystats.store.ingest.spelling import fold_name
+from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadOptions
 
 MAX_BATCH_ROWS = 1 << 18
@@ -38,8 +39,12 @@ class Source(abc.ABC):
         """Raises LoadError if the source is malformed."""
 
     def uses_decimal_point(self) -> bool:
-        """Return False if the format suggests a locale with decimal commas."""
-        return True
+        """Return whether the format implies a locale with decimal points."""
+        return False
+
+    def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions] | None:
+        """Return None if the conventions must be inferred from this source's own values."""
+        return None
 
     def get_column_type(self, column_name: str) -> pa.DataType:
         return pa.string()
@@ -113,15 +118,20 @@ def get_required_names(schema: Schema) -> list[str]:
     return list(dict.fromkeys([schema.key, *(column.name for column in schema.columns)]))
 
 
+def find_headers(source: Source, name: str) -> list[str]:
+    """Return the headers that equal `name`, or if none does, those with the same folded form."""
+    return [header for header in source.column_names if header == name] or [
+        header for header in source.column_names if fold_name(header) == fold_name(name)
+    ]
+
+
 def match_columns(source: Source, schema: Schema) -> tuple[dict[str, str], list[str]]:
     """Map the key's and each column's name to its name in `source`. Also return the errors."""
     names = {}
     errors = []
     missing = []
     for name in get_required_names(schema):
-        matches = [other for other in source.column_names if other == name] or [
-            other for other in source.column_names if fold_name(other) == fold_name(name)
-        ]
+        matches = find_headers(source, name)
         if len(matches) > 1:
             errors.append(f"{source.name}: column {name!r} appears more than once: {matches}")
         elif matches:

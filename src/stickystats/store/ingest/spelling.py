@@ -21,11 +21,13 @@ _NUMBER_PATTERNS: dict[DecimalSeparator, re.Pattern[str]] = {
         rf"([+-]?)(?=[{separator}]?\d)"
         rf"(?P<whole>\d*|[1-9]\d{{0,2}}(?P<group>[{other}{_GROUP_SEPARATORS}])\d{{3}}"
         r"(?:(?P=group)\d{3})*)"
-        rf"(?:[{separator}](?P<fraction>\d*))?(?P<exponent>[eE][+-]?\d{{1,3}})?",
+        rf"(?:[{separator}](?P<fraction>\d*))?"
+        r"(?(group)|(?P<exponent>[eE][+-]?\d{1,3})?)",  # A mantissa has no thousands separator.
         re.ASCII,
     )
     for separator, other in zip(DECIMAL_SEPARATORS, reversed(DECIMAL_SEPARATORS), strict=True)
 }
+_AMBIGUOUS_NUMBER = re.compile(r"[-+\u2212]?[1-9]\d{0,2}[.,]\d{3}", re.ASCII)
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"
 )
@@ -49,7 +51,10 @@ _COMPACT_DATE_PATTERNS = (
     re.compile(r"(\d{4})(\d\d)(\d\d)", re.ASCII),
     re.compile(r"(\d\d?)([a-z]{3})(\d{4}|\d\d)", re.ASCII),
 )
-_DATE_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy", "ymd")
+DATE_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy", "ymd")
+MIN_YEAR_PROOF_COUNT = 3
+MIN_YEAR_PROOF_SHARE = 0.25
+MIN_MONTH_PROOF_SHARE = 0.1
 
 
 class ParseError(ValueError):
@@ -102,6 +107,11 @@ def parse_number(text: str) -> dict[DecimalSeparator, Decimal]:
     return readings
 
 
+def is_ambiguous_number(text: str) -> bool:
+    """Return whether the value of `text` depends on the decimal separator, as for 1,500."""
+    return bool(_AMBIGUOUS_NUMBER.fullmatch(text))
+
+
 def find_decimal_separators(texts: Iterable[str]) -> set[DecimalSeparator]:
     """Return the separators that some value requires, as `1,5` does and `1,500` does not."""
     separators: set[DecimalSeparator] = set()
@@ -112,25 +122,35 @@ def find_decimal_separators(texts: Iterable[str]) -> set[DecimalSeparator]:
     return separators
 
 
-def parse_date(text: str) -> dict[DateOrder | None, set[datetime.date]]:
+def remove_time(text: str) -> str:
+    """Return the date of `text` in lower case, without a time of day."""
+    return _TIME_PATTERN.sub("", text.lower())
+
+
+def parse_date(
+    text: str, declared_order: DateOrder | None = None
+) -> dict[DateOrder | None, set[datetime.date]]:
     """Return the dates that `text` can mean, by field order; None where the order is explicit.
 
     A time of day is dropped. A two-digit year gives a date in each of two centuries.
     """
-    text = _TIME_PATTERN.sub("", text.lower())
+    text = remove_time(text)
     matches = (pattern.fullmatch(text) for pattern in (_DATE_PATTERN, *_COMPACT_DATE_PATTERNS))
     match = next(filter(None, matches), None)
     if match is None:
         return {}
     is_explicit = len(match[1]) == 4 or not (match[1] + match[2]).isdigit()
     readings: dict[DateOrder | None, set[datetime.date]] = {}
-    for order in _DATE_ORDERS:
+    for order in DATE_ORDERS:
         fields = dict(zip(order, match.groups(), strict=True))
         year, month, day = fields["y"], fields["m"], fields["d"]
         if not year.isdigit() or len(year) not in (2, 4) or len(day) > 2:
             continue
-        if order == "ymd" and is_explicit and len(year) == 2:
-            continue  # 05-Jan-24 has the year last.
+        if month.isdigit() and len(month) > 2:
+            continue
+        is_year_first = declared_order == "ymd" and match[1].isdigit()
+        if is_explicit and len(year) == 2 and (order == "ymd") != is_year_first:
+            continue  # 05-Jan-24 has the year last, unless `declared_order` puts it first.
         for century in (0,) if len(year) == 4 else (1900, 2000):
             with contextlib.suppress(ValueError):
                 date = datetime.date(century + int(year), int(_MONTHS.get(month, month)), int(day))
@@ -140,9 +160,25 @@ def parse_date(text: str) -> dict[DateOrder | None, set[datetime.date]]:
 
 def find_date_order(texts: Iterable[str]) -> DateOrder | None:
     """Return the field order that reads every date in `texts`, if exactly one does."""
-    orders = set(_DATE_ORDERS)
-    for text in texts:
-        readings = parse_date(text.strip())
-        if readings and None not in readings:
-            orders.intersection_update(readings)
-    return orders.pop() if len(orders) == 1 else None
+    return select_date_order(set(filter(None, parse_date(text.strip()))) for text in texts)
+
+
+def select_date_order(order_sets: Iterable[set[DateOrder]]) -> DateOrder | None:
+    """Return the only order that is in all non-empty `order_sets`, one per distinct date.
+
+    An impossible date is often valid in another order: 31/04/23 and 00.05.23 are, year first. So
+    each other order must fail on a share of the dates that typing errors do not reach.
+    """
+    candidates = list(filter(None, order_sets))
+    orders = set(DATE_ORDERS).intersection(*candidates)
+    if len(orders) != 1:
+        return None
+    (order,) = orders
+    for other in set(DATE_ORDERS) - orders:
+        required_count = MIN_MONTH_PROOF_SHARE * len(candidates)
+        if order == "ymd" or (order, other) == ("dmy", "ymd"):
+            required_count = max(MIN_YEAR_PROOF_COUNT, MIN_YEAR_PROOF_SHARE * len(candidates))
+        proof_count = sum(other not in it for it in candidates)
+        if proof_count < required_count and (order == "ymd" or proof_count < len(candidates)):
+            return None
+    return order

@@ -196,6 +196,7 @@ def _find_spelling_problems(table: NormalizedTable, options: LoadOptions) -> Ite
     if table.schema.key.lower() not in exact_names:
         key_arrays = [run.batch[KEY_COLUMN] for run in table.runs]
         yield from keys.find_spelling_problems(key_arrays, table.schema.key, options.threads)
+        yield from keys.find_label_problems(key_arrays, table.schema.key)
     for name, vocabulary in table.vocabularies.items():
         if name.lower() not in exact_names:
             yield from codes.find_spelling_problems(vocabulary, table.schema.get_column(name))
@@ -257,17 +258,15 @@ def _iterate_tasks(
         names, errors = match_columns(source, schema)
         normalizers: dict[str, ScalarNormalizer | CodesNormalizer] = {}
         try:
+            headers = {it: names[it.name] for it in schema.columns if it.name in names}
+            for column, conventions in infer_conventions(source, headers, schema, options).items():
+                normalizer = CodesNormalizer if column.type == "codes" else ScalarNormalizer
+                normalizers[column.name] = normalizer(
+                    column, conventions, options.invalid == "null"
+                )
             for batch in source.read_batches(list(dict.fromkeys(names.values()))) if names else ():
-                if batch.table.num_rows == 0:
-                    continue
-                if not normalizers:
-                    conventions = infer_conventions(source, schema, names, batch.table, options)
-                    for column in map(schema.get_column, conventions):
-                        normalizer = CodesNormalizer if column.type == "codes" else ScalarNormalizer
-                        normalizers[column.name] = normalizer(
-                            column, conventions[column.name], options.invalid == "null"
-                        )
-                yield _Task(source, batch, names, normalizers, options.limits_row_codes)
+                if batch.table.num_rows:
+                    yield _Task(source, batch, names, normalizers, options.limits_row_codes)
         except LoadError as error:
             errors.append(str(error))
         problems.add_problems(Problem(None, error, error) for error in errors)

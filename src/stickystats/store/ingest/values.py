@@ -25,12 +25,26 @@ class Conventions(msgspec.Struct, frozen=True):
     """How one column of one source is written. None means that nothing determines it."""
 
     null_tokens: NullTokens = NullTokens()
+    # From the options. A value that contradicts one stops the load.
     decimal_separator: DecimalSeparator | None = None
     date_order: DateOrder | None = None
+    # From the source's values. These decide only a value that has several readings.
+    inferred_separator: DecimalSeparator | None = None
+    inferred_date_order: DateOrder | None = None
 
     @property
     def possible_separators(self) -> tuple[DecimalSeparator, ...]:
-        return (self.decimal_separator,) if self.decimal_separator else spelling.DECIMAL_SEPARATORS
+        separator = self.decimal_separator or self.inferred_separator
+        return (separator,) if separator else spelling.DECIMAL_SEPARATORS
+
+    @property
+    def possible_date_orders(self) -> tuple[DateOrder, ...]:
+        order = self.date_order or self.inferred_date_order
+        return (order,) if order else spelling.DATE_ORDERS
+
+    def convert_to_typed(self) -> "Conventions":
+        """Return the conventions of typed values, to which no option and no inference applies."""
+        return Conventions(self.null_tokens, ".")
 
 
 class ValueParser:
@@ -49,7 +63,12 @@ class ValueParser:
             return not tokens.qualified.isdisjoint([text, *values]) or (
                 text in tokens.unqualified and not is_declared
             )
-        return tokens.is_null(text, self._is_valid, self._conventions.possible_separators)
+        date_orders = self._conventions.possible_date_orders if self._column.type == "date" else ()
+        separators = self._conventions.possible_separators
+        return tokens.is_null(text, self._is_valid, separators, date_orders)
+
+    def is_date_in_range(self, date: datetime.date) -> bool:
+        return self._column.minimum <= (date - EPOCH).days <= self._column.maximum
 
     def parse_units(self, text: str) -> int | None:
         """Return the value in units, or None for null. Raises InvalidValue or AmbiguousValue."""
@@ -70,12 +89,12 @@ class ValueParser:
         if column.type == "boolean":
             return int(read_boolean(text))
         if column.type == "date":
-            days = read_date(text, conventions.date_order)
+            days = read_date(text, conventions)
             units = select_century(days, column.minimum, column.maximum)
         elif column.type == "integer":
-            units = read_integer(text, conventions.decimal_separator)
+            units = read_integer(text, conventions)
         else:
-            number = read_number(text, conventions.decimal_separator)
+            number = read_number(text, conventions)
             units = round(Fraction(number) * 10**column.scale)  # Half to even, exactly.
         if not column.minimum <= units <= column.maximum:
             low, high = (
@@ -102,8 +121,8 @@ class ValueParser:
 
 
 def fold_category_value(text: str) -> str:
-    """pandas writes a column of integers with nulls as 1.0, 2.0."""
-    return spelling.fold_case(re.sub(r"^(-?[0-9]+)\.0+$", r"\1", text))
+    """pandas writes a column of integers with nulls as 1.0, and Arrow a decimal zero as 0E-10."""
+    return spelling.fold_case(re.sub(r"^(-?[0-9]+)\.0+$|^(0)E-[0-9]+$", r"\1\2", text))
 
 
 def read_boolean(text: str) -> bool:
@@ -112,10 +131,13 @@ def read_boolean(text: str) -> bool:
     return spelling.BOOLEANS[text.lower()]
 
 
-def read_number(text: str, separator: DecimalSeparator | None) -> Decimal:
+def read_number(text: str, conventions: Conventions) -> Decimal:
     readings = spelling.parse_number(text) if len(text) <= MAX_SCALAR_LENGTH else {}
     if not readings:
         raise InvalidValue("is not a number")
+    separator = conventions.decimal_separator
+    if separator is None and conventions.inferred_separator in readings:
+        separator = conventions.inferred_separator
     if separator is None:
         if len(set(readings.values())) > 1:
             raise _describe_ambiguity(
@@ -130,25 +152,30 @@ def read_number(text: str, separator: DecimalSeparator | None) -> Decimal:
     return readings[separator]
 
 
-def read_integer(text: str, separator: DecimalSeparator | None) -> int:
-    numerator, denominator = read_number(text, separator).as_integer_ratio()
+def read_integer(text: str, conventions: Conventions) -> int:
+    numerator, denominator = read_number(text, conventions).as_integer_ratio()
     if denominator != 1:
         raise InvalidValue("is not an integer")
     return numerator
 
 
-def read_date(text: str, order: DateOrder | None) -> list[int]:
+def read_date(text: str, conventions: Conventions) -> list[int]:
     """Return days since 1970, ascending: one, or for a two-digit year one per century."""
-    readings = spelling.parse_date(text) if len(text) <= MAX_SCALAR_LENGTH else {}
+    order = conventions.date_order or conventions.inferred_date_order
+    readings = spelling.parse_date(text, order) if len(text) <= MAX_SCALAR_LENGTH else {}
     if not readings:
         raise InvalidValue("is not a date, such as 2024-01-31")
-    if order is not None and None not in readings:
-        if order not in readings:
-            raise AmbiguousValue(
-                f"conflicts with the date order {order} of this source",
-                "; correct the value or pass --date-order",
-            )
+    if order in readings:
         readings = {order: readings[order]}
+    elif conventions.date_order and None not in readings:
+        raise AmbiguousValue(
+            f"conflicts with the date order {order} of this source",
+            "; correct the value or pass --date-order",
+        )
+    elif list(readings) == ["ymd"]:
+        raise AmbiguousValue(
+            "is a date only with the year first", "; correct the value or pass --date-order ymd"
+        )
     if len({frozenset(dates) for dates in readings.values()}) > 1:
         raise _describe_ambiguity(
             map(max, readings.values()),

@@ -1,8 +1,8 @@
 """Declaring one column from the counts of its values.
 
-A schema is public, so a declaration avoids whatever describes few patients, yet accepts them:
-bounds come from the MIN_PUBLIC_COUNT-th most extreme values, outliers load as null, and rare values
-share one declared value. Both rules are declared whether or not any row needs them.
+A schema is public, so a declaration avoids whatever describes few patients: bounds come from the
+MIN_PUBLIC_COUNT-th most extreme values, and rare values share one declared value, whether or not
+any row needs it. A value outside the bounds stops a load until the steward decides what it means.
 """
 
 import datetime
@@ -26,7 +26,7 @@ MAX_DRAFT_SCALE = 3
 MAX_STRAY_WORD_SHARE = 0.05  # Of distinct values. With more, the column may be a category.
 RARE_VALUE = "(rare)"
 
-_OUTLIER_FIELDS = 'nullable = true, rare_outliers = "null"'
+_NULLABLE_FIELD = "nullable = true"
 _ICD_10_CODE = re.compile(r"[A-Za-z]\d[\dA-Za-z](\.?[\dA-Za-z]{1,4})?")
 
 Value = TypeVar("Value", Decimal, int)
@@ -66,14 +66,14 @@ def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions
     if all(text.lower() in spelling.BOOLEANS for text in counts):
         fields = 'type = "boolean"'
     elif all(map(spelling.parse_date, counts)):
-        return _format_fields([_declare_date(counts, options), _OUTLIER_FIELDS])
+        return _format_fields([_declare_date(counts, options), _NULLABLE_FIELD])
     elif all(map(spelling.parse_number, counts)):
-        return _format_fields([_declare_number(counts, options), _OUTLIER_FIELDS])
+        return _format_fields([_declare_number(counts, options), _NULLABLE_FIELD])
     elif all(map(_ICD_10_CODE.fullmatch, counts)) and any("." in text for text in counts):
         return declare_codes(counts)
     else:
         fields = _declare_category(counts)
-    return _format_fields([fields] + ["nullable = true"] * is_nullable)
+    return _format_fields([fields] + [_NULLABLE_FIELD] * is_nullable)
 
 
 def _format_fields(fields: list[str]) -> str:
@@ -113,11 +113,13 @@ def _declare_number(counts: Counter[str], options: LoadOptions) -> str:
 
 
 def _declare_date(counts: Counter[str], options: LoadOptions) -> str:
-    order = options.date_order or spelling.find_date_order(counts)
+    conventions = values.Conventions(
+        date_order=options.date_order, inferred_date_order=spelling.find_date_order(counts)
+    )
     years: Counter[int] = Counter()
     for text, count in counts.items():
         try:
-            days = values.select_century(values.read_date(text, order), -math.inf, math.inf)
+            days = values.select_century(values.read_date(text, conventions), -math.inf, math.inf)
         except ParseError as error:
             raise NoDeclaration(f"a value {error.kind}") from None
         years[(EPOCH + datetime.timedelta(days)).year] += count

@@ -8,7 +8,7 @@ import itertools
 import re
 import shlex
 import tempfile
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -28,21 +28,31 @@ from stickystats.store.ingest.load import validate_sources
 from stickystats.store.ingest.nulls import AMBIGUOUS_TOKEN, get_null_tokens
 from stickystats.store.ingest.problems import InvalidSource, Problem
 from stickystats.store.ingest.readers import open_sources
-from stickystats.store.ingest.source import Source
+from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
+from stickystats.store.ingest.values import OUT_OF_RANGE
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_SAMPLE_ROWS = 200_000
+MAX_NAME_LENGTH = 128
+
+# "None" marks a missing number, but beside "Mild" it is a value, and so is "-" beside "+".
+_CATEGORY_VALUE_TOKENS = ("none", "-", "--", "?", ".", "n/a")
 
 _HEADER = f"""\
 # A draft: review every line, then check it with `stickystats site validate`.
 # Column names, bounds and values become PUBLIC to the coordinator and every analyst. Set them
-# from what is plausible, never from a patient. The bounds here are rounded outwards, and a few
-# values outside them load as null. Category values in fewer than {MIN_PUBLIC_COUNT} rows
+# from what is plausible, never from a patient. The bounds here are rounded outwards, and a
+# value outside them stops a load. Category values in fewer than {MIN_PUBLIC_COUNT} rows
 # load as "{declarations.RARE_VALUE}".
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
 """
+_OUTLIER_WARNING = (
+    "a load will fail: a few values are outside the drafted bounds. If they are real, widen the "
+    "bounds to what is plausible for any hospital; otherwise pass --null, or declare rare_outliers "
+    '= "null"'
+)
 _LARGE_ROWS_WARNING = (
     f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes, or more than "
     f"{DEFAULT_MAX_ROW_CODES // UNIQUE_CODE_DIVISOR} in one column that no other row has; export "
@@ -56,7 +66,7 @@ _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the dra
 class Draft:
     text: str
     null_flags: str  # The `--null` options with which the sources load.
-    warnings: list[str]  # About the key and large rows. They may quote records.
+    warnings: list[str]  # About the key, outliers and large rows. They may quote records.
 
 
 @dataclass
@@ -90,20 +100,23 @@ def draft_schema(
     problems: list[Problem] = []
     tokens: tuple[str, ...] = ()
     has_large_rows = False
+    outlier_kinds: set[tuple[str | None, str]] = set()
     while True:
         previous_lines, previous_tokens = lines, tokens
         tokens = tuple(dict.fromkeys([*options.null_tokens, *_find_null_tokens(profiles)]))
         load_options = msgspec.structs.replace(
             options, null_tokens=tokens, limits_row_codes=not has_large_rows
         )
-        lines = {
-            name: _declare_column(name, it, options, load_options) for name, it in profiles.items()
-        }
+        lines = {name: _declare_column(name, it, load_options) for name, it in profiles.items()}
         for problem in problems:
             name = problem.column_name or ""
-            if (lines[name], tokens) == (previous_lines[name], previous_tokens):
+            if (lines[name], tokens) != (previous_lines[name], previous_tokens):
+                continue
+            if problem.kind.startswith(OUT_OF_RANGE):
+                outlier_kinds.add((name, problem.kind))  # Wider bounds would describe few patients.
+            else:
                 profiles[name].exclusion = f"a value {problem.kind}"
-                lines[name] = _declare_column(name, profiles[name], options, load_options)
+                lines[name] = _declare_column(name, profiles[name], load_options)
         draft = _format_draft(
             dataset, key_name, list(lines.values()), tokens, warnings, has_large_rows
         )
@@ -114,10 +127,15 @@ def draft_schema(
         except InvalidSource as error:
             if any(it.column_name is None or it.kind == AMBIGUOUS_TOKEN for it in error.problems):
                 raise
-            problems = [problem for problem in error.problems if problem.column_name != key_name]
+            outliers = [it for it in error.problems if (it.column_name, it.kind) in outlier_kinds]
+            others = [it for it in error.problems if it not in outliers]
+            problems = [problem for problem in others if problem.column_name != key_name]
             if not has_large_rows and any(it.kind in ROW_LIMIT_KINDS for it in problems):
                 has_large_rows = True
                 problems = [problem for problem in problems if problem.kind not in ROW_LIMIT_KINDS]
+            elif not others:
+                draft.warnings.append(f"{_OUTLIER_WARNING}\n{error}")
+                return draft
             elif not problems:
                 warnings.append(f"a load will fail: {error}")
                 return _format_draft(
@@ -157,19 +175,21 @@ def _quote_token(token: str) -> str:
 
 def _read_sample(sources: Sequence[Source]) -> _Sample:
     headers = list(filter(fold_name, sources[0].column_names))
-    header_counts = Counter(map(fold_name, headers))
-    if repeated := [header for header in headers if header_counts[fold_name(header)] > 1]:
+    names = list(map(spelling.convert_to_identifier, headers))
+    name_counts = Counter(map(str.lower, names))
+    if repeated := [
+        it for it, name in zip(headers, names, strict=True) if name_counts[name.lower()] > 1
+    ]:
         raise LoadError(f"{sources[0].name}: columns {repeated} have one name; rename them")
-    names = {fold_name(header): spelling.convert_to_identifier(header) for header in headers}
     sample = []
     row_count = 0
     for source in sources:
-        for batch in source.read_batches(
-            [it for it in source.column_names if fold_name(it) in names]
-        ):
+        matches = {name: find_headers(source, name) for name in names}
+        headers_by_name = {name: it[0] for name, it in matches.items() if len(it) == 1}
+        for batch in source.read_batches(list(dict.fromkeys(headers_by_name.values()))):
             table = batch.table
             sample.append(
-                {names[fold_name(it)]: table[it].combine_chunks() for it in table.column_names}
+                {name: table[it].combine_chunks() for name, it in headers_by_name.items()}
             )
             row_count += table.num_rows
             if row_count >= MAX_SAMPLE_ROWS:
@@ -215,6 +235,8 @@ def _profile_persons(
     for name, profile in profiles.items():
         if identifiers.is_identifier(name, counts[name]):
             profile.exclusion = "it looks like an identifier"
+        elif len(name) > MAX_NAME_LENGTH:
+            profile.exclusion = f"its name has over {MAX_NAME_LENGTH} characters"
     return key_name, profiles, warnings
 
 
@@ -231,26 +253,42 @@ def _select_first_rows(sample: _Sample, column_name: str) -> _Sample:
 
 
 def _find_null_tokens(profiles: dict[str, _Profile]) -> list[str]:
-    """Return the usual null tokens that appear among codes, numbers, dates or booleans."""
-    tokens: set[str] = set()
-    for profile in profiles.values():
+    """Return the usual null tokens that appear among codes, numbers, dates or booleans.
+
+    A token that may be a value of another column names the columns in which it is null.
+    """
+    names_by_token = defaultdict(list)
+    category_values = set()
+    for name, profile in profiles.items():
         candidates = {text for text in profile.counts if text.lower() in COMMON_NULL_TOKENS}
-        if profile.exclusion or candidates <= tokens:
+        if profile.exclusion or not candidates:
             continue
         others = profile.counts.keys() - candidates - {""}
         if profile.is_codes or (others and all(map(_is_scalar_text, others))):
-            tokens |= candidates
-    return sorted(tokens)
+            for token in candidates:
+                names_by_token[token].append(name)
+        else:
+            # "Na" beside "Ca", and "NA" beside "EU", are abbreviations.
+            has_abbreviation = any(len(text) == 2 and text.isalpha() for text in others)
+            category_values |= {
+                text
+                for text in candidates
+                if text.lower() in _CATEGORY_VALUE_TOKENS
+                or (has_abbreviation and text.lower() == "na")
+            }
+    return [
+        argument
+        for token, names in sorted(names_by_token.items())
+        for argument in ([f"{it}={token}" for it in names] if token in category_values else [token])
+    ]
 
 
 def _is_scalar_text(text: str) -> bool:
     return text.lower() in spelling.BOOLEANS or spelling.is_number_or_date(text)
 
 
-def _declare_column(
-    name: str, profile: _Profile, given_options: LoadOptions, options: LoadOptions
-) -> str:
-    """Return the column's line. `options` adds the null tokens that the draft found."""
+def _declare_column(name: str, profile: _Profile, options: LoadOptions) -> str:
+    """Return the column's line. `options` has the null tokens that the draft found."""
     label = name if re.fullmatch(r"\w+", name, re.ASCII) else quote_string(name)
     try:
         if profile.exclusion:
@@ -265,12 +303,6 @@ def _declare_column(
         )
         if profile.is_codes:
             return f"{label} = {declarations.declare_codes(counts)}"
-        if not all(map(_is_scalar_text, counts)):
-            # "None" marks a missing number, but beside "Mild" and "Severe" it is a value.
-            found_tokens = set(options.null_tokens).difference(given_options.null_tokens)
-            for token in found_tokens:
-                if token.lower() == "none" and profile.counts[token] >= MIN_PUBLIC_COUNT:
-                    counts[token] = profile.counts[token]
         is_nullable = len(counts) < len(profile.counts)
         return f"{label} = {declarations.declare_scalar(counts, is_nullable, options)}"
     except NoDeclaration as reason:

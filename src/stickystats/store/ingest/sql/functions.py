@@ -2,21 +2,22 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
-from functools import cached_property, lru_cache
+from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 import duckdb.func
 import numpy as np
 import pyarrow as pa
 
-from stickystats.store.ingest import spelling, values
+from stickystats.store.ingest import values
 from stickystats.store.ingest.arrays import encode_dictionary
 from stickystats.store.ingest.columns import MAX_CACHED_VALUES, describe_value_error
 from stickystats.store.ingest.spelling import InvalidValue, ParseError
-from stickystats.store.ingest.sql.staging import StagedSource
-from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
+from stickystats.store.ingest.values import Conventions
+from stickystats.store.options import LoadError, LoadOptions
 
+_TYPED_CONVENTIONS = Conventions().convert_to_typed()
 # DuckDB itself converts typed values and the spellings that have only one reading.
 _MACROS = r"""
 CREATE MACRO parse_integer(x) AS CASE
@@ -41,15 +42,10 @@ CREATE MACRO parse_date(x) AS _parse_bounded_date(x, NULL, NULL),
 
 
 class ParseFunctions:
-    """A function does not know which column its argument comes from.
-
-    So without an option, it uses only a convention that every input proves if it needs one.
-    """
-
-    def __init__(self, inputs: Sequence[StagedSource], options: LoadOptions) -> None:
+    def __init__(self, options: LoadOptions) -> None:
+        self.conventions: dict[str, Conventions] = {}  # By type, for the running statement.
         self.error: LoadError | None = None  # DuckDB replaces it with an error of its own.
         self.invalid_counts: Counter[str] = Counter()
-        self._inputs = inputs
         self._options = options
         self._read_value = lru_cache(MAX_CACHED_VALUES)(lambda read, *arguments: read(*arguments))
 
@@ -76,52 +72,14 @@ class ParseFunctions:
         )
         connection.execute(_MACROS)
 
-    @cached_property
-    def decimal_separator(self) -> DecimalSeparator | None:
-        if self._options.decimal_separator:
-            return self._options.decimal_separator
-        separators: set[DecimalSeparator | None] = set()
-        for staged in self._inputs:
-            texts = [
-                text for it in find_columns(staged, spelling.parse_number).values() for text in it
-            ]
-            if required := spelling.find_decimal_separators(texts):
-                separators |= required
-            elif any("," in text for text in texts):
-                separators.add(None)
-            elif any("." in text for text in texts):
-                separators.add("." if staged.source.uses_decimal_point() else None)
-        return next(iter(separators or {"."})) if len(separators) <= 1 else None
-
-    @cached_property
-    def _date_order(self) -> DateOrder | None:
-        orders = {
-            self._options.date_order or spelling.find_date_order(texts)
-            for staged in self._inputs
-            for texts in find_columns(staged, spelling.parse_date).values()
-            if any(None not in spelling.parse_date(text) for text in texts)
-        }
-        return orders.pop() if len(orders) == 1 else self._options.date_order
-
     def _parse_integer(self, texts: pa.ChunkedArray, is_text: pa.ChunkedArray) -> pa.Array:
-        # As in an integer column, 1.000 may be a thousand unless an option says otherwise.
-        separator = self._options.decimal_separator if is_text[0].as_py() else "."
-        if separator is None and self._has_separator_proof:
-            separator = self.decimal_separator
-        results, indexes = self._read_texts("parse_integer", texts, _read_int64, separator)
+        conventions = self.conventions["integer"] if is_text[0].as_py() else _TYPED_CONVENTIONS
+        results, indexes = self._read_texts("parse_integer", texts, _read_int64, conventions)
         return pa.array(results, pa.int64()).take(indexes)
 
-    @cached_property
-    def _has_separator_proof(self) -> bool:
-        return any(
-            spelling.find_decimal_separators(texts)
-            for staged in self._inputs
-            for texts in find_columns(staged, spelling.parse_number).values()
-        )
-
     def _parse_number(self, texts: pa.ChunkedArray, is_text: pa.ChunkedArray) -> pa.Array:
-        separator = self.decimal_separator if is_text[0].as_py() else "."
-        results, indexes = self._read_texts("parse_number", texts, _read_float, separator)
+        conventions = self.conventions["decimal"] if is_text[0].as_py() else _TYPED_CONVENTIONS
+        results, indexes = self._read_texts("parse_number", texts, _read_float, conventions)
         return pa.array(results, pa.float64()).take(indexes)
 
     def _parse_boolean(self, texts: pa.ChunkedArray) -> pa.Array:
@@ -131,7 +89,9 @@ class ParseFunctions:
     def _parse_date(
         self, texts: pa.ChunkedArray, earliest: pa.ChunkedArray, latest: pa.ChunkedArray
     ) -> pa.Array:
-        results, indexes = self._read_texts("parse_date", texts, values.read_date, self._date_order)
+        results, indexes = self._read_texts(
+            "parse_date", texts, values.read_date, self.conventions["date"]
+        )
         first, last = np.array([(it[0], it[-1]) if it else (math.nan,) * 2 for it in results])[
             indexes
         ].T
@@ -167,22 +127,12 @@ class ParseFunctions:
         return results, indexes
 
 
-def find_columns(staged: StagedSource, parse: Callable[[str], object]) -> dict[str, list[str]]:
-    """Return the columns in which `parse` reads at least half of the sample, with those values."""
-    columns = {name: list(filter(parse, texts)) for name, texts in staged.samples.items()}
-    return {
-        name: texts
-        for name, texts in columns.items()
-        if 2 * len(texts) >= len(staged.samples[name])
-    }
-
-
-def _read_int64(text: str, separator: DecimalSeparator | None) -> int:
-    value = values.read_integer(text, separator)
+def _read_int64(text: str, conventions: Conventions) -> int:
+    value = values.read_integer(text, conventions)
     if value.bit_length() > 63:
         raise InvalidValue("does not fit a 64-bit integer")
     return value
 
 
-def _read_float(text: str, separator: DecimalSeparator | None) -> float:
-    return float(values.read_number(text, separator))
+def _read_float(text: str, conventions: Conventions) -> float:
+    return float(values.read_number(text, conventions))

@@ -4,8 +4,7 @@ import contextlib
 import glob
 import itertools
 import os
-import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import TypeVar
@@ -13,7 +12,8 @@ from typing import TypeVar
 import duckdb
 import pyarrow as pa
 
-from stickystats.query.schema import Schema
+from stickystats.query.schema import Column, Schema
+from stickystats.store.ingest.arrays import is_text_type
 from stickystats.store.ingest.csv_header import HeaderHints
 from stickystats.store.ingest.files import open_file
 from stickystats.store.ingest.source import (
@@ -22,13 +22,17 @@ from stickystats.store.ingest.source import (
     get_batch_limits,
     get_required_names,
     group_batches,
+    match_columns,
 )
+from stickystats.store.ingest.sql import views
+from stickystats.store.ingest.sql.analysis import QueryAnalysis
+from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.functions import ParseFunctions
-from stickystats.store.ingest.sql.staging import DisjointColumnsError, Stager
-from stickystats.store.ingest.sql.text_check import TextChecker
+from stickystats.store.ingest.sql.plans import get_plans
+from stickystats.store.ingest.sql.staging import Stager
 from stickystats.store.ingest.sql.tokens import analyze_query, get_input_name, quote_identifier
+from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
-from stickystats.store.source_listing import list_data_files
 
 # DuckDB's own vector size. A fetch is outside its memory limit, and the rows' size is not known.
 FETCH_ROW_COUNT = 2048
@@ -59,24 +63,25 @@ class SqlSource(Source):
             query = analyze_query(sql_file.read_text("utf-8-sig"))
         except (OSError, UnicodeError) as error:
             raise LoadError(f"cannot read --sql {sql_file}: {error}") from None
-        self._sql, names, self._files_by_view = query.sql, query.names, dict(query.files_by_view)
+        self._query, names = query, query.names
+        self._schema = schema
         self.monitored_paths = [*paths, *itertools.chain(*query.files_by_view.values())]
         self.monitored_patterns = [
             os.path.join(glob.escape(os.getcwd()), pattern)
             for pattern in sorted(query.patterns)
             if glob.escape(pattern) != pattern
         ]
-        self._files_by_view |= {
-            view: files for view, files in _group_by_view(paths).items() if view in names
-        }
+        self._names_by_file = views.list_view_names(paths)
+        self._files_by_view = query.files_by_view | views.group_by_view(self._names_by_file, names)
         self._key_name = schema.key if schema else ""
-        self._hints = HeaderHints({*names, *(get_required_names(schema) if schema else ())})
+        self._hints = HeaderHints(
+            {*names, *(get_required_names(schema) if schema else ())}, key_name=self._key_name
+        )
         self._input_directory = work_directory.absolute() / "inputs"
         self._input_directory.mkdir()
         self._stager = Stager(names, schema, options, self._input_directory)
-        self._samples_by_view: dict[str, dict[str, set[str]]] = {}
-        self._errors_by_view: dict[str, LoadError] = {}
-        self._functions = ParseFunctions(self._stager.staged_sources, options)
+        self._functions = ParseFunctions(options)
+        self._conventions: dict[Column, Conventions] = {}
         self._connection = duckdb.connect(
             config={
                 "threads": options.threads,
@@ -85,10 +90,12 @@ class SqlSource(Source):
                 "autoinstall_known_extensions": False,
             }
         )
+        self._facts_cursor = self._connection.cursor()
 
     @property
     def input_column_names(self) -> list[str]:
-        return [name for it in self._stager.staged_sources for name in it.source.column_names]
+        sources = (source for view in self._stager.views.values() for source in view.sources)
+        return [name for source in sources for name in source.column_names]
 
     def execute_query(self) -> None:
         """Read the inputs and start the query, which sets `column_names`."""
@@ -100,40 +107,67 @@ class SqlSource(Source):
             self._create_views()
             self._functions.register_functions(connection)
             self._call_interruptibly(self._execute_statements)
-        self.column_names = self._reader.schema.names
 
     def _create_views(self) -> None:
         for view, files in self._files_by_view.items():
             sources = [open_file(it, self._hints, self._key_name, self._options) for it in files]
-            try:
-                paths, samples = self._stager.stage_view(sources)
-            except DisjointColumnsError as error:
-                # The query may use a directory's name only as an alias or a column.
-                self._errors_by_view[view.lower()] = error
+            staged = self._stager.stage_view(view, sources, view in self._query.union_views)
+            if staged.error and view in self._query.created_names:
+                del self._stager.views[view]  # The name is that of a directory of several tables.
                 continue
-            self._samples_by_view[view] = samples
             macro = quote_identifier(get_input_name(view))
             self._connection.execute(
-                f"CREATE MACRO {macro}() AS TABLE "
-                f"SELECT {', '.join(map(quote_identifier, samples))} "
-                f"FROM system.main.read_parquet({_format_list(map(glob.escape, paths))}, "
-                "union_by_name = true, hive_partitioning = false); "
+                f"CREATE MACRO {macro}() AS TABLE {staged.format_query()}; "
                 f"CREATE TABLE {macro} AS FROM {macro}() LIMIT 0; "
                 f"CREATE VIEW {quote_identifier(view)} AS FROM {macro}()"
             )
 
     def _execute_statements(self) -> None:
         connection = self._connection
-        statements = connection.extract_statements(self._sql)
+        statements = connection.extract_statements(self._query.sql)
         if not statements or statements[-1].type != duckdb.StatementType.SELECT:
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
-        checker = TextChecker(connection, self._samples_by_view)
+        staged_views = self._stager.views
+        facts = InputFacts(self._facts_cursor, staged_views)
+        analysis = QueryAnalysis(staged_views, facts, self._schema, self._options)
         for statement in statements:
-            checker.check_statement(statement.query)
+            analysis.check_statement(get_plans(connection, statement.query, staged_views))
             if statement is not statements[-1]:
+                self._functions.conventions = analysis.infer_parser_conventions()
                 connection.execute(statement)
+        self._check_files(analysis.scanned_views)
         result = connection.sql(statements[-1])
+        self._check_result(analysis, result.columns)
+        self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
+
+    def _check_files(self, scanned_views: list[str]) -> None:
+        sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
+            sorted(self._query.fallback_names - self._files_by_view.keys()), ()
+        )
+        for view in scanned_views:
+            views.check_copies(view, self._files_by_view[view])
+            sources_by_view[view] = self._stager.views[view].sources
+        views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)
+
+    def _check_result(self, analysis: QueryAnalysis, result_names: list[str]) -> None:
+        errors = {
+            name: analysis.find_result_error(index) for index, name in enumerate(result_names)
+        }
+        if self._schema is None:  # A draft leaves out the columns that cannot be loaded.
+            self.column_names = [name for name in result_names if not errors[name]]
+            return
+        self.column_names = result_names
+        names, _ = match_columns(self, self._schema)
+        for error in filter(None, map(errors.get, names.values())):
+            raise LoadError(error)
+        self._conventions = analysis.infer_result_conventions(
+            {
+                it: result_names.index(names[it.name])
+                for it in self._schema.columns
+                if it.name in names
+            }
+        )
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         batches = group_batches(
@@ -144,8 +178,16 @@ class SqlSource(Source):
             while batch := self._call_interruptibly(lambda: next(batches, None)):
                 yield batch
 
-    def uses_decimal_point(self) -> bool:
-        return self._functions.decimal_separator == "."
+    def get_column_type(self, column_name: str) -> pa.DataType:
+        return self._reader.schema.field(column_name).type
+
+    def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions]:
+        return {
+            column: it
+            if is_text_type(self.get_column_type(headers[column]))
+            else it.convert_to_typed()
+            for column, it in self._conventions.items()
+        }
 
     def get_invalid_counts(self) -> dict[str, int]:
         return self._functions.invalid_counts
@@ -155,11 +197,6 @@ class SqlSource(Source):
         try:
             yield
         except (duckdb.Error, pa.ArrowException, OSError) as error:
-            for view, view_error in self._errors_by_view.items():
-                if re.search(
-                    rf'(table with name |file "){re.escape(view)}[ "]', str(error).lower()
-                ):
-                    raise view_error from None
             message = f"--sql {self._sql_file}: {self._functions.error or error}"
             if isinstance(error, duckdb.PermissionException):
                 message += (
@@ -175,6 +212,7 @@ class SqlSource(Source):
             raise LoadError(message) from None
 
     def close(self) -> None:
+        self._facts_cursor.close()
         self._connection.close()
 
     def _call_interruptibly(self, function: Callable[[], Result]) -> Result:
@@ -186,22 +224,5 @@ class SqlSource(Source):
             finally:
                 while not future.done():  # An interrupt between two statements has no effect.
                     self._connection.interrupt()
+                    self._facts_cursor.interrupt()
                     wait([future], timeout=INTERRUPT_INTERVAL_S)
-
-
-def _group_by_view(paths: Sequence[Path]) -> dict[str, list[Path]]:
-    """`person` is the file `person.csv`, or if there is none, the files of a directory `person`."""
-    by_file: dict[str, list[Path]] = {}
-    by_directory: dict[str, list[Path]] = {}
-    roots = {file: root for root in map(Path.absolute, paths) for file in list_data_files([root])}
-    for file, root in roots.items():
-        parts = file.relative_to(root.parent).parts
-        *directory_names, file_name = (part.partition(".")[0].lower() for part in parts)
-        by_file.setdefault(file_name, []).append(file)
-        for name in set(directory_names):
-            by_directory.setdefault(name, []).append(file)
-    return by_directory | by_file
-
-
-def _format_list(texts: Iterable[str]) -> str:
-    return f"[{', '.join(str(duckdb.ConstantExpression(text)) for text in texts)}]"

@@ -1,20 +1,46 @@
 """Finding where a bound plan orders, compares or casts text, and which input columns supply it."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any
 
+from stickystats.query.units import ColumnType
+from stickystats.store.ingest.sql.origins import (
+    OPERAND_FIELDS,
+    Computed,
+    InputColumn,
+    Node,
+    Origins,
+    derive_origins,
+    get_constant,
+    get_element_type,
+    get_function_name,
+    get_type,
+    iterate_operands,
+)
 from stickystats.store.ingest.sql.tokens import get_input_name
+
+PARSED_TYPES: dict[str, ColumnType] = {
+    "_parse_integer": "integer",
+    "_parse_number": "decimal",
+    "_parse_date": "date",
+}
 
 _ORDERING_FUNCTION = re.compile(
     r"min|max|least|greatest|median|\w*quantile\w*|(list|array)_(\w*sort|grade_up)|grade_up"
 )
 _SELECTING_FUNCTION = re.compile(r"arg_?(min|max)\w*|(min|max)_by")  # Orders by argument 2.
 _ORDERING_NODE = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN|NOT_BETWEEN)\w*|(A|DE)SCENDING")
-_EQUALITY_FUNCTION = re.compile(r"(list|array)_(contains|has\w*|position|indexof|intersect)")
-_LIST_AGGREGATE = re.compile(r"(list_|array_)?aggr(egate)?")
-_OPERAND_FIELDS = ("left", "right", "input", "lower", "upper", "expression", "child")
+_PREDICATE_NODE = re.compile("COMPARE_|CONJUNCTION_")
+_EQUALITY_FUNCTION = re.compile(
+    r"(list|array)_(contains|has\w*|position|indexof|intersect|distinct|unique)"
+)
+_SUBSTRING_FUNCTION = re.compile(
+    r"!?~~\*?|left|right|substr(ing)?|array_slice|(starts|ends)_with|prefix|suffix|\^@|try_strptime"
+)
+_CONVERTED_TYPE = re.compile(r"\w*INT(EGER)?|FLOAT|DOUBLE|DECIMAL|BOOLEAN|DATE|TIMESTAMP.*")
+_REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
 _PROJECTION_MAP_SIDES = {
@@ -24,16 +50,16 @@ _PROJECTION_MAP_SIDES = {
     "right_projection_map": 1,
 }
 
-Node = dict[str, Any]
-Origins = frozenset[tuple[str, str] | str]  # Input columns as (view, column), and text constants.
 Columns = list[Origins] | None  # An operator's output. With None, any input may supply any column.
 
 
 @dataclass(frozen=True)
 class TextUse:
-    kind: Literal["order", "equality", "cast"]
+    kind: str  # "order", "equality", "cast", "substring", or one of the `PARSED_TYPES`.
     origins: Origins
     target_type: Node | None = None  # Of a cast.
+    is_comparison: bool = False  # As opposed to sorting or grouping the values of one expression.
+    literals: frozenset[str] = frozenset()  # Set if one operand is compared with constants only.
 
 
 class PlanTracer:
@@ -41,14 +67,22 @@ class PlanTracer:
 
     def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
         self._input_tables: dict[str | int, Columns] = {
-            get_input_name(view): [frozenset([(view, name)]) for name in names]
+            get_input_name(view): [frozenset([InputColumn(view, name)]) for name in names]
             for view, names in columns_by_view.items()
         }
         self._tables = dict(self._input_tables)  # By a table's name or a CTE's index.
         self._all_origins: Origins = frozenset(
-            (view, name) for view, names in columns_by_view.items() for name in names
+            InputColumn(view, name) for view, names in columns_by_view.items() for name in names
         )
         self._uses: list[TextUse] = []
+        self._views_by_table = {get_input_name(view): view for view in columns_by_view}
+        self._operator_kind = ""
+        self._result: Columns = None
+        self.scanned_views: set[str] = set()
+
+    def get_result_origins(self, index: int) -> Origins:
+        """Return the origins of a column of the plan that was traced last."""
+        return self._get_origins(self._result, index)
 
     def find_text_uses(self, plan: Node) -> list[TextUse]:
         self._uses = []
@@ -58,7 +92,7 @@ class PlanTracer:
         while final["type"] == "LOGICAL_PROJECTION":
             final = final["children"][0]
         final.pop("orders", None)
-        self._trace_operator(plan)
+        self._result = self._trace_operator(plan)
         return self._uses
 
     def _trace_operator(self, node: Node) -> Columns:
@@ -72,12 +106,13 @@ class PlanTracer:
                 correlated = node.get("duplicate_eliminated_columns", ())
                 self._tables[-1] = [self._trace_expression(it, children[0]) for it in correlated]
         inputs = _concatenate_columns(children)
+        self._operator_kind = kind
         for condition in node.pop("conditions", ()):
             if condition.get("right"):
-                origins = self._trace_expression(condition["left"], children[0])
-                origins |= self._trace_expression(condition["right"], children[1])
+                left = self._trace_expression(condition["left"], children[0])
+                right = self._trace_expression(condition["right"], children[1])
                 is_ordering = _ORDERING_NODE.fullmatch(condition["comparison"])
-                self._uses.append(TextUse("order" if is_ordering else "equality", origins))
+                self._add_comparison("order" if is_ordering else "equality", [left, right])
             else:
                 self._trace_expression(condition, inputs)
         if kind == "DISTINCT" and (order_by := node.get("order_by")):
@@ -132,6 +167,8 @@ class PlanTracer:
             )
         if kind == "GET":
             table_name = (node.get("function_data") or {}).get("table")
+            if table_name in self._views_by_table:
+                self.scanned_views.add(self._views_by_table[table_name])
             columns = dict(enumerate(self._tables.get(table_name or "") or ()))
             default = self._all_origins if table_name else Origins()
             return [columns.get(it["index"], default) for it in node["column_indexes"]] or [default]
@@ -141,15 +178,18 @@ class PlanTracer:
             return [constants] * len(node.get("expr_types", [None]))
         if kind == "CREATE_TABLE" and node["info"]["on_conflict"] != "IGNORE_ON_CONFLICT":
             self._tables[node["info"]["table"]] = inputs
-        elif kind == "ALTER" and node["info"].get("removed_column"):
-            self._tables = dict(self._input_tables)  # The columns' indexes have changed.
+        elif kind == "ALTER" and node["info"].get("alter_table_type") in _REINDEXING_ALTERATIONS:
+            self._tables = dict(self._input_tables)
         elif kind in ("INSERT", "UPDATE", "MERGE_INTO"):
             table_name = node["table_info"]["table"]
             added = self._all_origins if inputs is None else constants.union(*inputs)
             previous = self._tables.get(table_name)
             if previous is not None:
                 previous = previous or [Origins()] * len(node["table_info"]["columns"]["columns"])
-                self._tables[table_name] = [it | added for it in previous]
+                is_positional = kind == "INSERT" and not node.get("column_index_map")
+                is_complete = is_positional and inputs and len(inputs) == len(previous)
+                additions = inputs if inputs and is_complete else [added] * len(previous)
+                self._tables[table_name] = list(map(Origins.union, previous, additions))
         return None
 
     def _get_origins(self, columns: Columns, index: int) -> Origins:
@@ -161,9 +201,10 @@ class PlanTracer:
             return Origins().union(*(self._trace_expression(it, inputs) for it in node))
         if not isinstance(node, dict):
             return Origins()
-        kind, function = str(node.get("type")), _get_function_name(node)
-        if _get_function_name(node.get("else_expr") or {}).startswith("_parse_"):
+        kind, function = str(node.get("type")), get_function_name(node)
+        if get_function_name(node.get("else_expr") or {}) in PARSED_TYPES:
             return self._trace_expression(node["else_expr"], inputs)  # A parse macro's own casts.
+        operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
         elif kind == "BOUND_COLUMN_REF":  # Below a lateral function, references have no index.
@@ -172,18 +213,14 @@ class PlanTracer:
             value = node["value"].get("value")
             return Origins([value] if isinstance(value, str) else [])
         else:
-            operands = [self._trace_expression(it, inputs) for it in _iterate_operands(node)]
+            operands = [self._trace_expression(it, inputs) for it in iterate_operands(node)]
             origins = Origins().union(*operands)
             if _SELECTING_FUNCTION.fullmatch(function):
                 self._uses.append(TextUse("order", operands[1]))
                 origins = operands[0]
-            elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
-                self._uses.append(TextUse("order", origins))
-            elif "COMPARE_" in kind or node.get("distinct") or _EQUALITY_FUNCTION.match(function):
-                self._uses.append(TextUse("equality", origins))
-            elif kind == "OPERATOR_CAST":
-                self._uses.append(TextUse("cast", origins, node["return_type"]))
-            for field in node.keys() - {"children", "return_type", *_OPERAND_FIELDS}:
+            else:
+                self._add_uses(node, operands)
+            for field in node.keys() - {"children", "return_type", *OPERAND_FIELDS}:
                 # The references of a lambda or a list aggregate denote the function's arguments.
                 scope = [origins] * (len(operands) + 2) if field == "function_data" else inputs
                 nested = self._trace_expression(node[field], scope)
@@ -191,21 +228,72 @@ class PlanTracer:
                     origins |= nested
             for partition in node.get("partitions", ()):
                 self._uses.append(TextUse("equality", self._trace_expression(partition, inputs)))
-        has_text = "VARCHAR" in str(node.get("return_type", "VARCHAR"))
-        return origins if has_text and function != "as_text" else Origins()
+        return self._derive_origins(node, operands, origins)
+
+    def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
+        if "return_type" not in node:
+            return Origins() if _PREDICATE_NODE.match(str(node.get("type"))) else origins
+        has_text = "VARCHAR" in str(node["return_type"])
+        return derive_origins(node, operands, origins) if has_text else Origins()
+
+    def _add_uses(self, node: Node, operands: list[Origins]) -> None:
+        kind, function = str(node.get("type")), get_function_name(node)
+        origins = Origins().union(*operands)
+        if function in PARSED_TYPES:
+            if not _has_typed_argument(node):
+                self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
+        elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function):
+            self._add_comparison(
+                "order" if _ORDERING_NODE.fullmatch(kind) else "equality", operands
+            )
+        elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
+            self._uses.append(TextUse("order", origins))
+        elif node.get("distinct") or node.get("aggregate_type") == "DISTINCT":
+            self._uses += [TextUse("equality", it) for it in operands]
+        elif _SUBSTRING_FUNCTION.fullmatch(function):
+            self._uses.append(TextUse("substring", operands[0]))
+        elif kind == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(
+            get_element_type(get_type(node))["id"]
+        ):
+            self._uses.append(TextUse("cast", origins, node["return_type"]))
+
+    def _add_comparison(self, kind: str, operands: list[Origins]) -> None:
+        if Origins([Computed.DECLARED_TEXT]) in operands:
+            return
+        variables = [it for it in operands if not all(isinstance(origin, str) for origin in it)]
+        literals = frozenset(str(text) for it in operands if it not in variables for text in it)
+        origins = Origins().union(*operands)
+        self._uses.append(
+            TextUse(kind, origins, None, True, literals if len(variables) == 1 else frozenset())
+        )
+
+
+class DependencyTracer(PlanTracer):
+    """Traces values of every type, to find the input columns that a query depends on."""
+
+    def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
+        super().__init__(columns_by_view)
+        self.used_columns = Origins()  # To filter, join, group, aggregate or order rows.
+
+    def find_text_uses(self, plan: Node) -> list[TextUse]:
+        uses = super().find_text_uses(plan)
+        self.used_columns = self.used_columns.union(*(use.origins for use in uses))
+        return uses
+
+    def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
+        if self._operator_kind != "PROJECTION":
+            self.used_columns |= origins
+        return origins
+
+
+def _has_typed_argument(call: Node) -> bool:
+    """A parser of numbers gets `typeof(x) = 'VARCHAR'` as its second argument."""
+    if len(call["children"]) != 2:
+        return False
+    type_call = next(iterate_operands(call["children"][1]))
+    type_name = get_constant(type_call) or get_type(next(iterate_operands(type_call)))["id"]
+    return bool(type_name != "VARCHAR")
 
 
 def _concatenate_columns(children: list[Columns]) -> Columns:
     return None if None in children else [it for child in children for it in child or ()]
-
-
-def _get_function_name(node: Node) -> str:
-    name = str(node.get("name") or ((node.get("qname") or {}).get("path") or [""])[-1])
-    if _LIST_AGGREGATE.fullmatch(name):  # `list_max(x)` is bound as `list_aggr(x, 'max')`.
-        return str(node["children"][1].get("value", {}).get("value"))
-    return name
-
-
-def _iterate_operands(node: Node) -> Iterator[Any]:
-    yield from node.get("children", ())
-    yield from (node[field] for field in _OPERAND_FIELDS if node.get(field))

@@ -17,6 +17,11 @@ _READER_CALL = re.compile(
     r"(?:\s*,\s*(?:all_varchar|header|union_by_name|hive_partitioning)\s*:?=\s*(?:true|1))*\s*\)",
     re.IGNORECASE,
 )
+_CREATE_STATEMENT = re.compile(
+    r"create\s+(?:(?:or|replace|temp|temporary)\s+)*(?:table|view)\s+"
+    rf"(?P<is_fallback>if\s+not\s+exists\s+)?(?P<name>{_TOKEN.pattern})",
+    re.IGNORECASE,
+)
 
 
 @dataclass(frozen=True)
@@ -25,6 +30,9 @@ class Query:
     names: set[str]  # Identifiers and keywords, many of which can name a column, in lower case.
     files_by_view: dict[str, list[Path]]  # Each path or pattern is a view of that name.
     patterns: set[str]
+    union_views: set[str]  # With `union_by_name`: a column that a file lacks is null in its rows.
+    created_names: set[str]  # Of the tables and views that the query always creates.
+    fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
 
 
 def quote_identifier(name: str) -> str:
@@ -38,6 +46,9 @@ def get_input_name(view: str) -> str:
 
 def analyze_query(sql: str) -> Query:
     names, files_by_view, patterns = set(), {}, set()
+    union_views: set[str] = set()
+    created_names: set[str] = set()
+    fallback_names: set[str] = set()
     parts, copied_length = [], 0
     encoded = sql.encode()
     for byte_offset, _ in duckdb.tokenize(sql):
@@ -46,6 +57,9 @@ def analyze_query(sql: str) -> Query:
             continue
         if not token[0].startswith("'"):
             names.add(_unquote(token[0]).lower())
+        if create := _CREATE_STATEMENT.match(sql, offset):
+            name = _unquote(create["name"]).lower()
+            (fallback_names if create["is_fallback"] else created_names).add(name)
         call = _READER_CALL.match(sql, offset)
         texts = list(map(_unquote, re.findall(_STRING, call["patterns"] if call else token[0])))
         # Elsewhere, a string such as '*' or '.*' is an argument, not a path.
@@ -58,7 +72,17 @@ def analyze_query(sql: str) -> Query:
             if call:
                 parts += [sql[copied_length:offset], quote_identifier(view)]
                 copied_length = call.end()
-    return Query("".join(parts) + sql[copied_length:], names, files_by_view, patterns)
+                if "union_by_name" in sql[call.end("patterns") : call.end()].lower():
+                    union_views.add(view)
+    return Query(
+        "".join(parts) + sql[copied_length:],
+        names,
+        files_by_view,
+        patterns,
+        union_views,
+        created_names,
+        fallback_names,
+    )
 
 
 def _unquote(token: str) -> str:

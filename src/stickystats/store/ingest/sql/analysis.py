@@ -1,0 +1,132 @@
+"""Checking each statement of a query before it runs, and deciding how its text is parsed."""
+
+from collections.abc import Mapping, Sequence
+from copy import deepcopy
+
+from stickystats.query.schema import Column, Schema
+from stickystats.store.ingest.conventions import get_unbounded_column
+from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
+from stickystats.store.ingest.problems import quote_value
+from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_digit
+from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser
+from stickystats.store.ingest.sql.facts import InputFacts
+from stickystats.store.ingest.sql.inference import QueryInference
+from stickystats.store.ingest.sql.origins import Node, Origins, get_input_columns
+from stickystats.store.ingest.sql.staging import StagedView
+from stickystats.store.ingest.sql.text_check import TextChecker
+from stickystats.store.ingest.sql.text_uses import PARSED_TYPES, DependencyTracer, PlanTracer
+from stickystats.store.ingest.values import Conventions
+from stickystats.store.options import LoadError, LoadOptions
+
+
+class QueryAnalysis:
+    def __init__(
+        self,
+        views: Mapping[str, StagedView],
+        facts: InputFacts,
+        schema: Schema | None,
+        options: LoadOptions,
+    ) -> None:
+        self._views = views
+        self._schema = schema
+        self._options = options
+        names_by_view = {name: list(view.types) for name, view in views.items()}
+        self._text_tracer = PlanTracer(names_by_view)
+        self._dependency_tracer = DependencyTracer(names_by_view)
+        self._inference = QueryInference(facts, options)
+        # The checker also examines codes, so its evidence must not reach the parsers.
+        self._checker = TextChecker(
+            facts, QueryInference(facts, options), schema.key if schema else ""
+        )
+        self._parsed_origins: dict[Column, Origins] = {}
+
+    @property
+    def scanned_views(self) -> list[str]:
+        return sorted(self._dependency_tracer.scanned_views)
+
+    def check_statement(self, plans: Sequence[Node]) -> None:
+        """Raise LoadError if the statement uses an unreadable column, or misuses text."""
+        uses = []
+        for plan in plans:
+            self._dependency_tracer.find_text_uses(deepcopy(plan))
+            uses += self._text_tracer.find_text_uses(plan)
+        for view in self.scanned_views:
+            if error := self._views[view].error:
+                raise LoadError(error)
+        if error := self._find_input_error(self._dependency_tracer.used_columns):
+            raise LoadError(error)
+        for use in uses:
+            self._checker.check_use(use)
+        for type_name in PARSED_TYPES.values():
+            column = get_unbounded_column("", type_name)
+            origins = Origins().union(*(use.origins for use in uses if use.kind == type_name))
+            self._parsed_origins[column] = origins
+            self._inference.collect_evidence(origins, column)
+
+    def infer_parser_conventions(self) -> dict[str, Conventions]:
+        """Return, by the parsed type, the conventions for the statement that was checked last."""
+        return {
+            column.type: self._inference.infer_conventions(origins, column)
+            for column, origins in self._parsed_origins.items()
+        }
+
+    def find_result_error(self, index: int) -> str | None:
+        """Return the error of an input that the result's column at `index` depends on."""
+        return self._find_input_error(self._dependency_tracer.get_result_origins(index))
+
+    def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
+        """`indexes` has each column's index in the result of the last statement."""
+        arguments = [
+            (self._text_tracer.get_result_origins(index), column, self._get_tokens(column, index))
+            for column, index in indexes.items()
+        ]
+        for origins, column, tokens in arguments:
+            self._check_passed_values(origins, column)
+            self._inference.collect_evidence(origins, column, tokens)
+        return {it[1]: self._inference.infer_conventions(*it) for it in arguments}
+
+    def _get_tokens(self, column: Column, index: int) -> NullTokens:
+        """A token that was applied to an input must not erase a value that is computed from it."""
+        tokens = get_null_tokens(self._options, column.name, self._schema)
+        cleaners = self._get_cleaners(self._dependency_tracer.get_result_origins(index))
+        is_applied = any(fold_name(it.header) == fold_name(column.name) for it in cleaners)
+        if column.type == "codes" or not is_applied:  # A field of codes is split only now.
+            return tokens
+        words = (it for it in tokens.qualified | tokens.unqualified if not has_digit(it))
+        return NullTokens(unqualified=frozenset(words))
+
+    def _check_passed_values(self, origins: Origins, column: Column) -> None:
+        """An input under another name was cleaned without knowing the domain of `column`."""
+        if column.type not in ("category", "codes"):
+            return
+        for cleaner in self._get_cleaners(origins):
+            location = f"{cleaner.source.name}, column {cleaner.header!r}"
+            if cleaner.has_formatted_fraction:
+                raise LoadError(
+                    f"{location}: typed fractions lack the spelling that {column.name!r} "
+                    "needs; export the column as text"
+                )
+            if cleaner.column == column or not cleaner.null_texts:
+                continue
+            parser = create_parser(column, Conventions(cleaner.tokens))
+            for text in sorted(cleaner.null_texts):
+                try:
+                    is_null = parser.is_null(text)
+                except AmbiguousValue:
+                    is_null = False
+                if not is_null:
+                    raise LoadError(
+                        f"{location}: {quote_value(text)} matches a --null token, but is a value "
+                        f"of {column.name!r}; instead pass --null COLUMN=TOKEN for each column in "
+                        "which it means null, or use nullif in the query"
+                    )
+
+    def _find_input_error(self, origins: Origins) -> str | None:
+        errors = (
+            self._views[it.view].find_column_error(it.name) for it in get_input_columns(origins)
+        )
+        return next(filter(None, errors), None)
+
+    def _get_cleaners(self, origins: Origins) -> list[ColumnCleaner]:
+        columns = get_input_columns(origins)
+        return [cleaner for it in columns for cleaner in self._views[it.view].cleaners[it.name]]

@@ -1,0 +1,234 @@
+"""Preparing one column of one file for a query: its type, its spaces and its `--null` tokens."""
+
+from collections.abc import Hashable
+from functools import cached_property
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from stickystats.query.schema import Column, Schema
+from stickystats.store.ingest import spelling
+from stickystats.store.ingest.arrays import (
+    BINARY_TYPES,
+    ColumnTypeError,
+    convert_to_text,
+    encode_dictionary,
+    format_decimals,
+    is_list_type,
+    is_numeric_type,
+    is_text_type,
+    replace_nan,
+)
+from stickystats.store.ingest.codes import CODE_SEPARATOR, CodeParser
+from stickystats.store.ingest.conventions import (
+    get_unbounded_column,
+    infer_conventions,
+)
+from stickystats.store.ingest.nulls import NullTokens
+from stickystats.store.ingest.problems import quote_value
+from stickystats.store.ingest.source import Source, SourceBatch, match_columns
+from stickystats.store.ingest.spelling import AmbiguousValue
+from stickystats.store.ingest.values import Conventions, ValueParser
+from stickystats.store.options import LoadOptions
+
+MIN_BINARY_IDENTIFIER_BYTES = 8
+
+
+class ColumnCleaner:
+    """An error is only recorded, because the query may not use the column."""
+
+    def __init__(
+        self,
+        source: Source,
+        header: str,
+        column: Column | None,
+        tokens: NullTokens,
+        schema: Schema | None,
+        options: LoadOptions,
+    ) -> None:
+        self.source = source
+        self.header = header
+        self.column = column  # The schema's column of the same name.
+        self.tokens = tokens
+        self.data_type = _get_staged_type(source, header)
+        self.common_type: pa.DataType | None = None  # Set if the view's files differ in type.
+        self.error: str | None = None
+        self.null_texts: set[str] = set()  # The values that matched a token.
+        self.has_formatted_fraction = False
+        self._schema = schema
+        self._options = options
+        self._parsers: dict[Conventions, CodeParser | ValueParser] = {}
+
+    def clean_batch(self, batch: SourceBatch) -> pa.Array:
+        """Trim text, and make empty text, NaN and the `--null` tokens null."""
+        try:
+            array = batch.table[self.header].combine_chunks()
+            return self._convert_to_common_type(self._clean_array(array, batch.record_indexes))
+        except (ColumnTypeError, pa.ArrowException) as error:
+            self.error = self.error or f"{self.source.name}, column {self.header!r}: {error}"
+            return pa.nulls(batch.table.num_rows, self.common_type or self.data_type)
+
+    def _clean_array(self, array: pa.Array, record_indexes: np.ndarray) -> pa.Array:
+        if is_list_type(array.type):
+            lengths = pc.list_value_length(array).fill_null(0).to_numpy()
+            elements = self._clean_array(array.flatten(), np.repeat(record_indexes, lengths))
+            offsets = pa.array(np.append(0, np.cumsum(lengths)), pa.int32())
+            return pa.ListArray.from_arrays(offsets, elements, mask=array.is_null())
+        if pa.types.is_nested(array.type) or self.data_type in (*BINARY_TYPES, pa.uuid()):
+            return array
+        if pa.types.is_duration(array.type):
+            return array.cast(self.data_type, safe=False)
+        is_text = is_text_type(array.type)
+        if is_text:
+            array = pc.utf8_trim_whitespace(convert_to_text(array))
+            array = _replace_with_null(array, pc.equal(array, ""))
+        tokens = sorted(self.tokens.qualified | self.tokens.unqualified)
+        if not tokens or (
+            not any(map(spelling.has_digit, tokens))
+            and not pc.is_in(convert_to_text(array), pa.array(tokens)).true_count
+            and not (self.column and self.column.values)
+        ):
+            return replace_nan(array)
+        is_timestamp = pa.types.is_timestamp(array.type)
+        texts, indexes = encode_dictionary(array.cast(pa.date32()) if is_timestamp else array)
+        is_null = np.zeros(len(texts), np.bool_)
+        for index, text in enumerate(texts):
+            try:
+                if text and self._is_null(text, is_text):
+                    is_null[index] = True
+                    self.null_texts.add(text)
+            except AmbiguousValue as error:
+                if self.error is None:
+                    record_index = int(record_indexes[(indexes == index).argmax()])
+                    location = self.source.locate_records([record_index])[record_index]
+                    self.error = f"{location}, column {self.header!r}: {quote_value(text)} {error}"
+        return replace_nan(_replace_with_null(array, pa.array(is_null.take(indexes))))
+
+    def _is_null(self, text: str, is_text: bool) -> bool:
+        options = self._options
+        declared = Conventions(self.tokens, options.decimal_separator, options.date_order)
+        if not is_text:
+            return self._matches_token(text, declared.convert_to_typed())
+        try:
+            return self._matches_token(text, declared)
+        except AmbiguousValue:
+            return self._matches_token(text, self._inferred_conventions)
+
+    def _matches_token(self, text: str, conventions: Conventions) -> bool:
+        if self.column:
+            if conventions not in self._parsers:
+                self._parsers[conventions] = create_parser(self.column, conventions)
+            return self._parsers[conventions].is_null(text)
+        # Without a declared domain, any number or date may be a valid value.
+        return self.tokens.is_null(
+            text,
+            spelling.has_digit,
+            conventions.possible_separators,
+            conventions.possible_date_orders,
+        )
+
+    @cached_property
+    def _inferred_conventions(self) -> Conventions:
+        """Costs another pass over the file, so only an ambiguous value requests it."""
+        schema, options = self._schema, self._options
+        names = match_columns(self.source, schema)[0] if schema else {}
+        headers = {
+            it: names[it.name] for it in (schema.columns if schema else ()) if it.name in names
+        }
+        number = self.column or get_unbounded_column(self.header, "decimal")
+        date = self.column or get_unbounded_column(self.header, "date")
+        headers |= dict.fromkeys([number, date], self.header)
+        conventions = infer_conventions(self.source, headers, schema, options)
+        return Conventions(
+            self.tokens,
+            options.decimal_separator,
+            options.date_order,
+            conventions[number].inferred_separator,
+            conventions[date].inferred_date_order,
+        )
+
+    def _convert_to_common_type(self, array: pa.Array) -> pa.Array:
+        if self.common_type is None:
+            return array
+        if self.common_type == pa.string():
+            return self._format_values(array)
+        # The float32 6.95 must stay 6.95, and not widen to 6.949999809265137.
+        is_exact = pa.types.is_integer(array.type) or array.type == pa.float64()
+        return (array if is_exact else convert_to_text(array)).cast(self.common_type)
+
+    def _format_values(self, array: pa.Array) -> pa.Array:
+        """Return text with one reading, whatever the conventions of the view's other files."""
+        if is_list_type(array.type):
+            elements = self._format_values(array.values).fill_null("")
+            lists = pa.ListArray.from_arrays(array.offsets, elements, mask=array.is_null())
+            return pc.binary_join(lists, CODE_SEPARATOR)
+        texts = convert_to_text(format_decimals(array))
+        if pa.types.is_floating(array.type):
+            is_integer = pc.and_(pc.equal(array, pc.floor(array)), pc.less(pc.abs(array), 2.0**53))
+            integers = pc.if_else(is_integer, array, None).cast(pa.int64())
+            texts = pc.coalesce(convert_to_text(integers), texts)
+        if is_numeric_type(array.type) and pc.match_substring(texts, ".").true_count:
+            self.has_formatted_fraction = True
+            texts = pc.replace_substring_regex(texts, r"^(-?[1-9]\d{0,2}\.\d{3})$", r"\10")
+            texts = pc.replace_substring(texts, ".", self._options.decimal_separator or ".")
+        return texts
+
+
+def create_parser(column: Column, conventions: Conventions) -> CodeParser | ValueParser:
+    return (CodeParser if column.type == "codes" else ValueParser)(column, conventions)
+
+
+def find_common_type(data_types: list[pa.DataType]) -> pa.DataType | None:
+    """Return None if DuckDB unifies `data_types` without changing a value."""
+    data_types = [it for it in data_types if it not in (pa.null(), pa.list_(pa.null()))]
+    if len(set(map(_get_type_family, data_types))) <= 1:
+        return None
+    return pa.float64() if all(map(is_numeric_type, data_types)) else pa.string()
+
+
+def _get_type_family(data_type: pa.DataType) -> Hashable:
+    if is_list_type(data_type):
+        return "list", _get_type_family(data_type.value_type)
+    if pa.types.is_integer(data_type) or pa.types.is_decimal(data_type):
+        return "exact number"
+    return (
+        "date"
+        if pa.types.is_date(data_type) or pa.types.is_timestamp(data_type)
+        else str(data_type)
+    )
+
+
+def _get_staged_type(source: Source, header: str) -> pa.DataType:
+    data_type = source.get_column_type(header)
+    if data_type in BINARY_TYPES and _has_binary_identifiers(source, header):
+        return pa.binary()
+    return _normalize_type(data_type)
+
+
+def _normalize_type(data_type: pa.DataType) -> pa.DataType:
+    if is_list_type(data_type):
+        return pa.list_(_normalize_type(data_type.value_type))
+    if pa.types.is_duration(data_type):
+        return pa.duration("us")
+    return pa.string() if is_text_type(data_type) else data_type
+
+
+def _has_binary_identifiers(source: Source, header: str) -> bool:
+    """Return whether a binary column holds hashes or GUIDs: bytes of one length, and not UTF-8."""
+    lengths: set[int] = set()
+    is_utf8 = True
+    for batch in source.read_batches([header]):
+        array = batch.table[header].cast(pa.large_binary())
+        lengths.update(pc.unique(pc.binary_length(array)).drop_null().to_pylist())
+        if len(lengths) > 1 or any(it < MIN_BINARY_IDENTIFIER_BYTES for it in lengths):
+            return False
+        try:
+            array.cast(pa.large_string())
+        except pa.ArrowInvalid:
+            is_utf8 = False
+    return not is_utf8
+
+
+def _replace_with_null(array: pa.Array, mask: pa.Array) -> pa.Array:
+    return pc.if_else(mask, None, array) if mask.true_count else array

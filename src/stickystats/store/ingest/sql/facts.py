@@ -1,0 +1,147 @@
+"""Facts about every value of a query's input columns, computed from the staged copies on demand."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+import duckdb
+import duckdb.func
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from stickystats.store.ingest import spelling
+from stickystats.store.ingest.arrays import is_list_type, is_text_type
+from stickystats.store.ingest.keys import fold_keys
+from stickystats.store.ingest.source import Source
+from stickystats.store.ingest.sql.origins import InputColumn
+from stickystats.store.ingest.sql.staging import PART_COLUMN, StagedView
+from stickystats.store.ingest.sql.tokens import quote_identifier
+
+# A superset of the numbers, with or without a unit, and the dates, among texts in lower case.
+_SCALAR = (
+    r"[^\pL\d]*\d[^\pL]*(e[-+]?\d+)?(\D{0,12}| \D\S*)"
+    r"|[^\pL]*\d[t ][\d:.,]+ ?[a-z/_ ]*[-+:\d]*"
+    r"|(\pL+,? +)?(\d+\pL{0,2}[-/., ]*)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
+    r"\pL{0,6}[-/., ]*\d.{0,50}"
+)
+_INTEGER = r"0|-?[1-9]\d*"
+_GUID = r"^\{?(\w{8})-?(\w{4})-?(\w{4})-?(\w{4})-?(\w{12})\}?$"
+
+
+class InputFacts:
+    def __init__(self, cursor: duckdb.DuckDBPyConnection, views: Mapping[str, StagedView]) -> None:
+        self._cursor = cursor
+        self._views = views
+        self._examples: dict[InputColumn, set[str]] = {}
+        text_type = duckdb.sqltype("VARCHAR")
+        cursor.create_function(
+            "_fold_spellings", _fold_spellings, [text_type] * 2, text_type, type=duckdb.func.ARROW
+        )
+
+    def get_examples(self, column: InputColumn) -> set[str]:
+        """Return the least and the greatest value of each format that occurs in `column`.
+
+        Numbers and dates of one format differ only in digits, and have their leading and trailing
+        zeros in common. Each boolean is a format, and so is all other text with or without digits.
+        """
+        if column not in self._examples:
+            rows = self._cursor.execute(
+                f"""
+                SELECT min(value), max(value)
+                FROM (SELECT DISTINCT value FROM ({self._select_values(column)}))
+                GROUP BY CASE
+                    WHEN list_contains($booleans, lower(value)) THEN value
+                    WHEN regexp_full_match(value, $integer) THEN length(value) || ' digits'
+                    WHEN regexp_full_match(lower(value), $scalar) THEN concat(
+                        translate(rtrim(value, '0'), '123456789', '000000000'),
+                        length(value), value[1] = '0')
+                    ELSE 'has digit: ' || regexp_matches(value, '\\d') END
+                """,
+                {"booleans": list(spelling.BOOLEANS), "integer": _INTEGER, "scalar": _SCALAR},
+            ).fetchall()
+            self._examples[column] = {text for row in rows for text in row}
+        return self._examples[column]
+
+    def iterate_texts(self, column: InputColumn, pattern: str) -> Iterator[tuple[Source, pa.Array]]:
+        """Yield batches of each file's distinct values that contain a match of `pattern`."""
+        sources = self._views[column.view].sources
+        result = self._cursor.execute(
+            f"SELECT DISTINCT * FROM ({self._select_values(column)}) "
+            "WHERE regexp_matches(value, ?)",
+            [pattern],
+        )
+        while rows := result.fetchmany(1 << 16):
+            texts_by_part = defaultdict(list)
+            for part_index, text in rows:
+                texts_by_part[part_index].append(text)
+            for part_index, texts in texts_by_part.items():
+                yield sources[part_index], pa.array(texts)
+
+    def find_two_spellings(
+        self, columns: Sequence[InputColumn], literals: Collection[str], rules: Collection[str]
+    ) -> tuple[str, str] | None:
+        """Return two texts that `rules` fold to one. With `literals`, one is among them."""
+        selections = [f"SELECT value FROM ({self._select_values(it)})" for it in columns]
+        row = self._cursor.execute(
+            f"""
+            SELECT min(value), max(value)
+            FROM ({" UNION ".join(selections)} UNION SELECT unnest($literals::VARCHAR[]))
+            GROUP BY _fold_spellings(value, $rules)
+            HAVING count(*) > 1
+                AND ({not literals} OR bool_or(list_contains($literals::VARCHAR[], value)))
+            ORDER BY 1 LIMIT 1
+            """,
+            {"literals": list(literals), "rules": " ".join(rules)},
+        ).fetchall()
+        return (row[0][0], row[0][1]) if row else None
+
+    def _select_values(self, column: InputColumn) -> str:
+        """Return a query with the columns `part` and `value`, and one row per non-empty text."""
+        view = self._views[column.view]
+        data_type, field_names, steps = view.types[column.name], list(column.field_names), []
+        while not is_text_type(data_type):
+            if is_list_type(data_type):
+                data_type = data_type.value_type
+                steps.append("unnest(value)")
+            elif pa.types.is_map(data_type):
+                data_type = data_type.item_type
+                steps.append("unnest(map_values(value))")
+            elif pa.types.is_struct(data_type) and field_names:
+                types, name = {it.name.lower(): it.type for it in data_type}, field_names.pop(0)
+                if name in types:
+                    data_type = types[name]
+                    steps.append(f"value.{quote_identifier(name)}")
+            else:
+                return "SELECT 0 AS part, '' AS value LIMIT 0"
+        part, value = map(quote_identifier, (PART_COLUMN, column.name))
+        query = f"SELECT {part} AS part, {value} AS value FROM {view.scan}"
+        for step in (*steps, "value::VARCHAR", *column.steps):
+            query = f"SELECT part, {step} AS value FROM ({query})"
+        return f"FROM ({query}) WHERE value <> ''"
+
+
+def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.Array:
+    """Map the spellings of one value to one text.
+
+    The rules are a decimal separator, and optionally `boolean`, `key` and `words` (ignore case).
+    """
+    texts, rules = chunks.combine_chunks().cast(pa.string()), rule_names[0].as_py().split()
+    texts = pc.utf8_trim_whitespace(texts)
+    if "boolean" in rules:
+        return pa.array([str(spelling.BOOLEANS.get(it.lower(), it)) for it in texts.to_pylist()])
+    ignores_case = pc.or_(pc.match_substring_regex(texts, r"^\S*\d\S*$"), "words" in rules)
+    texts = pc.if_else(ignores_case, pc.utf8_lower(texts), texts)
+    texts = pc.replace_substring_regex(texts, _GUID, r"\1\2\3\4\5")
+    texts = pc.replace_substring_regex(texts, r"^0*(\d+)(?:\.0)?$", r"\1")
+    texts = pc.replace_substring_regex(
+        texts, r"^0?(\d\d?[-/.]|\d{4}[-/.])0?(\w{1,3}[-/.])0?(\d)", r"\1\2\3"
+    )
+    is_number = pc.match_substring_regex(texts, r"^[^\pL]*\d[^\pL]*(e[-+]?\d+)?$")
+    is_number = pc.and_not(is_number, pc.match_substring_regex(texts, r"^\d+(e\d+)?$"))
+    numbers = []
+    for text in texts.filter(is_number).to_pylist():
+        if readings := spelling.parse_number(text):
+            number = readings.get("," if "," in rules else ".", next(iter(readings.values())))
+            text = f"{number.normalize():f}"
+        numbers.append(text)
+    texts = pc.replace_with_mask(texts, is_number, pa.array(numbers, pa.string()))
+    return fold_keys(texts) if "key" in rules else texts

@@ -1,0 +1,137 @@
+"""Where a text value of a query comes from, and how a function of a bound plan changes that."""
+
+import enum
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import Any
+
+Node = dict[str, Any]
+
+OPERAND_FIELDS = ("left", "right", "input", "lower", "upper", "expression", "child")
+
+# These return some of their arguments' texts unchanged.
+_PRESERVING_FUNCTION = re.compile(
+    r"|__cast|min|max|least|greatest|median|mode|\w*quantile\w*|arg_?(min|max)\w*|(min|max)_by"
+    r"|(first|last|any|nth)(_value)?|arbitrary|lag|lead|list|flatten|row|unnest|unpivot_list|error"
+    r"|apply|filter|element_at|map|(list|array|struct|map)_(?!to_|reduce)\w+|remap_struct"
+)
+# These cannot fail, so they can be applied to every value of a column.
+_REPLAYABLE_FUNCTION = re.compile(
+    r"[lr]?trim|lower|upper|[lu]case|left|right|substr(ing)?|[lr]pad|replace|translate|concat|\|\|"
+    r"|regexp_(replace|extract)|array_(slice|extract)|strip_accents|nfc_normalize"
+)
+_SPLITTING_FUNCTION = re.compile(
+    r"(str(ing)?_)?split(_regex)?|string_to_array|regexp_(split_to_array|extract_all)"
+)
+
+
+@dataclass(frozen=True, order=True)
+class InputColumn:
+    view: str
+    name: str
+    steps: tuple[str, ...] = ()  # SQL expressions of `value` that the query applies, in order.
+    field_names: tuple[str, ...] = ()  # The fields of structs that the query selects.
+
+
+class Computed(enum.Enum):
+    """Text whose values are not known before the query runs."""
+
+    TEXT = enum.auto()
+    DECLARED_TEXT = enum.auto()  # The result of `as_text`.
+    INTEGER = enum.auto()  # This and the following are typed values that were cast to text.
+    FRACTION = enum.auto()
+    DATE = enum.auto()
+    TIMESTAMP = enum.auto()
+
+
+Origins = frozenset[InputColumn | Computed | str]  # A string is a constant.
+
+
+def get_input_columns(origins: Origins) -> list[InputColumn]:
+    return sorted(it for it in origins if isinstance(it, InputColumn))
+
+
+def get_function_name(node: Node) -> str:
+    name = str(node.get("name") or ((node.get("qname") or {}).get("path") or [""])[-1])
+    if re.fullmatch(
+        r"(list_|array_)?aggr(egate)?", name
+    ):  # `list_max(x)` is `list_aggr(x, 'max')`.
+        return str(get_constant(node["children"][1]))
+    return name
+
+
+def iterate_operands(node: Node) -> Iterator[Any]:
+    yield from node.get("children", ())
+    yield from (node[field] for field in OPERAND_FIELDS if node.get(field))
+
+
+def get_constant(node: Node) -> str | int | None:
+    """Return the value of a text or integer constant, and None for any other node."""
+    if node.get("type") == "OPERATOR_CAST":
+        return get_constant(next(iterate_operands(node)))
+    if node.get("type") != "VALUE_CONSTANT":
+        return None
+    is_supported = re.search("VARCHAR|INT(EGER)?$|LITERAL", get_type(node)["id"])
+    return (
+        None if node["value"].get("is_null") or not is_supported else node["value"].get("value", "")
+    )
+
+
+def get_type(node: Node) -> Node:
+    return dict(node.get("return_type") or node.get("value", {}).get("type") or {"id": ""})
+
+
+def get_element_type(data_type: Node) -> Node:
+    while data_type["id"] in ("LIST", "ARRAY"):
+        data_type = data_type["type_info"]["child_type"]
+    return data_type
+
+
+def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Origins:
+    """Return the origins of the text that `node` returns. `origins` are those of all its inputs."""
+    function, children = get_function_name(node), list(iterate_operands(node))
+    constants = list(map(get_constant, children))
+    if function in ("as_text", "error"):
+        return Origins([Computed.DECLARED_TEXT] if function == "as_text" else [])
+    if node.get("type") == "OPERATOR_CAST":
+        return origins | _get_cast_origins(get_element_type(get_type(children[0]))["id"])
+    if function == "struct_extract":
+        return _append_to_columns(operands[0], "field_names", str(constants[1]).lower())
+    is_splitting = _SPLITTING_FUNCTION.fullmatch(function)
+    if (is_splitting or _REPLAYABLE_FUNCTION.fullmatch(function)) and None in constants:
+        index = constants.index(None)
+        if get_type(children[index])["id"] != "VARCHAR":
+            return origins  # The function's overload for lists.
+        if constants.count(None) > 1:
+            return origins | {Computed.TEXT}
+        step = f'"{function}"({", ".join(map(_format_argument, constants))})'
+        return _append_to_columns(
+            operands[index], "steps", f"unnest({step})" if is_splitting else step
+        )
+    return origins if _PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
+
+
+def _get_cast_origins(type_name: str) -> Origins:
+    patterns = {
+        Computed.INTEGER: r"\w*INT(EGER)?",
+        Computed.FRACTION: "FLOAT|DOUBLE|DECIMAL",
+        Computed.DATE: "DATE",
+        Computed.TIMESTAMP: "TIMESTAMP.*",
+    }
+    return Origins(it for it, pattern in patterns.items() if re.fullmatch(pattern, type_name))
+
+
+def _append_to_columns(origins: Origins, attribute: str, item: str) -> Origins:
+    return Origins(
+        replace(it, **{attribute: getattr(it, attribute) + (item,)})  # noqa: RUF005
+        if isinstance(it, InputColumn)
+        else it
+        for it in origins
+    )
+
+
+def _format_argument(constant: str | int | None) -> str:
+    if isinstance(constant, str):
+        return "'" + constant.replace("'", "''") + "'"
+    return "value" if constant is None else str(constant)

@@ -1,0 +1,187 @@
+"""Inputs that a plausible heuristic would misread. Each loads directly and through `--sql`."""
+
+import datetime
+import gzip
+from decimal import Decimal
+from functools import partial
+
+import pyarrow as pa
+import pytest
+
+from stickystats.query.schema import parse_schema
+from stickystats.store.ingest import spelling
+from stickystats.store.ingest.load import validate_sources
+from stickystats.store.options import LoadError
+from tests.support.loading import (
+    create_schema,
+    get_days,
+    load_both_ways,
+    load_column,
+    load_rows,
+    validate_csv,
+    write_csv,
+    write_parquet,
+)
+
+DATE = 'type = "date", min = 2000-01-01, max = 2035-12-31, nullable = true'
+WIDE_DATE = DATE.replace("2000", "1900")
+DOSE = 'type = "decimal", scale = 3, min = -10, max = 200000, nullable = true'
+DAYS_OF_2024 = [datetime.date(2024, 1, 1) + datetime.timedelta(days) for days in range(366)]
+CODES_SCHEMA = parse_schema(
+    'dataset = "d"\nkey = "id"\n[columns]\nx = { type = "codes" }\ny = { type = "codes" }'
+)
+
+
+def format_rows(template, keys):
+    return "".join(template.format(key) + "\n" for key in keys)
+
+
+def test_iso_date_has_one_reading_in_every_year():
+    for year in [*range(1, 130), 1753, 1900, 9999]:
+        for date in (datetime.date(year, 1, 1), datetime.date(year, 11, 30)):
+            for order in (None, "ymd"):
+                assert spelling.parse_date(date.isoformat(), order) == {None: {date}}
+
+
+@pytest.mark.parametrize(
+    "values", [["0001-01-01"], ["0001-01-01T00:00:00"], pa.array([datetime.date(1, 1, 1)])]
+)
+def test_year_one_is_outside_the_bounds(tmp_path, values):
+    with pytest.raises(LoadError, match="outside the declared range"):
+        load_column(tmp_path, DATE, values)
+    assert load_column(tmp_path, DATE, values, invalid="null") == [None]
+    assert load_column(tmp_path, DATE, values, null_tokens=("x=0001-01-01",)) == [None]
+
+
+@pytest.mark.parametrize(
+    ("date_format", "value", "tokens"),
+    [
+        ("%d/%m/%y", "31/04/23", ()),
+        ("%d.%m.%y", "00.05.23", ()),
+        ("%y/%m/%d", "23/04/31", ()),
+        ("%y/%m/%d", "09/09/99", ("x=09/09/99",)),
+        ("%m/01/%Y", "13/01/2024", ()),
+        ("%m/01/%Y", "31/12/9999", ()),
+        ("%Y-%m-%d", "31/04/23", ()),
+    ],
+)
+def test_one_invalid_date_proves_no_order(tmp_path, date_format, value, tokens):
+    values = [date.strftime(date_format) for date in DAYS_OF_2024]
+    with pytest.raises(LoadError, match="--date-order"):
+        load_column(tmp_path, DATE, [*values, value], null_tokens=tokens, invalid="null")
+
+
+def test_date_order_applies_to_a_named_month(tmp_path):
+    assert load_column(tmp_path, DATE, ["24-Jan-15"], date_order="ymd") == [get_days("2024-01-15")]
+
+
+def test_proof_after_many_ambiguous_values_counts(tmp_path):
+    values = [f"{1 + index // 1000}.{index % 1000:03}" for index in range(6000)]
+    assert load_column(tmp_path, DOSE, [*values, "2,5"])[0] == 1_000_000
+
+
+@pytest.mark.parametrize("value", ["1900-01-01 00:00:00.000", "01JAN1900:00:00:00", "1/1/1900"])
+def test_date_token_matches_every_spelling_of_its_date(tmp_path, value):
+    assert load_column(tmp_path, WIDE_DATE, [value], null_tokens=("1900-01-01",)) == [None]
+
+
+def test_binary_string_is_text(tmp_path):
+    values = pa.array([b"1,250"])
+    assert load_column(tmp_path, DOSE, values, decimal_separator=",") == [1250]
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_column(tmp_path, DOSE, values)
+
+
+def test_mantissa_has_no_thousands_separator(tmp_path):
+    assert load_column(tmp_path, DOSE, ["1.500E+02", "25,3"]) == [150_000, 25_300]
+
+
+@pytest.mark.parametrize(
+    ("value", "options"), [("-9.9", {"null_tokens": ("x=-9.9",)}), ("-99.9", {"invalid": "null"})]
+)
+def test_token_or_invalid_number_proves_no_separator(tmp_path, value, options):
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_rows(write_csv(tmp_path, f"id;x\n1;1,250\n2;{value}\n"), DOSE, **options)
+
+
+def test_token_is_read_with_the_separator_of_its_file(tmp_path):
+    path = write_csv(tmp_path, "id;x\n1;9.999\n2;9,999\n3;2,5\n")
+    assert load_rows(path, DOSE, null_tokens=("x=9.999",)) == [None, 9999, 2500]
+
+
+@pytest.mark.parametrize("is_dictionary", [False, True])
+@pytest.mark.parametrize("is_int96", [False, True])
+def test_timestamp_has_the_date_of_its_zone(tmp_path, is_dictionary, is_int96):
+    array = pa.array([1_704_034_800], pa.timestamp("s", "Asia/Tokyo"))
+    columns = {"id": [0], "x": array.dictionary_encode() if is_dictionary else array}
+    path = write_parquet(tmp_path, columns, use_deprecated_int96_timestamps=is_int96)
+    assert load_rows(path, DATE) == [get_days("2024-01-01")]
+
+
+@pytest.mark.parametrize("is_dictionary", [False, True])
+def test_duration_is_not_its_raw_count(tmp_path, is_dictionary):
+    array = pa.array([3600], pa.duration("s"))
+    with pytest.raises(LoadError, match="a duration is not a number"):
+        load_column(tmp_path, DOSE, array.dictionary_encode() if is_dictionary else array)
+
+
+@pytest.mark.parametrize(
+    "declaration", ['type = "boolean"', 'type = "category", values = ["0", "1"]']
+)
+def test_decimal_with_a_scale_is_a_boolean_or_a_category(tmp_path, declaration):
+    values = pa.array([Decimal(0), Decimal(1)], pa.decimal128(38, 10))
+    assert load_column(tmp_path, declaration, values) == [0, 1]
+
+
+def test_gzip_suffix_ignores_case_and_truncation_is_named(tmp_path):
+    path = tmp_path / "EXPORT.CSV.GZ"
+    load = partial(validate_sources, create_schema(DOSE), [path])
+    content = gzip.compress(("id,x\n" + format_rows("{},1", range(50_000))).encode())
+    path.write_bytes(content)
+    assert load_both_ways(load, path).row_count == 50_000
+    for size in (40, len(content) - 100):
+        path.write_bytes(content[:size])
+        with pytest.raises(LoadError, match=r"EXPORT\.CSV\.GZ is not a readable CSV file"):
+            load_both_ways(load, path)
+
+
+@pytest.mark.parametrize("prefix", ["", "MRN"])
+@pytest.mark.parametrize(
+    ("first_header", "first_template", "second_header", "second_template"),
+    [
+        ("id,x,y", "{},E11,A1", "id,y,x", "{},A1,E11"),
+        ("id,x,y", "{},E11,A1", "Y,X,ID", "A1,E11,{}"),
+        ("id,x,y", "{},E11,A1", "id,z,w", "{},B1,B2"),
+        ("id,x,y", "{},E11,A1", "id,x,y,ward", "{},E11,A1,north"),
+        ("id;x;y", "{};E11;A1", "id,x,y", "{},E11,A1"),
+        ("", "{},E11,A1", "\nid,x,y", "{},E11,A1"),
+    ],
+)
+def test_second_export_neither_drops_nor_swaps_rows(
+    tmp_path, prefix, first_header, first_template, second_header, second_template
+):
+    keys = [f"{prefix}{index}" for index in range(200)]
+    text = f"{first_header}\n{format_rows(first_template, keys[:20])}"
+    text += f"{second_header}\n{format_rows(second_template, keys[20:])}"
+    with pytest.raises(LoadError, match=r"line \d+.*header"):
+        validate_csv(tmp_path, text, CODES_SCHEMA, invalid="null")
+
+
+def test_repeated_header_ignores_case_and_names_can_be_values(tmp_path):
+    text = "id,x,y\nP1,x,y\nID,X,Y\n2,y,x\n"
+    assert validate_csv(tmp_path, text, CODES_SCHEMA).row_count == 2
+
+
+@pytest.mark.parametrize(
+    "footer", [",Total: 60 patients,", ",60 patients,", ",N = 60,", ",Summe,9", "Total,60,"]
+)
+def test_summary_row_is_no_patient(tmp_path, footer):
+    text = "name,id,x\n" + format_rows("Kim,{},1", range(60)) + footer
+    with pytest.raises(LoadError, match="summary row"):
+        validate_csv(tmp_path, text, create_schema(DOSE))
+
+
+@pytest.mark.parametrize("keys", [("1e+05", "100000"), ("1e+04", "10000"), ("1.0E7", "10000000")])
+def test_key_with_an_exponent_is_a_spelling(tmp_path, keys):
+    with pytest.raises(LoadError, match="differ only in spelling"):
+        validate_csv(tmp_path, "id,x\n" + format_rows("{},1", keys), create_schema(DOSE))

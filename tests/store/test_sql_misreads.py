@@ -1,0 +1,218 @@
+"""Queries over several files, and uses of text that give wrong rows unless they are refused."""
+
+import datetime
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+
+from stickystats.store.options import LoadError, LoadOptions
+from tests.support.loading import create_schema, get_days, read_values, write_csv, write_parquet
+
+NUMBER = 'type = "decimal", scale = 1, min = 0, max = 50000, nullable = true'
+DATE = 'type = "date", min = 2000-01-01, max = 2030-12-31'
+GUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
+PERSON = "id,sex\n1,f\n2,m\n"
+FALLBACK = "CREATE VIEW IF NOT EXISTS t (id, x) AS SELECT '9', '9'; FROM t"
+
+
+@pytest.fixture
+def load_query(tmp_path, monkeypatch):
+    """Return a function that writes files below `export`, and returns the query's column `x`."""
+    monkeypatch.chdir(tmp_path)
+
+    def load_files(sql, files, declaration=NUMBER, **options):
+        directory = tmp_path / "export"
+        for name, content in files.items():
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (write_csv if isinstance(content, str) else write_parquet)(directory, content, name)
+        Path("query.sql").write_text(sql)
+        load_options = LoadOptions(sql_file=Path("query.sql"), **options)
+        return read_values(directory, create_schema(declaration), load_options)
+
+    return load_files
+
+
+def create_table(values):
+    if isinstance(values, list):
+        return {"t.csv": "id;v\n" + "".join(f"{key};{it}\n" for key, it in enumerate(values))}
+    return {"t.parquet": {"id": range(len(values)), "v": values}}
+
+
+@pytest.mark.parametrize("names", [("t/t.csv", "t/t_2.csv"), ("t.csv", "t/part-1.csv")])
+def test_file_and_directory_of_one_name_are_one_table(load_query, names):
+    assert load_query("FROM t", {names[0]: "id,x\n1,1\n", names[1]: "id,x\n2,2\n"}) == [10, 20]
+
+
+@pytest.mark.parametrize(
+    ("names", "message"),
+    [
+        (["t.csv", "t_2.csv"], "t_2.csv looks like a part of the table t"),
+        (["t.csv", "late.csv"], "late.csv looks like a part of the table t"),
+        (["t_1.csv", "t_2.csv"], "t_1.csv looks like a part of the table t"),
+        (["cdm.t.csv"], "cdm.t.csv looks like a part of the table t"),
+        (["t.csv", "t.tsv"], "look like copies"),
+    ],
+)
+def test_unread_or_doubled_part_is_refused(load_query, names, message):
+    with pytest.raises(LoadError, match=message):
+        load_query(FALLBACK, dict.fromkeys(names, "id,x\n1,1\n"))
+
+
+def test_other_table_may_stay_unread_but_not_within_a_table(load_query):
+    assert load_query(FALLBACK, {"t/1.csv": "id,x\n1,1\n", "person.csv": PERSON}) == [10]
+    with pytest.raises(LoadError, match=r"manifest\.csv have no column in common"):
+        load_query(FALLBACK, {"t/manifest.csv": "file,rows\n1.csv,1\n"})
+
+
+def test_column_that_a_part_lacks_needs_union_by_name(load_query):
+    files = {"1.csv": "id,dx1,dx2\n1,I10,E11\n", "2.csv": "id,dx1\n2,I10\n"}
+    sql = "SELECT id, list_count([*COLUMNS('^dx')]) AS x FROM read_csv('export/*.csv'{})"
+    assert load_query(sql.format(", union_by_name = true"), files) == [20, 10]
+    assert load_query("SELECT *, 1 AS x FROM export", files) == [10, 10]
+    with pytest.raises(LoadError, match=r"2\.csv: missing columns: 'dx2'"):
+        load_query(sql.format(""), files)
+
+
+@pytest.mark.parametrize("registry", ["id,programme,end\n1,x,NULL\n", "Sex registry\nid\n1\n"])
+def test_header_is_found_by_the_key_alone(load_query, registry):
+    sql = "SELECT id, (id IN (SELECT id FROM registry))::INT AS x FROM person WHERE sex IS NOT NULL"
+    assert load_query(sql, {"person.csv": PERSON, "registry.csv": registry}) == [10, 0]
+
+
+@pytest.mark.parametrize("expression", ["x", "parse_number(x) + 0 * parse_number(bmi)"])
+def test_separator_is_not_inferred_from_another_file(load_query, expression):
+    files = {"a.csv": "id,bmi\n1,25.3\n", "b.csv": "id;x\n1;1,200\n"}
+    sql = f"SELECT id, {expression} AS x FROM a JOIN b USING (id)"
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_query(sql, files)
+    assert load_query(sql, {"b.csv": files["b.csv"] + "2;2,5\n"}) == [12]
+
+
+def test_date_order_is_not_inferred_from_another_file(load_query):
+    files = {"a.csv": "id,x\n1,13/02/2024\n", "b.csv": "id,x\n2,03/01/2024\n"}
+    with pytest.raises(LoadError, match="--date-order"):
+        load_query("FROM a UNION ALL FROM b", files, DATE)
+    files["b.csv"] += "3,03/13/2024\n"
+    assert load_query("FROM a UNION ALL FROM b", files, DATE)[1] == get_days("2024-03-01")
+
+
+@pytest.mark.parametrize("options", [{}, {"decimal_separator": ","}])
+def test_typed_part_is_not_parsed_as_text(load_query, options):
+    files = {"a.csv": "id;x\n1;2,5\n2;1.000\n", "b.parquet": {"id": [3], "x": [Decimal("1.234")]}}
+    assert load_query("FROM export", files, **options) == [25, 10_000, 12]
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_query("FROM a UNION ALL FROM b", files, **options)
+
+
+def test_parts_of_different_types_keep_their_values(load_query):
+    files = {
+        "person.csv": PERSON,
+        "t/1.parquet": {"id": [1.0], "x": pa.array([6.95], pa.float32())},
+        "t/2.parquet": {"id": ["2"], "x": [5.0]},
+    }
+    assert load_query("FROM person JOIN t USING (id)", files) == [70, 50]
+
+
+@pytest.mark.parametrize(
+    ("expression", "values", "token", "expected"),
+    [
+        ("list_count([*COLUMNS('^v')])", ["NA", "I10"], "NA", [0, 10]),
+        ("parse_number(COLUMNS('^v'))", ["999.000", "0.5"], "v=999", [None, 5]),
+        ("(v IS NULL)::INT", pa.array([datetime.datetime(1900, 1, 1)]), "v=1900-01-01", [10]),
+        ("list_count(v)", pa.array([["NA", " I10", ""]]), "NA", [10]),
+        ("v", ["99", "1"], "x=99", [None, 10]),
+    ],
+)
+def test_token_applies_to_every_input(load_query, expression, values, token, expected):
+    sql = f"SELECT id, {expression} AS x FROM t"
+    assert load_query(sql, create_table(values), null_tokens=(token,)) == expected
+
+
+@pytest.mark.parametrize("token", ["x=99", "99"])
+def test_token_does_not_erase_a_computed_value(load_query, token):
+    sql = "SELECT id, sum(parse_integer(x)) AS x FROM t GROUP BY id"
+    assert load_query(sql, {"t.csv": "id,x\n1,50\n1,49\n1,99\n"}, null_tokens=(token,)) == [990]
+
+
+def test_events_without_a_key_are_no_patient(load_query):
+    sql = "SELECT id, count(*) AS x FROM t WHERE id IS NOT NULL GROUP BY id"
+    assert load_query(sql, {"t.csv": "id,v\n1,a\nNULL,b\n"}, null_tokens=("NULL",)) == [10]
+
+
+def test_token_does_not_erase_a_renamed_category_value(load_query):
+    declaration = 'type = "category", values = ["None", "Public"], nullable = true'
+    with pytest.raises(LoadError, match="'None' matches a --null token, but is a value of 'x'"):
+        load_query(
+            "SELECT id, v AS x FROM t", create_table(["None"]), declaration, null_tokens=("None",)
+        )
+
+
+@pytest.mark.parametrize(
+    ("condition", "values", "message"),
+    [
+        ("v >= '20240101'", ["2024-06-01"], "parse_date"),
+        ("v >= '2024-1-1'", ["2024-06-01"], "parse_date"),
+        ("v >= 'Jan 1, 2024'", ["2024-06-01"], "parse_date"),
+        ("v = '20240601'", ["2024-06-01"], "parse_date"),
+        ("v <= '2024-12-31'", ["2024-12-31 00:00:00.000"], "parse_date"),
+        ("v LIKE '2024%'", ["2024-06-01", "15/06/2024"], "parse_date"),
+        (
+            "v = (SELECT max(v) FROM t)",
+            [
+                *(str(datetime.date(2000, 1, 1) + datetime.timedelta(it)) for it in range(6000)),
+                "15/06/2024",
+            ],
+            "parse_date",
+        ),
+        ("v > '10'", pa.array([b"9.5"]), "parse_number"),
+        ("v > '10'", ["9.5", "growth", "no growth", "pending"], "parse_number"),
+        ("split_part(v, ' ', 2) > '10'", ["dose 9.5"], "parse_number"),
+        ("CASE WHEN v > '10' THEN true ELSE parse_boolean('n') END", ["9"], "parse_number"),
+        ("(SELECT count(DISTINCT v) FROM t) = 1", ["7", "7.0"], "different formats"),
+        ("v = '100000'", ["1e+05"], "different formats"),
+        ("v IN (SELECT id::DOUBLE::VARCHAR FROM t)", ["0"], "different formats"),
+        ("v IN (SELECT v FROM t WHERE id = '0')", [GUID, GUID.upper()], "different formats"),
+        ("v = 'female'", ["Female"], r"use lower\(v\)"),
+        ("v::DOUBLE > 1000", ["20.000"], "does not preserve"),
+        ("([v]::INT[])[1] > 6", ["6.4"], "does not preserve"),
+        ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE"], "--decimal-separator"),
+        ("parse_number(COLUMNS('^v')) > 1000", ["20.000"], "--decimal-separator"),
+        ("v.dose > '10'", pa.array([{"dose": "9.5"}]), "parse_number"),
+    ],
+)
+def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
+    with pytest.raises(LoadError, match=message):
+        load_query(f"SELECT id, ({condition})::INT AS x FROM t", create_table(values))
+
+
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("left(v, 10) <= '2024-12-31'", ["2024-12-31 00:00:00.000", "2025-01-01 00:00:00.000"]),
+        ("left(v, 4) >= '2024'", ["2024-06-01", "2023-06-01"]),
+        ("v::DATE >= DATE '2024-01-01'", ["2024-06-01", "2023-06-01"]),
+        ("lower(v) = 'female'", ["Female", "MALE"]),
+        (f"lower(v) = '{GUID}'", [GUID.upper(), GUID[::-1]]),
+        ("v BETWEEN 'E10' AND 'E14'", ["E11.9", "250.00"]),
+        ("v = 'positive'", ["positive", "7.0"]),
+        ("replace(v, ',', '.')::DOUBLE > 10", ["10,2", "9,5"]),
+        ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE", "2,5 IE"]),
+        ("epoch(v) = 3600", pa.array([3600, 1], pa.duration("s"))),
+        ("hex(v) LIKE 'FF%'", pa.array([b"\xff" * 16, b"\xfe" * 16])),
+    ],
+)
+def test_safe_use_of_text_is_accepted(load_query, condition, values):
+    sql = f"SELECT id, ({condition})::INT AS x FROM t"
+    assert load_query(sql, create_table(values)) == [10, 0]
+
+
+def test_type_change_needs_a_parser(load_query):
+    sql, files = (
+        "CREATE TABLE u AS FROM t; ALTER TABLE u ALTER x TYPE {}; FROM u",
+        {"t.csv": "id,x\n1,6.4\n"},
+    )
+    assert load_query(sql.format("DOUBLE USING parse_number(x)"), files) == [64]
+    with pytest.raises(LoadError, match="cannot check how the definition of column 'x'"):
+        load_query(sql.format("INT"), files)
