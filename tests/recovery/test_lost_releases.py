@@ -73,6 +73,7 @@ def test_releases_between_rotations_are_identical_after_a_repair(network):
 
 
 def test_releases_of_each_roster_are_identical_once_its_change_is_repeated(network):
+    """With old disks the coordinator knows of no rollback, so one site's word is not enough."""
     disks = save_group(network, "coordinator")
     changes, releases = [([], ["site-02"]), (["site-02"], [])], []
     for index, change in enumerate(changes):
@@ -83,11 +84,9 @@ def test_releases_of_each_roster_are_identical_once_its_change_is_repeated(netwo
 
     roll_back_group(network, disks)
     repair_coordinator(network)
-    for change, (statistic, snapshot, document) in zip(changes, releases, strict=True):
-        response = network.request_release([statistic], snapshot=snapshot)
-        assert (response.status, response.json()["code"]) == (409, "snapshot_retired")
-        change_roster(network, *change)
-        assert_identical(network, statistic, snapshot, document)
+    assert_identical(network, *releases[1])
+    change_roster(network, *changes[0])
+    assert_identical(network, *releases[0])
     assert ages.get_settled_budgets(network) == budgets
 
 
@@ -110,11 +109,11 @@ def test_snapshot_of_a_lost_schema_version_is_unused_until_it_is_repeated(create
     output = repair_coordinator(network)
     response = network.request_release([statistic])
     assert (response.status, response.json().get("sites")) == (503, ["site-01"]), response.body
-    assert "schema version 2" in response.json()["detail"]
-    assert "2 earlier network snapshots cannot be pinned" in output
+    assert "reconcile --repair" in response.json()["detail"]
+    assert "2 committed releases are not recovered" in output
     get_operator(network).extend_schema(schema)
+    assert "not recovered" not in repair_coordinator(network)
     assert ages.get_counts(network.request_release([statistic])) == {"site-01": ("s2", 2)}
-    assert "cannot be pinned" not in repair_coordinator(network)
     for release in releases:
         assert_identical(network, *release)
 

@@ -1,7 +1,12 @@
-from stickystats.protocol.messages import HistoryQuery, UsedNetwork
+from msgspec.structs import replace
+
+from stickystats.protocol.messages import UsedNetwork
+from stickystats.protocol.roster import get_roster_id
+from stickystats.query.identity import get_network_snapshot_id
 from stickystats.site.state import commands, networks
-from tests.simulation.direct import SITE_NAMES, HonestCoordinator, HonestSite, create_prepare
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
+from tests.simulation.fixtures import DATASET, LINEAGE, PROBE_QUERIES, create_roster
+from tests.support.rollbacks import RestorableCoordinator
 
 
 def test_each_network_is_logged_once_and_read_in_pages(monkeypatch):
@@ -20,7 +25,20 @@ def test_each_network_is_logged_once_and_read_in_pages(monkeypatch):
 
 
 def test_coordinator_logs_only_unknown_networks_of_the_sender_with_bound_snapshots():
-    coordinator = HonestCoordinator()
+    coordinator = RestorableCoordinator()
+    site_networks = coordinator.sites["site-a"].application.machine.networks
+
+    def report_networks(*reported):
+        page = [
+            replace(
+                used, roster_id=get_roster_id(create_roster(used.snapshots, used.roster_version))
+            )
+            for used in reported
+        ]
+        site_networks.read_page = lambda start: (page, None)
+        coordinator.recover_history("site-a")
+        return get_network_snapshot_id(page[-1].roster_id, LINEAGE, ["s0"] * len(SITE_NAMES))
+
     snapshots, log_length = dict.fromkeys(SITE_NAMES, "s0"), len(coordinator.log)
     ignored = (
         UsedNetwork(DATASET, 1, snapshots),
@@ -29,14 +47,11 @@ def test_coordinator_logs_only_unknown_networks_of_the_sender_with_bound_snapsho
         UsedNetwork(DATASET, 2, snapshots | {"site-b": "unbound"}),
         UsedNetwork(DATASET, 2, snapshots | {"site-z": "s0"}),
     )
-    coordinator.receive("site-a", HistoryQuery(1, "view", 0, networks=ignored))
-    coordinator.flush()
+    report_networks(*ignored)
     assert len(coordinator.log) == log_length
 
     lost, machine = UsedNetwork(DATASET, 2, snapshots), coordinator.application.machine
     dataset = machine.state.datasets[DATASET]
     current_ids = (dataset.roster_id, dataset.network_snapshot_id)
-    coordinator.receive("site-a", HistoryQuery(2, "view", 0, networks=(*ignored, lost)))
-    coordinator.flush()
-    assert machine.registry.is_network_known(lost)
+    assert machine.archive.find_network(report_networks(*ignored, lost))
     assert (dataset.roster_id, dataset.network_snapshot_id) == current_ids

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
-from stickystats.cli.options import GroupDirectory
+from stickystats.cli.options import GroupDirectory, RemovedSitesOption
 from stickystats.client.client import CONFIG_VARIABLE
 from stickystats.cluster import backup
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
@@ -28,7 +28,8 @@ newest site.keys into the restored directory before you start it, or the site ca
     "coordinator": """\
 It lacks every release, charge, quota use, roster and token change since then. Sites still enforce
 their budgets; `stickystats cluster status` names those whose charges are missing, and
-`stickystats cluster reconcile --repair` at each of them adds them.
+`stickystats cluster reconcile --repair` at each of them adds them, and recovers the lost datasets,
+schemas, rosters and releases. Unused invitations are revoked.
 The backup cannot know the tokens revoked since then, so every token is suspended, except an
 administrator's in your client.toml (without one, run `stickystats cluster reset-token`). Reactivate
 each with `stickystats analyst confirm`, or replace it with `stickystats analyst token`.""",
@@ -60,6 +61,7 @@ def restore_backup(
             "coordinator. Default: the one beside DIRECTORY.",
         ),
     ] = None,
+    removed_sites: RemovedSitesOption = None,
     is_confirmed: YesOption = False,
 ) -> None:
     """Create a group's directory from a backup. Use it only if every replica is lost."""
@@ -67,6 +69,9 @@ def restore_backup(
     def confirm_restore(description: backup.Description) -> None:
         print(f"This is {description.group} as of {description.time}.")
         print(RESTORE_RISKS[description.role])
+        if sites := [site for site in description.sites if site not in (removed_sites or ())]:
+            print(f"By confirming, you let these sites connect: {', '.join(sites)}.")
+            print("Name each site that you have removed since then with --removed-site.")
         confirm_action("Is every old replica stopped for good? Restore?", is_confirmed)
 
     passphrase = _read_passphrase(passphrase_file, is_new=False)
@@ -75,7 +80,9 @@ def restore_backup(
         and (adjacent_config := directory.resolve().with_name(CLIENT_CONFIG_NAME)).exists()
     ):
         config = adjacent_config
-    backup.restore_backup(file, directory, passphrase, confirm_restore, config)
+    backup.restore_backup(
+        file, directory, passphrase, confirm_restore, config, tuple(removed_sites or ())
+    )
     print(f"Restored. Next: stickystats cluster up {directory}")
 
 

@@ -81,19 +81,19 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
     from stickystats.privacy.amounts import format_amount
     from stickystats.steward.client import StewardClient
     from stickystats.steward.reconciliation import Source, compare_ledgers
-    from stickystats.steward.restore import repair_coordinator, report_used_networks
+    from stickystats.steward.recovery import recover_coordinator_history
+    from stickystats.steward.restore import repair_coordinator
 
     if repairs:
+        # First, because a charge needs its dataset, and a recovered release brings its charges.
+        with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:
+            for problem in recover_coordinator_history(client):
+                print(f"{client.site_name}: {format_value(problem)}; then repair again")
         with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:
             if totals := before.sum_differences("site"):
                 draw_count = sum(draw_count for draw_count, _ in totals.values())
                 print(f"{client.site_name}: reporting {draw_count:,} draws to the coordinator")
                 repair_coordinator(client, before)
-            if unknown_count := report_used_networks(client):
-                print(
-                    f"{client.site_name}: {unknown_count:,} earlier network snapshots cannot be "
-                    "pinned; repair again once the coordinator has their sites and schema versions"
-                )
     remedies: dict[Source, str] = {
         "coordinator": "`site restore` adds them to the site",
         "site": "`--repair` adds them to the coordinator",

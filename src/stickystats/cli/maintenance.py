@@ -7,7 +7,9 @@ import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
 from stickystats.cli.messages import print_warning
-from stickystats.cli.options import ClusterDirectory
+from stickystats.cli.options import ClusterDirectory, RemovedSitesOption
+from stickystats.client.client import CONFIG_VARIABLE
+from stickystats.client.columns import format_value
 
 app = typer.Typer()
 
@@ -18,6 +20,10 @@ This makes {name} vote as if its disk were complete. If it is not, entries that 
 absent replicas hold are LOST: charges and steward actions at a site; saved releases, quota use and
 token revocations at the coordinator. If the absent replicas are in fact running, cut off from this
 machine, the group can split. Starting every replica, even with an empty disk, needs no override."""
+COORDINATOR_OVERRIDE_RISK = """\
+Every token but your administrator's is suspended until `stickystats analyst confirm`, and unused
+invitations are revoked. By confirming, you let every site connect that this disk lists. Name each
+site that you have removed, or whose authority has leaked, with --removed-site."""
 
 
 @app.command("restart")
@@ -37,18 +43,42 @@ def restart_replicas(
 
 @app.command("override-quorum")
 def override_quorum(
-    directory: ClusterDirectory, node: RequiredNodeOption, is_confirmed: YesOption = False
+    directory: ClusterDirectory,
+    node: RequiredNodeOption,
+    config: Annotated[
+        Path | None,
+        typer.Option(
+            envvar=CONFIG_VARIABLE,
+            help="The client.toml whose administrator's token stays active in the coordinator. "
+            "Default: the one in or beside its directory.",
+        ),
+    ] = None,
+    removed_sites: RemovedSitesOption = None,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Let a halted group resume, by trusting one recovering replica's disk. Can lose data."""
-    from stickystats.cluster import restart
+    from stickystats.cluster import override, restart
+    from stickystats.cluster.status import list_nodes
+    from stickystats.cluster.tokens import read_token_hash
 
     for status in restart.check_quorum_override(directory, node):
         last_index = status.details.get("last_index", "unknown")
         print(f"{status.name}: {status.state}, last log index {last_index}")
     print(OVERRIDE_RISK.format(name=node))
+    (replica,) = (item for item in list_nodes(directory) if item.name == node)
+    group_directory, token_hash = replica.config_path.parents[1], None
+    if replica.config.role == "coordinator":
+        print(COORDINATOR_OVERRIDE_RISK)
+        if config := config or override.find_client_config(group_directory):
+            token_hash = read_token_hash(config)
     confirm_action(f"Trust the disk of {node}?", is_confirmed)
     restart.override_quorum(directory, node)
-    print(f"{node} is trusted. Once the group leads, run `stickystats cluster reconcile`.")
+    if replica.config.role == "coordinator":
+        for problem in override.resume_coordinator(
+            group_directory, token_hash, removed_sites or ()
+        ):
+            print_warning(format_value(problem))
+    print(f"{node} is trusted. Once it has a leader, run `stickystats cluster reconcile --repair`.")
 
 
 @app.command("replace")

@@ -13,6 +13,7 @@ from stickystats.cli.options import (
     DatasetOption,
     HostsOption,
     JsonOption,
+    RemovedSitesOption,
     TimeoutOption,
     parse_hosts,
 )
@@ -151,6 +152,17 @@ def remove_site(
     """Disconnect a site, refuse its certificates from now on, and revoke its invitation."""
     OperatorClient(directory, timeout_s).remove_site(site, is_forced)
     print(f"Removed {site}.")
+
+
+@app.command("confirm-sites")
+def confirm_sites(
+    directory: CoordinatorDirectory,
+    removed_sites: RemovedSitesOption = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Let the sites connect again, if an interrupted quorum override has left them suspended."""
+    OperatorClient(directory, timeout_s).confirm_sites(removed_sites or ())
+    print("Every site that is not removed can connect.")
 
 
 @app.command("status")

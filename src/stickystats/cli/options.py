@@ -14,6 +14,14 @@ DatasetOption = Annotated[str, typer.Option(metavar="NAME", help="The dataset.")
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 JsonLinesOption = Annotated[bool, typer.Option("--json", help="Print one object per line.")]
 CsvOption = Annotated[bool, typer.Option("--csv", help="Print CSV.")]
+RemovedSitesOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--removed-site",
+        metavar="SITE",
+        help="A site that must not regain access to the coordinator. Repeatable.",
+    ),
+]
 TimeoutOption = Annotated[
     float,
     typer.Option(

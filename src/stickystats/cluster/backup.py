@@ -20,6 +20,7 @@ import uvloop
 from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
 from stickystats.cluster.encryption import DecryptingReader, EncryptingWriter
 from stickystats.cluster.groups import AUTHORITY_KEY_NAME, create_witness_path, read_authority
+from stickystats.cluster.network import check_removed_sites
 from stickystats.cluster.node import check_node_files, get_node_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.staging import lock_directory, stage_directory
@@ -27,6 +28,7 @@ from stickystats.cluster.status import Node, StatusClient, list_nodes
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.overlay import Overlay
+from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
 from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_config, write_config
 from stickystats.runtime.files import (
@@ -50,6 +52,7 @@ class Description(msgspec.Struct, frozen=True):
     group: str
     role: Role
     time: datetime  # The backup holds everything that was committed before it.
+    sites: tuple[str, ...] = ()  # Set by a coordinator's restore: those that could connect then.
 
 
 def create_backup(group_directory: Path, path: Path, passphrase: str) -> Description:
@@ -97,20 +100,23 @@ def restore_backup(
     passphrase: str,
     confirm: Callable[[Description], None],
     client_config_path: Path | None = None,
+    removed_sites: tuple[str, ...] = (),
 ) -> Description:
     """Create `group_directory`, with the checkpoint in every replica. `confirm` may raise.
 
     A coordinator's tokens are suspended, except an administrator's in `client_config_path`.
+    `confirm` also confirms its sites, except `removed_sites`.
     """
     group_directory = group_directory.resolve()
     with stage_directory(group_directory) as work_directory:
         _extract_files(path, passphrase, work_directory)
         description_path = work_directory / DESCRIPTION_NAME
         description = msgspec.json.decode(description_path.read_bytes(), type=Description)
+        if description.role == "coordinator":
+            check_removed_sites(removed_sites, sites := suspend_restored_tokens(work_directory))
+            description = msgspec.structs.replace(description, sites=sites)
         confirm(description)
         replace_restored_certificates(work_directory)
-        if description.role == "coordinator":
-            suspend_restored_tokens(work_directory)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
             restored = msgspec.structs.replace(
@@ -123,9 +129,12 @@ def restore_backup(
             copy_private_file(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
             )
-            if description.role == "coordinator" and client_config_path is not None:
-                token_hash = read_token_hash(client_config_path)
-                write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, token_hash)
+            if description.role == "coordinator":
+                commands: list[Command] = [ConfirmSites(removed_sites)]
+                if client_config_path is not None:
+                    commands.append(ConfirmOperatorToken(read_token_hash(client_config_path)))
+                encoded = msgspec.msgpack.encode(commands)
+                write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, encoded)
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description

@@ -101,6 +101,15 @@ def build_dataset_command(
     return commands.CreateDataset(lineage, encode_schema(schema), unit, sites)
 
 
+def check_removed_sites(removed_sites: Sequence[str], known_sites: Sequence[str]) -> None:
+    """A misspelled name would readmit the site that was meant."""
+    if unknown := [site for site in removed_sites if site not in known_sites]:
+        known = ", ".join(known_sites) or "none"
+        raise ValueError(
+            f"--removed-site {unknown[0]!r} is none of the coordinator's sites: {known}"
+        )
+
+
 class OperatorClient:
     """`timeout_s` bounds each wait for a quorum of coordinators."""
 
@@ -186,6 +195,10 @@ class OperatorClient:
         if all(item.name != site for item in self.get_overview().sites):
             raise ValueError(f"site {site!r} has neither joined nor been invited")
         self.submit_command(commands.RemoveSite(site, is_forced))
+
+    def confirm_sites(self, removed_sites: Sequence[str] = ()) -> None:
+        check_removed_sites(removed_sites, [site.name for site in self.get_overview().sites])
+        self.submit_command(commands.ConfirmSites(tuple(removed_sites)))
 
     def recover_history(self) -> list[str]:
         """Recover from every site what a rollback lost. Return what could not be recovered."""

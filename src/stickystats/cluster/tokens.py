@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.status import list_nodes
-from stickystats.coordinator.state.analysts import suspend_tokens
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.runtime.files import open_private_file
@@ -40,8 +40,8 @@ def read_token_hash(client_config_path: Path) -> bytes:
     return hash_token(str(_read_client_config(client_config_path).get("token", "")))
 
 
-def suspend_restored_tokens(data_directory: Path) -> None:
-    """Suspend every token in the checkpoint of a coordinator's backup.
+def suspend_restored_tokens(data_directory: Path) -> tuple[str, ...]:
+    """Suspend every token and site in the checkpoint of a coordinator's backup; return the sites.
 
     The result must depend on the backup alone, since each machine may restore it separately.
     """
@@ -49,8 +49,9 @@ def suspend_restored_tokens(data_directory: Path) -> None:
         if (checkpoint := database.open()) is None:
             raise ValueError("the backup has no checkpoint")
         state = decode_state(checkpoint.state, CoordinatorState)
-        suspend_tokens(state)
+        record_rollback(state)
         database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
+    return tuple(name for name, site in state.sites.items() if site.authority)
 
 
 def _read_client_config(path: Path) -> dict[str, Any]:

@@ -307,7 +307,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     # The site's own charges that the coordinator lacks, and is to record.
     missing: ChargedStatistics | None = None
     position: Position | None = None  # With `missing`: a later rollback must not lose it unnoticed.
-    networks: tuple[UsedNetwork, ...] = ()  # Instead of `missing`: record those that are unknown.
+    networks: tuple[UsedNetwork, ...] = ()
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -320,7 +320,6 @@ class HistoryPage(Message, frozen=True, tag=16):
     is_last: bool = True
     views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
-    unknown_network_count: Number = 0  # Of the query's `networks`: those that cannot be recorded.
     closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
     problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
 
@@ -339,8 +338,8 @@ class RecoveryAnswer(Message, frozen=True, tag=17):
     body: bytes
 
 
-CoordinatorMessage = Call | Acknowledgement | HistoryPage
-SiteMessage = Reply | Status | HistoryQuery
+CoordinatorMessage = Call | Acknowledgement | HistoryPage | RecoveryQuery
+SiteMessage = Reply | Status | HistoryQuery | RecoveryAnswer
 
 encode = msgspec.msgpack.Encoder().encode
 _decode_body = msgspec.msgpack.Decoder(CallBody).decode

@@ -8,7 +8,7 @@ from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.server.audit_server import GetAuditHead
-from stickystats.site.server.history_server import GetLocalState, ReadHistory, ReadUsedNetworks
+from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.policy_update import restore_policy
@@ -28,17 +28,6 @@ def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
         definitions = tuple(charge.definition for charge in batch.charges)
         missing = ChargedStatistics(batch.dataset, batch.snapshot, definitions)
         client.call_leader(ReadHistory("view", 0, missing))
-
-
-def report_used_networks(client: StewardClient) -> int:
-    """Report every network snapshot that the site has used. Return how many stay unknown."""
-    unknown_count = 0
-    start: bytes | None = b""
-    while start is not None:
-        networks, start = client.call_leader(ReadUsedNetworks(start))
-        page = client.call_leader(ReadHistory("view", networks=tuple(networks)))
-        unknown_count += page.unknown_network_count
-    return unknown_count
 
 
 def _iterate_site_only_charges(

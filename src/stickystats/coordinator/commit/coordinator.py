@@ -13,17 +13,20 @@ from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.history import (
     MAX_PENDING_QUERIES_PER_SITE,
     create_charge_command,
-    create_network_command,
     read_history,
+    read_requested_schema,
 )
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
+from stickystats.coordinator.commit.recovery import Recoveries
+from stickystats.coordinator.commit.recovery_run import LeaderServices
 from stickystats.coordinator.commit.rounds import Caller
 from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.state import commands, numbering, settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
+from stickystats.coordinator.state.revocations import select_lost_ids
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
@@ -78,6 +81,7 @@ class Coordinator:
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
         self.driver: Driver | None = None  # Present while this replica leads.
+        self.recoveries: Recoveries | None = None  # Likewise.
         self.machine: CoordinatorMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
@@ -119,6 +123,8 @@ class Coordinator:
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
+        if self.recoveries is not None:
+            self.recoveries.finish_assembly(call_id, documents)
         if self.driver is not None:
             self.driver.finish_assembly(call_id, documents)
         else:
@@ -146,7 +152,11 @@ class Coordinator:
     def apply(self, command: bytes) -> None:
         entry = commands.decode_entry(command)
         offer_version = self.machine.state.offer_version
+        last_revocation = self.machine.state.revocation_ids[-1:]
         self.machine.apply(entry)
+        if self.machine.state.revocation_ids[-1:] != last_revocation and self.driver is not None:
+            # Until a site has logged it, a rollback here would undo the revocation.
+            self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
         if self.machine.state.offer_version != offer_version:
             self.on_registry_change()
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
@@ -158,7 +168,7 @@ class Coordinator:
         self._notify_watchers()
 
     def set_leadership(self, is_leader: bool) -> None:
-        self.driver = None
+        self.driver = self.recoveries = None
         self._unacknowledged.clear()
         self._proposed_events.clear()
         if not is_leader:
@@ -168,9 +178,13 @@ class Coordinator:
             self._propose(commands.Genesis(self._genesis, RULES_VERSION))
         self._start_incarnation(0)
         for link in self._links.values():
-            link.last_acknowledgement = None
+            link.last_acknowledgement, link.checked_revocation_ids = None, ()
             self._skip_site_attempts(link)
         term, followers = self._group.term, Followers(self._group)
+        services = LeaderServices(
+            machine, self.get_link, self._get_position, self.submit, self._start_assembly
+        )
+        self.recoveries = Recoveries(services, self._origin + term.to_bytes(8))
         self.driver = Driver(
             machine,
             followers,
@@ -192,6 +206,8 @@ class Coordinator:
     def get_deadline_ms(self) -> float:
         driver_deadline_ms = math.inf if self.driver is None else self.driver.get_deadline_ms()
         deadline_ms = min(self._submissions.deadline_ms, self._slice_caller.deadline_ms)
+        if self.recoveries is not None:
+            deadline_ms = min(deadline_ms, self.recoveries.deadline_ms)
         return max(self._now_ms, min(deadline_ms, driver_deadline_ms))
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -207,10 +223,21 @@ class Coordinator:
             self._receive_reply(link, message)
         elif isinstance(message, messages.Status):
             self._receive_status(peer, link, message, len(payload))
-        else:
-            is_report = message.missing is not None or message.networks
-            if not is_report or link.take_log_credit(len(payload), self._now_ms):
-                self._receive_history_query(peer, link, message)
+        elif self.recoveries is None or not self._has_incarnation():
+            return
+        elif isinstance(message, messages.RecoveryAnswer):
+            self.recoveries.receive_answer(link.name, message)
+        elif message.section == "recovery":
+            problems = self.recoveries.poll_run(link.name, message.cursor, self._now_ms)
+            page = messages.HistoryPage(
+                self._get_position(link),
+                message.query_id,
+                is_last=problems is not None,
+                problems=problems or (),
+            )
+            self._history_pages.append((peer, encode(page)))
+        elif message.missing is None or link.take_log_credit(len(payload), self._now_ms):
+            self._receive_history_query(peer, link, message)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
         message = _decode_group_message(payload)
@@ -235,14 +262,15 @@ class Coordinator:
                     self._record_reply(driver, link, reply)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
+        output = [] if self.recoveries is None else self.recoveries.flush(self._now_ms)
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
-        output = self._slice_caller.take_messages(self._now_ms)
+        output += self._slice_caller.take_messages(self._now_ms)
         if self.driver is None:
             return output
         output += self._history_pages
         self._history_pages.clear()
-        if self._unacknowledged:
+        if self._unacknowledged and self._has_incarnation():
             output += self._flush_acknowledgements(self.driver)
         return output + self.driver.flush()
 
@@ -274,6 +302,7 @@ class Coordinator:
             self.driver.on_link_up(link)
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
+        self._repeat_revocations(link, status.lost_revocation_ids)
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
@@ -282,6 +311,18 @@ class Coordinator:
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
             self._propose(commands.RecordSiteEvent(link.name, event))
+
+    def _has_incarnation(self) -> bool:
+        """The entry that starts this leader's incarnation also records a rollback."""
+        return self.machine.state.incarnation_term >= self._group.term
+
+    def _repeat_revocations(self, link: Link, revocation_ids: tuple[bytes, ...]) -> None:
+        if revocation_ids == link.checked_revocation_ids or not self._has_incarnation():
+            return
+        if link.take_log_credit(sum(map(len, revocation_ids)), self._now_ms):
+            link.checked_revocation_ids = revocation_ids
+            if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
+                self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
 
     def _skip_site_attempts(self, link: Link) -> None:
         # Only after a rollback here. Sites refuse every number that they have closed.
@@ -305,8 +346,7 @@ class Coordinator:
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1
-            create_command = create_network_command if query.networks else create_charge_command
-            if command := create_command(self.machine, link.name, query):
+            if command := create_charge_command(self.machine, link.name, query):
                 self.submit(command, lambda _: answer_query())
             else:
                 self._group.request_read(answer_query)
@@ -317,17 +357,19 @@ class Coordinator:
         output = []
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
-                site = state.sites[link.name]
+                site, has_offers = state.sites[link.name], offer_version == state.offer_version
+                schema_range, link.schema_range = link.schema_range, None
+                part = read_requested_schema(self.machine, schema_range) if schema_range else None
                 acknowledgement = messages.Acknowledgement(
                     self._get_position(link),
                     site.event_number,
                     oldest_versions,
                     state.offer_version,
-                    None
-                    if offer_version == state.offer_version
-                    else registry.get_offers(link.name),
+                    None if has_offers else registry.get_offers(link.name),
                     settlement.lower_floors(site, floors),
                     link.get_status_delay_ms(self._now_ms),
+                    schema_part=part,
+                    revocation_ids=() if has_offers else tuple(state.revocation_ids),
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

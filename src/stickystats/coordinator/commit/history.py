@@ -1,20 +1,25 @@
 """Answers a site's questions about its own history. No answer names another site's charges."""
 
-from collections.abc import Iterable, Iterator
-from itertools import pairwise
+from collections.abc import Iterator
+from functools import partial
+from itertools import pairwise, takewhile
 
 from stickystats.coordinator.commit.driver import Driver
-from stickystats.coordinator.state.commands import RecordNetworks, RecordSiteCharges
+from stickystats.coordinator.state.commands import RecordSiteCharges
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.schemas import find_schema_content, list_approved_digests
 from stickystats.protocol.messages import (
     ChargedStatistics,
     DatasetOffer,
+    DatasetView,
     HistoryPage,
     HistoryQuery,
     NumberRanges,
     Position,
-    UsedNetwork,
+    SchemaPart,
+    SchemaRange,
 )
+from stickystats.protocol.schema_transfer import read_schema_part
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.pricing import get_definition_cost
 
@@ -33,20 +38,20 @@ def read_history(
     query: HistoryQuery,
     driver: Driver,
 ) -> HistoryPage:
+    if query.missing is not None:
+        return HistoryPage(position, query.query_id)
     if query.section == "view":
         views = machine.state.sites[site].datasets
         offers = {
-            name: _create_offer(machine, name, view.roster_ids)
+            name: _create_offer(machine, name, view)
             for name, view in views.items()
-            if name in machine.state.datasets
+            if name in machine.state.datasets and machine.registry.get_view(site, name)
         }
-        unknown_count = len(_list_unknown_networks(machine, site, query))
         return HistoryPage(
             position,
             query.query_id,
             views=views,
             offers=offers,
-            unknown_network_count=unknown_count,
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
         )
     entries = (
@@ -82,36 +87,22 @@ def create_charge_command(
     )
 
 
-def create_network_command(
-    machine: CoordinatorMachine, site: str, query: HistoryQuery
-) -> RecordNetworks | None:
-    unknown = _list_unknown_networks(machine, site, query)
-    networks = tuple(filter(machine.registry.can_record_network, unknown))
-    return RecordNetworks(networks) if networks else None
+def read_requested_schema(machine: CoordinatorMachine, schema_range: SchemaRange) -> SchemaPart:
+    dataset = machine.state.datasets.get(schema_range.dataset)
+    schema = None if dataset is None else find_schema_content(dataset, schema_range.digest)
+    return read_schema_part(schema, schema_range)
 
 
-def _list_unknown_networks(
-    machine: CoordinatorMachine, site: str, query: HistoryQuery
-) -> list[UsedNetwork]:
-    """Only a member may report a network snapshot, or learn whether it is known."""
-    return [
-        used
-        for used in query.networks
-        if site in used.snapshots and not machine.registry.is_network_known(used)
-    ]
-
-
-def _create_offer(
-    machine: CoordinatorMachine, name: str, roster_ids: Iterable[bytes]
-) -> DatasetOffer:
+def _create_offer(machine: CoordinatorMachine, name: str, view: DatasetView) -> DatasetOffer:
     rosters = []
-    for roster_id in roster_ids:
+    for roster_id in view.roster_ids:
         try:
             rosters.append(machine.archive.get_roster(roster_id))
         except KeyError:
             continue  # The ids come from the site, so the coordinator may not know them.
     dataset = machine.state.datasets[name]
-    return DatasetOffer(dataset.unit, tuple(dataset.schemas), tuple(rosters))
+    digests = takewhile(partial(find_schema_content, dataset), list_approved_digests(dataset, view))
+    return DatasetOffer(dataset.unit, (), tuple(rosters), tuple(digests))
 
 
 def _list_closed_ranges(machine: CoordinatorMachine, dataset: str, driver: Driver) -> NumberRanges:

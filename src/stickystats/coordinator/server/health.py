@@ -10,6 +10,7 @@ from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.rollback import are_sites_suspended, list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples
@@ -46,6 +47,8 @@ class CoordinatorHealth:
         if coordinator.driver is None:
             return
         state = coordinator.machine.state
+        if are_sites_suspended(state):
+            yield "no site can connect since the rollback; run `stickystats network confirm-sites`"
         reports = {
             (site, name): parse_amount(amount)
             for site in state.sites
@@ -64,6 +67,11 @@ class CoordinatorHealth:
             )
         for site, record in state.sites.items():
             link = coordinator.get_link(site)
+            for name in list_unrecovered_datasets(state, site) if record.authority else ():
+                yield (
+                    f"the coordinator has lost {site}'s dataset {name!r}, or a schema of it; "
+                    "its steward recovers that with `stickystats cluster reconcile --repair`"
+                )
             # A site with no position is at its first boot, and has no history to lose.
             if link.peer is not None and not link.is_serving and record.position is not None:
                 yield f"{site} does not serve; after a rollback, `stickystats site restore` there"

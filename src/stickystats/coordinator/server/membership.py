@@ -4,10 +4,13 @@ import msgspec
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, describe_network
+from stickystats.coordinator.state.rollback import are_sites_suspended
 from stickystats.protocol.joining import JoinRequest, JoinResponse
 from stickystats.protocol.messages import encode
+from stickystats.runtime.host import get_monotonic_ms
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.joining import JoinServer
 from stickystats.runtime.net.rpc import NotLeader
@@ -22,6 +25,7 @@ class MembershipServer:
             self._handle_join, transport.report_failure
         )
         transport.register_method(DESCRIBE_METHOD, self._describe_network)
+        transport.register_method(RECOVER_METHOD, self._recover_history)
 
     def update_authorities(self) -> None:
         """Make the site port accept exactly the registered sites and the invitations."""
@@ -29,8 +33,9 @@ class MembershipServer:
         invitations = state.invitations.values()
         self._join_server.certificate_hashes = {item.certificate_hash for item in invitations}
         self._transport.trust.add_invitation_authorities(item.authority for item in invitations)
+        sites = {} if are_sites_suspended(state) else state.sites
         self._transport.set_site_authorities(
-            {name: site.authority for name, site in state.sites.items() if site.authority}
+            {name: site.authority for name, site in sites.items() if site.authority}
         )
 
     async def _handle_join(self, certificate_hash: bytes, payload: bytes) -> bytes:
@@ -42,7 +47,9 @@ class MembershipServer:
         try:
             await self._backend.wait_for_read_barrier()
             outcome = await self._backend.submit_command(
-                RedeemInvitation(certificate_hash, request.member, request.authority)
+                RedeemInvitation(
+                    certificate_hash, request.member, request.authority, request.previous_members
+                )
             )
         except Problem as problem:
             return encode(JoinResponse(problem.detail, is_retryable=True))
@@ -56,3 +63,11 @@ class MembershipServer:
         self._backend.host.wake()
         coordinator = self._backend.host.application
         return encode(describe_network(coordinator.machine, coordinator.is_site_up))
+
+    async def _recover_history(self, payload: bytes) -> bytes:
+        host, request_id = self._backend.host, msgspec.msgpack.decode(payload, type=int)
+        host.wake()
+        recoveries = host.application.recoveries
+        if recoveries is None or self._backend.machine.state.incarnation_term < host.group.term:
+            raise NotLeader
+        return encode(recoveries.poll_run(None, request_id, get_monotonic_ms()))

@@ -22,12 +22,6 @@ def get_token_state(analyst: Analyst, time_ms: int) -> TokenState:
     return "suspended" if analyst.is_token_suspended else "active"
 
 
-def suspend_tokens(state: CoordinatorState) -> None:
-    """Suspend the tokens of a restored backup, which lacks every later revocation."""
-    for analyst in state.analysts.values():
-        analyst.is_token_suspended = True
-
-
 def parse_quota_limit(text: str | None) -> QuotaLimit:
     if text == DEFAULT_QUOTA:
         return DEFAULT_QUOTA

@@ -193,6 +193,12 @@ class ConfirmOperatorToken(Message, frozen=True, tag=41):
     token_hash: bytes
 
 
+class ConfirmSites(Message, frozen=True, tag=47):
+    """Let the sites connect after a rollback, once `removed_sites` are removed."""
+
+    removed_sites: tuple[str, ...]
+
+
 class RecoverDataset(Message, frozen=True, tag=42):
     lineage: bytes
     schema: bytes  # A site's first version.
@@ -246,6 +252,7 @@ Command = (
     | RecordNetworks
     | RecordLostRevocations
     | ConfirmOperatorToken
+    | ConfirmSites
     | RecoverDataset
     | RecoverSchema
     | RecoverRoster

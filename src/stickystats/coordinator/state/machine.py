@@ -9,14 +9,23 @@ from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
 from stickystats.coordinator.state.earlier import index_legacy_releases
-from stickystats.coordinator.state.model import CoordinatorState, Outcome, Refused, Request, Session
+from stickystats.coordinator.state.model import (
+    CoordinatorState,
+    Outcome,
+    Refused,
+    Request,
+    Requester,
+    Session,
+)
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.rollback import detect_rollback
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.upgrade import upgrade_state
+from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
+from stickystats.query.identity import get_release_id, get_statistic_id
 
 logger = logging.getLogger(__name__)
 
@@ -160,6 +169,9 @@ class CoordinatorMachine:
             if isinstance(command, commands.RecordSiteCharges):
                 self.admission.record_site_charges(command)
                 return Outcome()
+            if isinstance(command, commands.RecoverReleases):
+                self._recover_releases(command)
+                return Outcome()
             self.registry.apply(command)
         except Refused as error:
             return Outcome(refusal=error.refusal)
@@ -182,6 +194,23 @@ class CoordinatorMachine:
         ):
             self._refresh_datasets()
         return Outcome()
+
+    def _recover_releases(self, command: commands.RecoverReleases) -> None:
+        for site, position in command.positions.items():
+            self.registry.record_position(site, position)
+        for release in command.releases:
+            network_id = release.network_snapshot_id
+            statistic_ids = list(map(get_statistic_id, release.definitions))
+            request = Request(
+                get_release_id(network_id, statistic_ids),
+                self.archive.get_network(network_id).record.dataset,
+                network_id,
+                release.definitions,
+                dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
+                [Requester(release.analyst, "")],
+                is_quota_per_site=True,
+            )
+            self.admission.save_recovered_release(request, release.document)
 
     def _refresh_datasets(self) -> None:
         for name in self.state.datasets:

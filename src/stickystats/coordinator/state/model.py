@@ -232,6 +232,7 @@ class Rollback(msgspec.Struct):
     """What has happened since the latest restore of a backup or override of the quorum."""
 
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
+    are_sites_suspended: bool = True  # Until the operator's `ConfirmSites`.
     recovered_sites: list[str] = []  # Those whose history has been recovered completely.
     changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
 

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
+from stickystats.coordinator.state.rollback import confirm_sites
 from stickystats.coordinator.state.sites import (
     invite_site,
     is_removed,
@@ -117,7 +118,7 @@ class Registry:
             rosters = tuple(map(self._archive.get_roster, roster_ids))
             if any(site in roster.site_names for roster in rosters):
                 digests = schemas.list_offered_digests(dataset)
-                offers[name] = DatasetOffer(dataset.unit, tuple(dataset.schemas), rosters, digests)
+                offers[name] = DatasetOffer(dataset.unit, (), rosters, digests)
         return offers
 
     def apply(self, command: commands.Command) -> None:
@@ -147,6 +148,8 @@ class Registry:
                 if self._state.rollback is not None:
                     self._state.rollback.recovered_sites.append(command.site)
                 return
+            case commands.ConfirmSites():
+                confirm_sites(self._state, command.removed_sites)
             case commands.RecoverDataset():
                 self._recover_dataset(command)
             case commands.RecoverSchema():
@@ -261,13 +264,6 @@ class Registry:
             ),
         )
         return network_id
-
-    def is_network_known(self, used: UsedNetwork) -> bool:
-        if (roster := self._derive_roster(used)) is None:
-            return False
-        names = [used.snapshots[site] for site in roster.site_names]
-        network_id = get_network_snapshot_id(get_roster_id(roster), roster.lineage, names)
-        return self._archive.find_network(network_id) is not None
 
     def can_record_network(self, used: UsedNetwork) -> bool:
         """A record is immutable, so it waits for every snapshot's binding and schema version."""

@@ -6,20 +6,30 @@ from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state.commands import RemoveSite, StartIncarnation
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.revocations import track_revocations
+from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.coordinator.state.sites import remove_site
 from stickystats.query.identity import hash_fields
 
 
-def record_rollback(state: CoordinatorState, removed_sites: Iterable[str] = ()) -> None:
+def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
     state.rollback = Rollback()
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
+    state.offer_version += 1
+
+
+def are_sites_suspended(state: CoordinatorState) -> bool:
+    return state.rollback is not None and state.rollback.are_sites_suspended
+
+
+def confirm_sites(state: CoordinatorState, removed_sites: Iterable[str]) -> None:
     for command in map(RemoveSite, removed_sites):
         with track_revocations(state, command):
             remove_site(state, command, ())
-    state.offer_version += 1
+    if state.rollback is not None:
+        state.rollback.are_sites_suspended = False
 
 
 def is_override_unrecorded(state: CoordinatorState, term: int) -> bool:
@@ -47,3 +57,17 @@ def may_report_history(state: CoordinatorState, site: str) -> bool:
     These are the operator's decisions, so a site may report them once per rollback.
     """
     return state.rollback is not None and site not in state.rollback.recovered_sites
+
+
+def list_unrecovered_datasets(state: CoordinatorState, site: str) -> list[str]:
+    """Return the site's datasets whose lineage, or whose current snapshot's schema, is unknown."""
+    names = []
+    for name, view in state.sites[site].datasets.items():
+        dataset, snapshot = state.datasets.get(name), view.current_snapshot or ""
+        if (
+            dataset is None
+            or dataset.lineage != view.lineage
+            or (snapshot in view.snapshots and not find_snapshot_version(dataset, view, snapshot))
+        ):
+            names.append(name)
+    return names

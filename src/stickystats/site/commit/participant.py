@@ -171,6 +171,7 @@ class Participant:
             return
         self.reporter.receive(self.machine, message, self._now_ms)
         self._deliver_history_pages(self.reporter)
+        self._save_revocations(message.revocation_ids)
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._responder.abort_closed_attempts(message.floors)
@@ -265,6 +266,11 @@ class Participant:
         position = self.machine.audit.get_position()
         answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
         self._recovery_answers.append((peer, encode(answer)))
+
+    def _save_revocations(self, revocation_ids: tuple[bytes, ...]) -> None:
+        known_ids = set(self.machine.state.revocation_ids) if revocation_ids else set()
+        if new_ids := tuple(item for item in revocation_ids if item not in known_ids):
+            self._propose(commands.SaveRevocations(self._get_time_ms(), new_ids))
 
     def _check_position(self, position: messages.Position | None) -> bool:
         if position is None or not self.machine.audit.is_missing(position):

@@ -98,6 +98,10 @@ class Reporter:
         if acknowledgement.offers is not None:
             self._offer_version = acknowledgement.offer_version
             self.offers, self._incomplete_offers = None, acknowledgement.offers
+            known_ids = set(acknowledgement.revocation_ids)
+            self._lost_revocation_ids = tuple(
+                item for item in machine.state.revocation_ids if item not in known_ids
+            )
         if self.offers is None and (offers := self._incomplete_offers) is not None:
             self.offers = fetcher.complete_offers(machine.state, "acknowledgement", offers)
         if acknowledgement.offers is not None and (

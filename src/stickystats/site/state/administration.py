@@ -106,7 +106,13 @@ class Administration:
             case commands.PinRoster():
                 kind, detail = "pin_roster", self._pin_roster(dataset, command)
             case commands.ApproveSchemas():
-                kind, detail = "approve_schema", self._approve_schemas(dataset, command.schemas)
+                schemas = dataset.schemas[: command.retained_count] + command.schemas
+                kind, detail = (
+                    "approve_schema",
+                    self._approve_schemas(
+                        dataset, schemas, allows_reordering=command.retained_count > 0
+                    ),
+                )
             case commands.SetBudget():
                 kind, detail = "set_budget", self._set_budget(dataset, command)
             case commands.UpdatePolicy():
@@ -188,13 +194,16 @@ class Administration:
         dataset.has_unconfirmed_roster |= command.is_restored
         return f"roster version {roster.version} of {len(roster.members)} sites, {roster_id.hex()}"
 
-    def _approve_schemas(self, dataset: Dataset, schemas: tuple[bytes, ...]) -> str:
+    def _approve_schemas(
+        self, dataset: Dataset, schemas: tuple[bytes, ...], allows_reordering: bool = False
+    ) -> str:
         if not schemas or schemas[: len(dataset.schemas)] != dataset.schemas:
             raise ValueError("the schema versions do not extend those that this site has approved")
         previous = None
-        for schema in map(decode_schema, schemas):
+        for schema in map(decode_schema, schemas[max(len(dataset.schemas) - 1, 0) :]):
             if previous is not None:
-                check_schema_extension(previous, schema)
+                # A coordinator that was rolled back may have added the values in another order.
+                check_schema_extension(previous, schema, allows_reordering)
             previous = schema
         dataset.schemas = schemas
         return f"schema version {len(schemas)}"

@@ -42,6 +42,8 @@ class ApproveSchemas(DatasetCommand, frozen=True, tag=3):
     """Replace the list of schema versions by a longer one. Version 1 comes first."""
 
     schemas: tuple[bytes, ...]
+    # Of the approved versions that precede `schemas`. It is 0 in logs of version 0.5.0 or earlier.
+    retained_count: int = 0
 
 
 class SetBudget(DatasetCommand, frozen=True, tag=4):
@@ -217,8 +219,13 @@ class UnpinRosters(Entry, frozen=True, tag=8):
     below_version: int
 
 
+class SaveRevocations(Entry, frozen=True, tag=40):
+    revocation_ids: tuple[bytes, ...]
+
+
 AnyEntry = (
     Genesis
+    | SaveRevocations
     | StewardAction
     | AttemptBatch
     | AnyAttemptEntry

@@ -3,6 +3,7 @@
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
+from stickystats.protocol.messages import MAX_REVOCATION_IDS
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
@@ -69,6 +70,9 @@ class SiteMachine:
                 record_source_check(state, self.audit, entry)
             case commands.CheckPosition():
                 self._check_position(entry)
+            case commands.SaveRevocations():
+                revocation_ids = dict.fromkeys([*state.revocation_ids, *entry.revocation_ids])
+                state.revocation_ids = list(revocation_ids)[-MAX_REVOCATION_IDS:]
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
             case commands.Genesis() if not state.key_check_value:

@@ -14,6 +14,7 @@ from stickystats.protocol.messages import (
     SnapshotView,
 )
 from stickystats.protocol.roster import Member
+from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.site.state.transitions import AttemptState
@@ -128,6 +129,8 @@ class Dataset(msgspec.Struct):
                 for name, item in self.snapshots.items()
             },
             len(self.schemas),
+            schema_digests=tuple(map(get_schema_digest, self.schemas)),
+            unit=self.unit,
         )
 
 
@@ -141,6 +144,7 @@ class SiteState(msgspec.Struct):
     restored_sequence: int = 0  # Positions up to this one were replaced by a restore.
     datasets: dict[str, Dataset] = {}
     replacement_members: list[Member] = []  # The public keys after each `ReplaceKeys`.
+    revocation_ids: list[bytes] = []  # The coordinator's, kept in case it is rolled back.
 
     def get_day(self) -> int:
         return self.time_ms // MILLISECONDS_PER_DAY

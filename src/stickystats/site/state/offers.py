@@ -45,7 +45,8 @@ class Approval(msgspec.Struct, frozen=True):
                     "use `site budget --set`"
                 )
             if self.roster is None:
-                return commands.ApproveSchemas(self.dataset, self.schemas)
+                count = self.previous_schema_count
+                return commands.ApproveSchemas(self.dataset, self.schemas[count:], count)
             return commands.PinRoster(self.dataset, self.roster)
         if budget is None or budget.unit != self.unit:
             raise ValueError(

@@ -1,0 +1,116 @@
+"""A coordinator and its sites in one process, with rollbacks of the coordinator."""
+
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.rollback import confirm_sites, record_rollback
+from stickystats.privacy.amounts import parse_cost
+from stickystats.protocol.messages import HistoryQuery
+from stickystats.protocol.state_format import decode_state, encode_state
+from stickystats.site.state.offers import list_approvals
+from tests.simulation import fixtures
+from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator, MemoryRecords
+from tests.simulation.fixtures import DATASET
+
+
+class RestorableCoordinator(HonestCoordinator):
+    @property
+    def machine(self):
+        return self.application.machine
+
+    @property
+    def dataset(self):
+        return self.machine.state.datasets[DATASET]
+
+    def settle_messages(self, silent_site=None):
+        for _ in range(3):
+            self.exchange_messages(1100, silent_site)
+
+    def apply_command(self, command):
+        outcome = self.submit(command)
+        assert outcome.refusal is None, outcome.refusal
+        self.settle_messages()
+        return outcome
+
+    @contextmanager
+    def roll_back_on_exit(self, is_restore=True, silent_site=None):
+        """Without `is_restore` the disks are old, and nothing tells the coordinator so."""
+        encoded, records = self.application.serialize(), MemoryRecords(self.records)
+        yield
+        state = decode_state(encoded, CoordinatorState)
+        if is_restore:
+            record_rollback(state)
+            confirm_sites(state, ())
+        self.flush()
+        self.records = records
+        self._start_application(encode_state(state))
+        for site in self.sites.values():
+            site.application.set_connected(COORDINATOR_PEER, True)
+        self.settle_messages(silent_site)
+
+    def list_approvals(self, site):
+        participant = self.sites[site].application
+        return list_approvals(participant.machine, participant.reporter.offers)
+
+    def approve_offers(self, *sites):
+        for name in sites or self.sites:
+            for approval in self.list_approvals(name):
+                budget = parse_cost(f"{approval.unit}=10") if approval.kind == "dataset" else None
+                self.sites[name].submit(approval.create_command(budget))
+        self.settle_messages()
+
+    def publish_snapshot(self, site, snapshot, retire_previous=False, dataset=DATASET):
+        version = len(self.sites[site].application.machine.state.datasets[dataset].schemas)
+        self.sites[site].submit(
+            fixtures.create_publish_command(site, snapshot, retire_previous, dataset, version)
+        )
+        self.settle_messages()
+
+    def change_roster(self, *sites):
+        self.apply_command(commands.ProposeRoster(DATASET, sites))
+        self.approve_offers()
+        assert self.machine.archive.get_roster(self.dataset.roster_id).site_names == list(sites)
+
+    def request_release(self, query, dataset=DATASET):
+        """Return the id of the release, which has ended."""
+        network_id = self.machine.state.datasets[dataset].network_snapshot_id
+        version = self.machine.archive.get_network(network_id).record.schema_version
+        command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, [query], dataset=dataset)
+        return self.apply_command(replace(command, schema_version=version)).release_id
+
+    def read_document(self, release_id):
+        release = self.machine.get_release(release_id)
+        return self.machine.archive.get_document(release) if isinstance(release, Saved) else None
+
+    def query_history(self, site, section, cursor=0, silent_site=None):
+        pages = []
+        self.sites[site].application.query_history(HistoryQuery(1, section, cursor), pages.append)
+        self.exchange_messages(500, silent_site)
+        return pages[0]
+
+    def recover_history(self, site="site-a", silent_site=None):
+        """Return the problems of a recovery that the steward of `site` starts."""
+        request_id = int(self.now_ms)
+        for _ in range(200):
+            if (page := self.query_history(site, "recovery", request_id, silent_site)).is_last:
+                self.settle_messages(silent_site)
+                return list(page.problems)
+        raise AssertionError("the recovery did not finish in 200 polls")
+
+    def get_site_accounts(self):
+        return {
+            (name, dataset_name): (dataset.charged, dataset.reserved)
+            for name, site in self.sites.items()
+            for dataset_name, dataset in site.application.machine.state.datasets.items()
+        }
+
+    def get_coordinator_accounts(self):
+        return {
+            (site, name): (account.charged, account.reserved)
+            for name, dataset in self.machine.state.datasets.items()
+            for site, account in dataset.accounts.items()
+        }
