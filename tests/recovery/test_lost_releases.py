@@ -87,6 +87,7 @@ def test_releases_of_each_roster_are_identical_once_its_change_is_repeated(netwo
     assert_identical(network, *releases[1])
     change_roster(network, *changes[0])
     assert_identical(network, *releases[0])
+    change_roster(network, *changes[1])
     assert ages.get_settled_budgets(network) == budgets
 
 
