@@ -1,13 +1,16 @@
-"""Applies the logs of an earlier version's simulator with this version, and compares the records.
+"""Applies the logs of an earlier version's simulator with this version, and compares the results.
 
     python -m tests.faults.upgrade_replay OLD_CHECKOUT
 
 After an upgrade, each replica applies its log again from its own checkpoint. So an old entry must
-write the same bytes in both versions, or the replicas diverge. OLD_CHECKOUT is built, with a
-`.venv`. The exit status is 1 if any entry differs.
+write the same records in both versions, and every checkpoint must lead to the same state, or the
+replicas diverge. The native modules of OLD_CHECKOUT are built in place. The exit status is 1 if
+anything differs.
 """
 
 import argparse
+import lzma
+import os
 import subprocess
 import sys
 from collections import Counter
@@ -16,42 +19,56 @@ from pathlib import Path
 
 import msgspec
 
-from stickystats.protocol.messages import COORDINATOR_GROUP
-from stickystats.site.commit.participant import Participant
-from tests.simulation.direct import DirectGroup, HonestCoordinator
-from tests.simulation.fixtures import get_site_keys
+from stickystats.coordinator.state.numbering import create_incarnation_entry
+from stickystats.protocol.messages import COORDINATOR_GROUP, encode
+from tests.simulation.replay import Replayer
 
-# Runs in the old checkout. It prints each group's commands, with the records that each wrote.
+# Runs in the old checkout. It prints each group's commands, with the records that each wrote and
+# the state after it.
 RECORD_SCRIPT = """
 import sys, msgspec
+from tests.simulation.profile import PRESETS
 from tests.simulation.simulation import Simulation
-logs = []
+logs, presets = [], [name for name in PRESETS if "wan" not in name]
 for seed in range(*map(int, sys.argv[1:])):
-    (world := Simulation(seed, "swarm")).run()
+    (world := Simulation(seed, presets[seed % len(presets)])).run()
     for group in (world.coordinator, *world.sites.values()):
         entries = [x for x in group.history.entries if isinstance(x.entry.payload, bytes)]
-        logs.append((seed, group.name, [(x.entry.payload, dict(x.writes)) for x in entries]))
+        entries = [(x.entry.payload, dict(x.writes), x.state) for x in entries]
+        logs.append((seed, group.name, entries))
 sys.stdout.buffer.write(msgspec.msgpack.encode(logs))
 """
 
 
-def compare_log(name: str, entries: list) -> Iterator[tuple[int, bytes, bytes, bytes]]:
-    """Yield the entry index, key, old value and new value of each record that differs."""
-    if name == COORDINATOR_GROUP:
-        group = HonestCoordinator()
-    else:
-        group = DirectGroup(lambda x: Participant(x, name, get_site_keys(name), (), None, int))
-    group.application.set_leadership(False)
-    records, expected = group.records, {}
-    records.clear()
-    group.application.restore(None)
-    for index, (command, old_writes) in enumerate(entries):
-        previous = records.copy()
-        group.application.apply(command)
-        expected |= old_writes
-        for key in old_writes.keys() | dict(records.items() - previous.items()).keys():
-            if records.get(key) != expected.get(key):
-                yield index, key, expected.get(key), records.get(key)
+def compare_log(name: str, entries: list, checkpoint_count: int = 6) -> Iterator[tuple[str, str]]:
+    """Yield the kind and a description of each difference."""
+    states = []
+    step = len(entries) // checkpoint_count + 1
+    for start in (len(entries), *range(0, len(entries), step)):
+        replayer = Replayer(name)
+        for _, old_writes, _ in entries[:start]:
+            replayer.records.update(old_writes)
+        replayer.application.restore(entries[start - 1][2] if start else None)
+        expected = dict(replayer.records)
+        for index, (command, old_writes, _) in enumerate(entries[start:], start):
+            expected |= old_writes
+            for key in old_writes | dict(replayer.apply_command(command)):
+                if (new := replayer.records.get(key)) != (old := expected.get(key)):
+                    yield f"record {key[:1]}", f"entry {index}: {old!r:.300} became {new!r:.300}"
+        if name == COORDINATOR_GROUP:
+            term = replayer.application.machine.state.incarnation_term + 1
+            replayer.apply_command(encode(create_incarnation_entry(term, 0, b"")))
+        states.append(msgspec.json.decode(replayer.application.serialize()[1:]))
+        for path, old, new in _compare_values("state", states[0], states[-1]):
+            yield path, f"{old!r:.300} is {new!r:.300} after a replay from entry {start}"
+
+
+def _compare_values(path: str, old: object, new: object) -> Iterator[tuple[str, object, object]]:
+    if isinstance(old, dict) and isinstance(new, dict) and list(old) == list(new):
+        for key in old:
+            yield from _compare_values(f"{path}.{key}", old[key], new[key])
+    elif msgspec.json.encode(old) != msgspec.json.encode(new):
+        yield path, old, new
 
 
 def main() -> bool:
@@ -61,19 +78,24 @@ def main() -> bool:
     parser.add_argument("old_checkout", type=Path)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=300, help="the number of seeds")
+    parser.add_argument("--output", type=Path, help="save the logs, for `tests/compatibility`")
     arguments = parser.parse_args()
     seed_range = (arguments.first, arguments.first + arguments.count)
-    command = [".venv/bin/python", "-B", "-c", RECORD_SCRIPT, *map(str, seed_range)]
-    logs = msgspec.msgpack.decode(subprocess.check_output(command, cwd=arguments.old_checkout))
-    counts = Counter()
+    encoded = subprocess.check_output(
+        [sys.executable, "-B", "-c", RECORD_SCRIPT, *map(str, seed_range)],
+        cwd=arguments.old_checkout,
+        env=os.environ | {"PYTHONPATH": "src"},
+    )
+    if arguments.output:
+        arguments.output.write_bytes(lzma.compress(encoded))
+    logs, counts = msgspec.msgpack.decode(encoded), Counter()
     for seed, name, entries in logs:
-        for index, key, old_value, new_value in compare_log(name, entries):
-            counts[kind := (name.partition("-")[0], key[:1])] += 1
-            if counts[kind] == 1:
-                print(f"seed {seed}, {name}, entry {index}, key {key}:")
-                print(f"  old {old_value!r:.300}\n  new {new_value!r:.300}")
+        for kind, description in compare_log(name, entries):
+            counts[key := f"{name.partition('-')[0]} {kind}"] += 1
+            if counts[key] == 1:
+                print(f"seed {seed}, {name}, {kind}: {description}")
     entry_count = sum(len(entries) for *_, entries in logs)
-    print(f"{entry_count} entries; records that differ, by role and key prefix: {dict(counts)}")
+    print(f"{entry_count} entries; {counts.total()} differences, of {len(counts)} kinds")
     return not counts
 
 

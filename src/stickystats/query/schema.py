@@ -6,6 +6,7 @@ from decimal import Decimal
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
+from unicodedata import ucd_3_2_0
 
 import msgspec
 
@@ -22,6 +23,15 @@ MAX_ROW_CODES = 100_000
 
 _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _COLUMN_NAME = re.compile(r"\w(?:[\w .-]{0,126}\w)?")
+# `\w` follows the interpreter's Unicode version, and every replica must decode a schema alike. An
+# encoded name may have any other character than ASCII punctuation, controls and invisible ones.
+_NAME_CHARACTER = (
+    r"[^\x00-/:-@\[-^`{-\xa9\xad\u061c\u1680\u180e\u2000-\u206f\u3000\ud800-\uf8ff\ufeff"
+    r"\ufff0-\uffff\U000e0000-\U0010ffff]"
+)
+_ENCODED_COLUMN_NAME = re.compile(
+    f"{_NAME_CHARACTER}(?:(?:{_NAME_CHARACTER}|[ .-]){{0,126}}{_NAME_CHARACTER})?"
+)
 _REQUIRED_FIELDS: dict[str, tuple[str, ...]] = {
     "integer": ("min", "max"),
     "decimal": ("scale", "min", "max"),
@@ -151,7 +161,7 @@ def parse_schema(toml_text: str) -> Schema:
     """Parse a schema file's text. Raises InvalidSchema."""
     import tomllib
 
-    schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal))
+    schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal), is_encoded=False)
     for column in schema.columns:
         try:
             is_valid_code(column, "")  # Compiles the pattern.
@@ -175,7 +185,9 @@ def encode_schema(schema: Schema) -> bytes:
 
 def decode_schema(encoded: bytes) -> Schema:
     """Invert encode_schema. Raises InvalidSchema."""
-    return _read_schema(lambda: msgspec.json.Decoder(float_hook=Decimal).decode(encoded))
+    return _read_schema(
+        lambda: msgspec.json.Decoder(float_hook=Decimal).decode(encoded), is_encoded=True
+    )
 
 
 def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:
@@ -211,7 +223,7 @@ def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = F
                 )
 
 
-def _read_schema(decode: Callable[[], Any]) -> Schema:
+def _read_schema(decode: Callable[[], Any], *, is_encoded: bool) -> Schema:
     try:
         document = decode()
         if isinstance(document, dict) and document.get("format", SCHEMA_FORMAT) != SCHEMA_FORMAT:
@@ -219,12 +231,19 @@ def _read_schema(decode: Callable[[], Any]) -> Schema:
                 f"format is {quote_input(document['format'])}, and this version of stickystats "
                 f"reads format {SCHEMA_FORMAT}"
             )
-        return _build_schema(msgspec.convert(document, _SchemaFields))
+        return _build_schema(msgspec.convert(document, _SchemaFields), is_encoded)
     except (ValueError, ArithmeticError, RecursionError, msgspec.MsgspecError) as error:
         raise InvalidSchema(f"invalid schema: {error}") from None
 
 
-def _build_schema(fields: _SchemaFields) -> Schema:
+def _fold_encoded_name(name: str) -> str:
+    """As `str.lower`, but only for a name in Unicode 3.2, which every interpreter knows."""
+    if name.isascii():
+        return name.lower()
+    return name if any(ucd_3_2_0.category(item) == "Cn" for item in name) else name.lower()
+
+
+def _build_schema(fields: _SchemaFields, is_encoded: bool) -> Schema:
     if not _DATASET_NAME.fullmatch(fields.dataset):
         raise ValueError(
             f"dataset {quote_input(fields.dataset)} must match {_DATASET_NAME.pattern}"
@@ -232,19 +251,20 @@ def _build_schema(fields: _SchemaFields) -> Schema:
     if not 1 <= len(fields.columns) <= MAX_COLUMNS:
         raise ValueError(f"expected 1 to {MAX_COLUMNS} columns, got {len(fields.columns)}")
     for name in (fields.key, *fields.columns):
-        if not _COLUMN_NAME.fullmatch(name):
+        if not (_ENCODED_COLUMN_NAME if is_encoded else _COLUMN_NAME).fullmatch(name):
             raise ValueError(
                 f"column name {quote_input(name)} must be 1 to 128 letters, digits and "
                 "underscores, with spaces, dots and hyphens allowed between them"
             )
     columns: dict[str, Column] = {}
     for name, column_fields in fields.columns.items():
-        if name.lower() in columns:
+        folded_name = _fold_encoded_name(name) if is_encoded else name.lower()
+        if folded_name in columns:
             raise ValueError(
-                f"columns {columns[name.lower()].name!r} and {name!r} differ only in case"
+                f"columns {columns[folded_name].name!r} and {name!r} differ only in case"
             )
         try:
-            columns[name.lower()] = _build_column(
+            columns[folded_name] = _build_column(
                 name, msgspec.convert(column_fields, _ColumnFields)
             )
         except (ValueError, msgspec.MsgspecError) as error:

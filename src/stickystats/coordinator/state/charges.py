@@ -68,6 +68,8 @@ class Charges:
             masks = create_bitmaps((network_id,))
             new = {site: old.get(site, 0) | mask for site, mask in masks.items()}
             archive.put_charge_bitmaps(dataset, statistic_id, old | new)
+            if len(network_ids) > 1:
+                archive.put_charged_network_ids(dataset, statistic_id, network_ids[-1:])
 
     def _read_masks(self, dataset: str, network: Network) -> dict[str, int]:
         """Return each site's bit, or 0 if no bitmap has its snapshot."""

@@ -182,7 +182,8 @@ class Registry:
                 versions = self.get_dataset(schema.dataset).schemas
                 if command.schema != versions[-1]:
                     schemas.check_schema_size(self._state, command.schema)
-                    check_schema_extension(decode_schema(versions[-1]), schema)
+                    check_schema_extension(previous := decode_schema(versions[-1]), schema)
+                    schemas.check_legacy_patterns(self._state, previous, schema)
                     versions.append(command.schema)
         self._state.offer_version += 1
 

@@ -87,6 +87,15 @@ def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
         )
 
 
+def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> None:
+    """Versions up to 0.3.0, whose logs have no incarnation, refused every change of a pattern."""
+    if state.incarnation_term or state.rules_version:
+        return
+    for column in old.columns:
+        if column.pattern != new.get_column(column.name).pattern:
+            raise InvalidSchema(f"column {column.name!r}: pattern cannot change")
+
+
 def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_append: bool) -> None:
     """Make a site's schema known, or raise `ValueError` before any change."""
     dataset, digest = state.datasets[name], sha256(encoded).digest()

@@ -1,0 +1,149 @@
+"""A pending release keeps the meaning of its request through a roster change."""
+
+import json
+
+import pytest
+
+from stickystats.coordinator.server.resolution import create_resolution_job
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.archive import Saved
+from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
+
+NOT_MALE = {"where": "sex <> 'male'", "rho": 1}
+FEMALE = {"where": "sex = 'female'", "rho": 1}
+MARGIN = {"margin": 200.5}
+NEW_SITES = (*SITES[:2], SPARE_SITE)
+
+
+@pytest.fixture
+def log():
+    """Only the spare site has a snapshot with the value "unknown"."""
+    log = CoordinatorLog()
+    log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
+    log.rotate_snapshot(SPARE_SITE, "s1", schema_version=2)
+    return log
+
+
+def test_pooled_release_gets_the_filter_of_the_new_schema(log):
+    old_id = log.admit_count(NOT_MALE, key="key", output="pooled").release_id
+    log.change_roster(NEW_SITES)
+    log.restart_replica()
+    log.finish_roster_change()
+    request = log.get_final_release(old_id)
+    assert request.attempt and b"unknown" in request.definitions[0]
+    for key in (None, "key"):
+        assert log.admit_count(NOT_MALE, key=key, output="pooled").release_id == request.release_id
+
+
+def test_waiting_release_gets_the_filter_of_the_new_schema(log):
+    log.create_analyst("ada", "1.5")
+    log.admit_count({"rho": 1}, "ada")
+    old_id = log.admit_count(NOT_MALE, "ada").release_id
+    log.change_roster(NEW_SITES)
+    log.finish_roster_change()
+    assert log.get_final_release(old_id).release_id == log.admit_count(NOT_MALE).release_id
+
+
+def test_requests_that_are_no_longer_equivalent_are_refused(log):
+    old_id = log.admit_count(NOT_MALE, key="key", output="pooled").release_id
+    assert log.admit_count(FEMALE, output="pooled").release_id == old_id
+    log.change_roster(NEW_SITES)
+    log.finish_roster_change()
+    assert log.get_final_release(old_id).refusal.code == "snapshot_retired"
+    assert not any(account.reserved for account in log.dataset.accounts.values())
+    assert log.admit_count(NOT_MALE, key="key", output="pooled").refusal is None
+
+
+def test_redirect_does_not_answer_a_formerly_equivalent_request(log):
+    snapshot = log.dataset.network_snapshot_id.hex()
+    log.admit_count(NOT_MALE, output="pooled")
+    log.change_roster(NEW_SITES)
+    log.finish_roster_change()
+    outcome = log.admit_count(FEMALE, output="pooled", snapshot=snapshot)
+    assert outcome.refusal.code == "snapshot_retired"
+
+
+def test_request_without_a_source_is_refused_under_another_schema(log):
+    log.create_analyst("ada", "1.5")
+    release_ids = [log.admit_names([name], "ada").release_id for name in ("reserved", "waiting")]
+    log.change_roster(NEW_SITES)
+    reserved, waiting = map(log.get_final_release, release_ids)
+    assert reserved.supersedes and waiting.refusal.code == "snapshot_retired"
+
+
+def test_pooled_margin_is_resolved_for_the_new_roster(log):
+    old_id = log.admit_count(MARGIN, output="pooled").release_id
+    old_costs = list(log.requests[old_id].costs.values())
+    log.update_policy("site-a", pooled_max_colluding=1)
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    request = log.get_final_release(old_id)
+    assert list(request.costs.values()) > old_costs
+    assert log.admit_count(MARGIN, output="pooled").release_id == request.release_id
+
+
+@pytest.mark.parametrize("change", ["source", "roster", "threshold"])
+def test_outdated_resolution_has_no_effect(log, change):
+    snapshot = log.dataset.network_snapshot_id.hex()
+    old_id = log.admit_count(NOT_MALE, output="pooled").release_id
+    log.change_roster(NEW_SITES)
+    command = create_resolution_job(log.machine, log.requests[old_id])()
+    if change == "source":
+        log.admit_count(FEMALE, output="pooled", snapshot=snapshot)
+    elif change == "roster":
+        log.settle_attempts()
+        log.change_roster(NEW_SITES[1:])
+    else:
+        log.update_policy("site-a", pooled_max_colluding=2)
+    log.submit_command(command)
+    assert list(log.requests) == [old_id]
+
+
+def test_resolution_redirects_to_a_release_that_was_saved_meanwhile(log):
+    log.create_analyst("ada", "1.5")
+    log.admit_count({"rho": 1}, "ada")
+    old_id = log.admit_count(NOT_MALE, "ada").release_id
+    log.change_roster(NEW_SITES)
+    log.publish_release(log.admit_count(NOT_MALE).release_id)
+    log.finish_roster_change()
+    assert isinstance(log.get_final_release(old_id), Saved)
+
+
+def test_attempt_that_keeps_its_votes_answers_the_repeat_of_its_margin(log):
+    old_id = log.admit_count(MARGIN).release_id
+    definitions = log.requests[old_id].definitions
+    for sites in (SITES[:2], SITES[:1]):
+        log.change_roster(sites)
+        request = log.get_final_release(old_id)
+        assert request.definitions == definitions
+        assert log.admit_count(MARGIN).release_id == request.release_id
+    log.publish_release(request.release_id)
+    repeat = log.admit_count(MARGIN, snapshot=request.network_snapshot_id.hex())
+    assert repeat.release_id == request.release_id
+
+    other = log.requests[log.admit_count(MARGIN | {"where": "age > 1"}).release_id]
+    rho = json.loads(other.definitions[0])["rho"]
+    assert float(rho) < float(json.loads(definitions[0])["rho"])
+    assert log.admit_count({"rho": rho}).release_id != request.release_id
+
+
+def test_attempt_that_keeps_its_votes_answers_its_repeat_under_an_older_schema(log):
+    log.change_roster(NEW_SITES)
+    old_id = log.admit_count(NOT_MALE).release_id
+    log.change_roster(SITES[:2])
+    assert log.admit_count(NOT_MALE).release_id == log.get_final_release(old_id).release_id
+
+
+def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log):
+    release_ids = [log.admit_names([str(index)]).release_id for index in range(300)]
+    log.change_roster(NEW_SITES)
+    assert release_ids[-1] in log.requests
+    log.publish_release(release_ids[-1])
+    log.change_roster(NEW_SITES[1:])
+    assert log.dataset.proposed_roster_id is not None
+    log.restart_replica()
+    log.finish_sweeps()
+    assert log.dataset.proposed_roster_id is None and not log.machine.unmatched_release_ids
+    for request in map(log.get_final_release, release_ids):
+        network = log.machine.archive.get_network(request.network_snapshot_id)
+        assert (network.record.sites, len(request.supersedes)) == (("site-b",), 2)

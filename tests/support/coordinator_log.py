@@ -1,0 +1,146 @@
+"""A coordinator's state machine, to which a test applies entries. Sites are only their events."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.api.messages import ApiRequest
+from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.server.resolution import create_resolution_job
+from stickystats.coordinator.state import commands
+from stickystats.protocol import messages
+from stickystats.query.schema import encode_schema, parse_schema
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
+from tests.simulation.replay import Replayer
+
+SITES = ("site-a", "site-b", "site-c")
+SPARE_SITE = "site-d"
+POSITION = messages.Position(0, bytes(32), bytes(32))
+
+
+def create_schema(sex_values=("female", "male"), extra_text=""):
+    text = f"""
+        dataset = "{DATASET}"
+        key = "id"
+        columns.age = {{ type = "integer", min = 0, max = 120 }}
+        columns.sex = {{ type = "category", values = {json.dumps(sex_values)} }}
+    """
+    return encode_schema(parse_schema(text + extra_text))
+
+
+class CoordinatorLog(Replayer):
+    def __init__(self, rules_version=1, total="1000000", has_incarnation=True):
+        super().__init__(messages.COORDINATOR_GROUP)
+        self._sequence = 0
+        genesis = (
+            *(commands.RegisterSite(get_site_member(name), b"x") for name in (*SITES, SPARE_SITE)),
+            commands.CreateDataset(LINEAGE, create_schema(), "rho", SITES),
+            commands.CreateAnalyst(ADMINISTRATOR, b"token", True),
+        )
+        self.apply_entry(commands.Genesis(genesis, rules_version))
+        if has_incarnation:
+            self.start_incarnation(rules_version)
+        roster_id = self.dataset.roster_id
+        policy = messages.Policy(pooled_max_colluding=0, pooled_roster_id=roster_id)
+        view = messages.DatasetView(LINEAGE, total, policy, (roster_id,), None, {})
+        self.views = dict.fromkeys((*SITES, SPARE_SITE), view)
+        for site in self.views:
+            self.rotate_snapshot(site, "s0")
+
+    @property
+    def machine(self):
+        return self.application.machine
+
+    @property
+    def dataset(self):
+        return self.machine.state.datasets[DATASET]
+
+    @property
+    def requests(self):
+        return self.machine.state.requests
+
+    def apply_entry(self, entry):
+        self.apply_command(messages.encode(entry))
+
+    def start_incarnation(self, rules_version=1):
+        self.apply_entry(commands.StartIncarnation(1, 0, 1, True, rules_version))
+
+    def restart_replica(self):
+        self.application.restore(self.application.serialize())
+
+    def submit_command(self, command):
+        sequence = self._sequence = self._sequence + 1
+        self.apply_entry(commands.Submission(b"origin", sequence, sequence, 0, command))
+        return self.machine.state.sessions[b"origin"].outcomes[sequence]
+
+    def create_analyst(self, name, quota=None):
+        command = commands.CreateAnalyst(name, name.encode(), False, {DATASET: quota})
+        assert self.submit_command(command).refusal is None
+
+    def update_view(self, site, **changes):
+        view = self.views[site] = replace(self.views[site], **changes)
+        number = self.machine.state.sites[site].event_number + 1
+        event = messages.SiteEvent(number=number, position=POSITION, datasets={DATASET: view})
+        self.apply_entry(commands.RecordSiteEvent(site, event))
+
+    def update_policy(self, site, **changes):
+        self.update_view(site, policy=replace(self.views[site].policy, **changes))
+
+    def rotate_snapshot(self, site, name, schema_version=1):
+        snapshot = messages.SnapshotView(None, schema_version, bytes(32), False)
+        snapshots = self.views[site].snapshots | {name: snapshot}
+        self.update_view(site, current_snapshot=name, snapshots=snapshots)
+
+    def change_roster(self, sites):
+        assert self.submit_command(commands.ProposeRoster(DATASET, tuple(sites))).refusal is None
+        roster_ids = self.dataset.list_proposed_roster_ids()
+        for site in sites:
+            self.update_view(site, roster_ids=(*self.views[site].roster_ids, *roster_ids))
+
+    def finish_sweeps(self):
+        while self.machine.can_continue_sweeps():
+            self.apply_entry(commands.ContinueSweeps())
+
+    def finish_roster_change(self):
+        """Log what a leader does, with sites that have charged none of the superseded attempts."""
+        self.finish_sweeps()
+        for request in list(self.machine.admission.queue.unresolved.values()):
+            self.submit_command(create_resolution_job(self.machine, request)())
+        self.settle_attempts()
+
+    def settle_attempts(self):
+        for name, site in self.machine.state.sites.items():
+            outcomes = dict.fromkeys(site.unsettled_attempts, False)
+            self.apply_entry(commands.SettleAttempts(name, POSITION, outcomes))
+        self.finish_sweeps()
+
+    def admit_names(self, names, analyst=ADMINISTRATOR, pinned_id=None, **fields):
+        """Each of `names` stands for the definition of a statistic that costs rho 1."""
+        definitions, costs = tuple(map(str.encode, names)), ("rho=1",) * len(names)
+        command = commands.Admit(analyst, DATASET, pinned_id, 1, definitions, costs, columns=())
+        return self.submit_command(replace(command, **fields))
+
+    def admit_count(self, statistic, analyst=ADMINISTRATOR, key=None, **fields):
+        """Admit a count with the fields of `statistic`, through the API's parser."""
+
+        async def run_job(analyst, size_bytes, job):
+            return job()
+
+        body = {"dataset": DATASET, "statistics": [{"kind": "count"} | statistic]} | fields
+        request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
+        parser = BodyParser(self, SimpleNamespace(run_job=run_job))
+        caller = SimpleNamespace(name=analyst, token_hash=None)
+        return self.submit_command(asyncio.run(parser.build_command(caller, request, key))[0])
+
+    def get_final_release(self, release_id):
+        return self.machine.get_release(self.machine.admission.resolve_release_id(release_id))
+
+    def publish_release(self, release_id):
+        self.apply_entry(commands.Publish(release_id, self.requests[release_id].attempt, {}, b"x"))
+
+    def refuse_release(self, release_id, refusal=None, **fields):
+        refusal = refusal or messages.Refusal("data_drift", "", SITES[:1])
+        attempt = self.requests[release_id].attempt
+        self.apply_entry(commands.Refuse(release_id, attempt, {}, refusal, (), **fields))
