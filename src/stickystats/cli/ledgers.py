@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
-from stickystats.cli.options import SiteDirectory, TimeoutOption
+from stickystats.cli.options import DatasetOption, SiteDirectory, TimeoutOption
 from stickystats.client.columns import format_value
 
 site_app = typer.Typer()
@@ -33,16 +33,49 @@ def restore_ledger(
         plan = RestorePlan(comparison)
         if not plan.changes:
             print(f"{client.site_name} lacks nothing that the coordinator has recorded.")
-            return
+            return _print_problems(comparison.local.problems)
         print(f"From the coordinator's history, {client.site_name} will:")
         print(*(f"  {format_value(change)}" for change in plan.changes), sep="\n")
         confirm_action("Restore?", is_confirmed)
-        unbound_datasets = plan.apply(client)
+        problems = plan.apply(client)
     print(f"Restored {client.site_name}.")
-    for dataset in unbound_datasets:
-        name = format_value(dataset)
-        print(f"The rows of {name} were lost: publish its current snapshot again, or a new one.")
+    _print_problems(problems)
     print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")
+
+
+def _print_problems(problems: list[str]) -> None:
+    for problem in problems:
+        print(f"Next: {format_value(problem)}.")
+
+
+@site_app.command("account")
+def account_for_lost_time(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    spent: Annotated[
+        str,
+        typer.Option(
+            metavar="UNIT=AMOUNT", help="The most that can have been spent in the lost time."
+        ),
+    ],
+    lost_snapshots: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--lost-snapshot", metavar="ID", help="An id published in that time. Repeatable."
+        ),
+    ] = None,
+    timeout_s: TimeoutOption = 30.0,
+) -> None:
+    """After restoring both the site and the coordinator: state what neither has recorded."""
+    from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
+    from stickystats.steward.accounting import account_for_lost_time
+
+    with tolerate_coordinator_timeout():
+        account_for_lost_time(site_directory, dataset, spent, lost_snapshots or (), timeout_s)
+    print(
+        f"Took {spent} off the budget of {dataset}. Repeat the lost time's retirements, "
+        "withdrawals of consent, and changes of policy and budget."
+    )
 
 
 @cluster_app.command("reconcile")

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 LEADER_NONCE_BYTES = 8
 NETWORK_DIGEST_BYTES = 32  # Every encoded `NetworkSnapshot` is longer.
+VOTE_SIGNATURE_BYTES = 16
 MAX_BATCH_ATTEMPTS = 256
 MAX_BODY_BYTES = 16 * 2**20  # Of a call, once it is decompressed.
 MAX_SEALED_BYTES = 1_000_000  # Fits the largest release under the largest roster.
@@ -94,6 +95,7 @@ class SnapshotView(Message, frozen=True):
     schema_version: Number
     binding: Digest  # Keyed digest of the snapshot id and its fingerprint.
     is_retired: bool
+    encrypted_fingerprint: bytes = b""  # Only the site can decrypt it, after a rollback.
 
 
 class DatasetView(Message, frozen=True):
@@ -109,6 +111,11 @@ class DatasetView(Message, frozen=True):
     # Of those versions, in the site's order. Empty in events of version 0.5.0 or earlier.
     schema_digests: tuple[Digest, ...] = ()
     unit: Unit | None = None
+    # These return to the site after a rollback. The coordinator does not read them.
+    erasure_count: Number = 0
+    publication_ids: tuple[bytes, ...] = ()
+    withdrawal_id: bytes = b""
+    total_signature: bytes = b""
 
 
 class SchemaRange(Message, frozen=True):
@@ -143,6 +150,9 @@ class ReleaseRequest(Message, frozen=True):
     purpose: Text
     supersedes: Annotated[tuple[Number, ...], msgspec.Meta(max_length=4096)] = ()
     schema_version: Number = 0  # The coordinator's, under which `definitions` are canonical.
+    # Those of `Votes.signatures` that the coordinator has logged for this attempt or for
+    # `supersedes`. A site that lost its vote in a rollback finds its own among them.
+    vote_signatures: bytes = b""
 
 
 class Prepare(Message, frozen=True, tag=1):
@@ -202,6 +212,10 @@ class Votes(Message, frozen=True, tag=1):
     postponed: AttemptNumbers = ()  # The site could not compute these draws yet, and has not voted.
     # The site aborted every attempt that these supersede without a commit, so none can be opened.
     void_predecessors: AttemptNumbers = ()
+    # `VOTE_SIGNATURE_BYTES` per attempt, in the order of the call. Zeros unless the vote is yes.
+    signatures: Annotated[
+        bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
+    ] = b""
 
 
 class Committed(Message, frozen=True, tag=2):
@@ -242,6 +256,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     status_delay_ms: Annotated[int, msgspec.Meta(ge=100, le=1100)] = 1000
     schema_part: SchemaPart | None = None  # Answers `Status.schema_range`.
     revocation_ids: RevocationIds = ()  # Sent with `offers`.
+    rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -280,6 +295,16 @@ class Status(Message, frozen=True, tag=2):
 Section = Literal["view", "open", "catalogue", "recovery"]
 
 
+class ReleaseOrigin(Message, frozen=True):
+    """What a restored site needs for its audit trail and its period cap."""
+
+    release_id: bytes  # Empty for charges that belong to no published release.
+    attempt: Number = 0
+    time_ms: Number = 0  # When every site had voted; 0 if unknown.
+    analyst: Name = ""
+    purpose: Text = ""
+
+
 class ChargedStatistics(Message, frozen=True):
     """The statistics of one release, on the site's own `snapshot`."""
 
@@ -287,6 +312,7 @@ class ChargedStatistics(Message, frozen=True):
     snapshot: Name
     definitions: tuple[bytes, ...]
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
+    origin: ReleaseOrigin | None = None  # Set in the section "catalogue".
 
 
 class UsedNetwork(Message, frozen=True):
@@ -307,7 +333,6 @@ class HistoryQuery(Message, frozen=True, tag=16):
     # The site's own charges that the coordinator lacks, and is to record.
     missing: ChargedStatistics | None = None
     position: Position | None = None  # With `missing`: a later rollback must not lose it unnoticed.
-    networks: tuple[UsedNetwork, ...] = ()
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -322,6 +347,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
     closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
     problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
+    rollback_id: CallId = b""  # As in `Acknowledgement`.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

@@ -22,6 +22,7 @@ from stickystats.steward.client import StewardClient
 
 # The kind of a request's record, by the event that ended it or, for "prepare", is its latest.
 REQUEST_KINDS = {"commit": "release", "refuse": "refusal", "abort": "abort", "prepare": "pending"}
+REQUEST_KINDS["restore_release"] = "release"
 OTHER_KINDS = "steward"  # As a filter, selects every record that is not a request.
 SUFFIX_GROWTH_FACTOR = 8
 
@@ -43,7 +44,7 @@ class AuditFilter(msgspec.Struct, frozen=True):
     until_ms: int | None = None  # Exclusive.
 
     def __post_init__(self) -> None:
-        known_kinds = [*REQUEST_KINDS.values(), OTHER_KINDS]
+        known_kinds = [*dict.fromkeys(REQUEST_KINDS.values()), OTHER_KINDS]
         if unknown := [kind for kind in self.kinds if kind not in known_kinds]:
             raise ValueError(f"unknown kind {unknown[0]!r}; kinds: {', '.join(known_kinds)}")
 
@@ -137,7 +138,7 @@ def describe_record(record: AuditRecord) -> dict[str, Any]:
 def get_charge(event: AuditEvent) -> str:
     if event.kind == "restore_charges":
         return event.detail.rpartition("=")[2]
-    return event.cost if event.kind == "commit" else "0"
+    return event.cost if REQUEST_KINDS.get(event.kind) == "release" else "0"
 
 
 def read_released_values(client: StewardClient, record: AuditRecord) -> list[list[int] | None]:

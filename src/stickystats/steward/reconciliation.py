@@ -5,16 +5,31 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Literal, NamedTuple
 
+import msgspec
+from msgspec.structs import replace
+
 from stickystats.privacy.amounts import Unit, parse_amount
-from stickystats.protocol.messages import ChargedStatistics, DatasetView, HistoryPage, Section
+from stickystats.protocol.messages import (
+    ChargedStatistics,
+    DatasetView,
+    HistoryPage,
+    ReleaseOrigin,
+    Section,
+    encode,
+)
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
+from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, LocalState, ReadHistory
+from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge
+from stickystats.steward.audit_report import REQUEST_KINDS, iterate_events
 from stickystats.steward.client import StewardClient
 
 # Where a draw is charged: "open" is an attempt that the coordinator may have committed.
 Source = Literal["coordinator", "open", "site"]
+
+_decode_entry = msgspec.msgpack.Decoder(ChargedStatistics).decode
 
 
 class Difference(NamedTuple):
@@ -41,6 +56,8 @@ class Comparison:
         database.execute(
             "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost)"
         )
+        database.execute("CREATE TABLE catalogue (release_id, entry)")
+        database.execute("CREATE TABLE audited_releases (release_id PRIMARY KEY)")
 
     def compare_ledgers(self) -> None:
         """Read the coordinator, the site, and then what the coordinator has added since.
@@ -49,7 +66,7 @@ class Comparison:
         charge of the first read is in the site's ledger, and a charge in that ledger is in one of
         the two reads, however many releases are in flight.
         """
-        for draw in self._read_coordinator(self.open_attempts):
+        for draw in self._read_coordinator(self.open_attempts, saves_catalogue=True):
             self._insert_draw(draw)
         for entry in self._client.read_ledger():
             if entry.state != "charged":
@@ -66,6 +83,32 @@ class Comparison:
             query = "SELECT * FROM draws WHERE source = ? ORDER BY dataset, snapshot, draw_id"
             yield from map(Difference._make, self._database.execute(query, (source,)))
 
+    def read_audited_releases(self) -> None:
+        """Call before `iterate_lost_releases`. A site logs a commit before it is published."""
+        call_leader = self._client.call_leader
+        for _, _, encoded in iterate_events(call_leader, call_leader(GetAuditHead()).sequence):
+            event = decode_audit_event(encoded)
+            if REQUEST_KINDS.get(event.kind) == "release":
+                query = "INSERT OR IGNORE INTO audited_releases VALUES (?)"
+                self._database.execute(query, (event.release_id,))
+
+    def iterate_lost_releases(self) -> Iterator[RestoreCharges]:
+        """Yield the catalogue entries whose audit event or charges the site lacks, oldest first.
+
+        Only one that needs an audit event has a release id in its `origin`.
+        """
+        query = "SELECT entry, release_id IN audited_releases FROM catalogue ORDER BY rowid"
+        for encoded, is_audited in self._database.execute(query):
+            entry = _decode_entry(encoded)
+            origin = entry.origin or ReleaseOrigin(b"")
+            draws = list(self._derive_draws(entry, "coordinator"))
+            if is_audited or not origin.release_id:
+                origin = replace(origin, release_id=b"")
+                draws = [draw for draw in draws if self._find_draw(draw.draw_id, "coordinator")]
+            if draws:
+                charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
+                yield RestoreCharges(entry.dataset, entry.snapshot, charges, origin)
+
     def sum_differences(self, *sources: Source) -> dict[str, tuple[int, int]]:
         """Return the draw count and the total cost, by dataset."""
         totals: dict[str, tuple[int, int]] = {}
@@ -78,8 +121,11 @@ class Comparison:
         return self.local.units.get(dataset) or self.remote.offers[dataset].unit
 
     def find_site_only_draw(self, draw_id: bytes) -> Difference | None:
-        query = "SELECT * FROM draws WHERE draw_id = ? AND source = 'site'"
-        row = self._database.execute(query, (draw_id,)).fetchone()
+        return self._find_draw(draw_id, "site")
+
+    def _find_draw(self, draw_id: bytes, source: Source) -> Difference | None:
+        query = "SELECT * FROM draws WHERE draw_id = ? AND source = ?"
+        row = self._database.execute(query, (draw_id, source)).fetchone()
         return None if row is None else Difference._make(row)
 
     def _read_views(self) -> None:
@@ -100,7 +146,9 @@ class Comparison:
         self.agreed_count += row_count
         return row_count > 0
 
-    def _read_coordinator(self, open_attempts: dict[int, RestoreCharges]) -> Iterator[Difference]:
+    def _read_coordinator(
+        self, open_attempts: dict[int, RestoreCharges], saves_catalogue: bool = False
+    ) -> Iterator[Difference]:
         # Open attempts come first: one that closes meanwhile is then found in the catalogue.
         for page in self._read_pages("open", 0):
             for entry in page.charges:
@@ -113,6 +161,9 @@ class Comparison:
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor
             for entry in page.charges:
+                if saves_catalogue:
+                    row = (entry.origin and entry.origin.release_id, encode(entry))
+                    self._database.execute("INSERT INTO catalogue VALUES (?, ?)", row)
                 yield from self._derive_draws(entry, "coordinator")
 
     def _read_pages(self, section: Section, cursor: int) -> Iterator[HistoryPage]:

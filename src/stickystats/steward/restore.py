@@ -1,17 +1,18 @@
 """Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
 from collections.abc import Iterable, Iterator
-from itertools import groupby
+from itertools import chain, groupby
 
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy
+from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy, encode
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
 from stickystats.site.state.audit import decode_audit_event
-from stickystats.site.state.policy_update import restore_policy
+from stickystats.site.state.policy_update import merge_policies
+from stickystats.site.state.restore import merge_snapshots
 from stickystats.steward.audit_report import iterate_events
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import Comparison, Difference, Source
@@ -37,7 +38,7 @@ def _iterate_site_only_charges(
     for _, _, encoded in iterate_events(client.call_leader, last_sequence):
         event = decode_audit_event(encoded)
         view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
-        if view is None or event.kind not in ("prepare", "restore_charges"):
+        if view is None or event.kind not in ("prepare", "restore_charges", "restore_release"):
             continue
         for definition in event.definitions:
             draw_id = get_draw_id(view.lineage, event.snapshot, get_statistic_id(definition))
@@ -59,6 +60,19 @@ def _create_batches(draws: Iterable[Difference]) -> Iterator[commands.RestoreCha
             yield commands.RestoreCharges(*key, tuple(charges))
 
 
+def _create_release_commands(comparison: Comparison) -> Iterator[commands.RestoreReleases]:
+    releases, charge_count, size_bytes = [], 0, 0
+    for release in comparison.iterate_lost_releases():
+        releases.append(release)
+        charge_count += len(release.charges)
+        size_bytes += len(encode(release))
+        if charge_count >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
+            yield commands.RestoreReleases(tuple(releases))
+            releases, charge_count, size_bytes = [], 0, 0
+    if releases:
+        yield commands.RestoreReleases(tuple(releases))
+
+
 class RestorePlan:
     """`changes` describes, one line each, everything that `apply` does."""
 
@@ -74,17 +88,20 @@ class RestorePlan:
                 self.changes += [f"{name}: {description}" for description in descriptions]
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
+        comparison.read_audited_releases()
+        origins = (release.origin for release in comparison.iterate_lost_releases())
+        if release_count := sum(bool(origin and origin.release_id) for origin in origins):
+            self.changes.append(f"add {release_count:,} releases to the audit trail")
         if self._position is not None:
             self.changes.append(f"serve again, after ledger sequence {self._position.sequence}")
             self._describe_draws("site", "report to the coordinator", "unrecorded")
 
     def apply(self, client: StewardClient) -> list[str]:
-        """Return the datasets whose current snapshot must be published again.
+        """Return the steps that remain for the steward.
 
         Resuming is the site's last change, so an interrupted restore can be repeated.
         """
-        charge_commands = _create_batches(self._comparison.iterate_differences("coordinator"))
-        for command in (*self._approvals, *charge_commands):
+        for command in chain(self._approvals, _create_release_commands(self._comparison)):
             event_number = client.submit_command(command)
         if self._position is not None:
             resume = commands.Resume(
@@ -99,8 +116,7 @@ class RestorePlan:
         # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
         if self._position is not None and self._comparison.sum_differences("site"):
             repair_coordinator(client, self._comparison)
-        is_store_bound = client.call_leader(GetLocalState()).is_store_bound
-        return [name for name, is_bound in is_store_bound.items() if not is_bound]
+        return client.call_leader(GetLocalState()).problems
 
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""
@@ -149,21 +165,37 @@ class RestorePlan:
             yield f"lower the total from {local.total} to {remote.total}"
         elif parse_amount(remote.total) > parse_amount(local.total):
             yield (
-                f"keep the total at {local.total}; it was {remote.total} before the rollback, "
-                "and only `site budget --set` raises it"
+                f"keep the total at {local.total}, or at what is spent if that is more; it was "
+                f"{remote.total} before the rollback, and only `site budget --set` raises it"
             )
-        policy = restore_policy(local.policy, remote.policy)
-        if policy != remote.policy:
-            yield "refuse pooled output until `site policy --pooled-max-colluding` is set again"
-        for field in Policy.__struct_fields__:
-            old, new = getattr(local.policy, field), getattr(policy, field)
-            if old != new:
-                yield f"change the policy's {field} from {old!r} to {new!r}"
-        for snapshot, view in remote.snapshots.items():
-            known = local.snapshots.get(snapshot)
-            if known is None:
-                yield f"bind snapshot {snapshot!r}" + (", retired" if view.is_retired else "")
-            elif not known.is_retired and (view.is_retired or view.binding != known.binding):
-                yield f"retire snapshot {snapshot!r}"
-        if remote.current_snapshot not in (None, local.current_snapshot):
-            yield f"make snapshot {remote.current_snapshot!r} current"
+        yield from _describe_policy(local.policy, remote.policy)
+        yield from _describe_snapshots(local, remote)
+
+
+def _describe_policy(local: Policy, remote: Policy) -> Iterator[str]:
+    policy = merge_policies(local, remote)
+    if policy.pooled_roster_id != remote.pooled_roster_id:
+        yield "refuse pooled output until `site policy --pooled-max-colluding` is set again"
+    for field in Policy.__struct_fields__:
+        old, new, lost = (getattr(item, field) for item in (local, policy, remote))
+        if old != new:
+            yield f"change the policy's {field} from {old!r} to {new!r}"
+        elif new != lost and not field.startswith("pooled"):
+            yield (
+                f"keep the policy's {field} at {new!r}; it was {lost!r} before the rollback, "
+                "and only `site policy` loosens it"
+            )
+
+
+def _describe_snapshots(local: DatasetView, remote: DatasetView) -> Iterator[str]:
+    merged = merge_snapshots(local, remote)
+    for snapshot in remote.snapshots:
+        known, is_retired = local.snapshots.get(snapshot), snapshot in merged.retired_snapshots
+        if known is None:
+            yield f"bind snapshot {snapshot!r}" + (", retired" if is_retired else "")
+        elif is_retired and not known.is_retired:
+            yield f"retire snapshot {snapshot!r}"
+    if (current := merged.current_snapshot) not in (None, local.current_snapshot):
+        yield f"make snapshot {current!r} current"
+    elif current not in (None, remote.current_snapshot):
+        yield f"keep snapshot {current!r} current, instead of {remote.current_snapshot!r}"

@@ -1,14 +1,18 @@
 """The life of an attempt at the coordinator's leader.
 
-The sites' logs are the decision, so none of this is replicated. A new leader starts every open
+The sites' logs are the decision, so no phase is replicated. A new leader starts every open
 attempt again as `waiting`, in new batches, and gets the same write-once votes.
 
-Each phase but `waiting`, `assembling` and `closing` is one round: one call, and an answer from
-every site that it went to. No timeout ends a round: only a site's durable no leads to `aborting`.
+Each phase but `waiting`, `recording`, `assembling` and `closing` is one round: one call, and an
+answer from every site that it went to. No timeout ends a round: only a site's durable no leads to
+`aborting`.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
+
+import numpy as np
 
 from stickystats.coordinator.state.model import Request, describe_sites
 from stickystats.protocol import messages
@@ -18,6 +22,7 @@ Phase = Literal[
     "waiting",
     "screening",
     "preparing",
+    "recording",
     "committing",
     "assembling",
     "aborting",
@@ -30,6 +35,7 @@ Event = Literal[
     "accepted",
     "refused",
     "postponed",
+    "recorded",
     "committed",
     "vote_lost",
     "assembled",
@@ -46,8 +52,10 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     # a repeated request then costs the other sites no scan and no saved draw.
     "screening": {"accepted": "preparing", "refused": "aborting", "postponed": "screening"},
     # A site postpones its vote if it cannot scan yet, for example while it copies a store.
-    "preparing": {"accepted": "committing", "refused": "aborting", "postponed": "preparing"},
-    # Every site voted yes, so the release is saved. Only a site's rollback can lose a vote.
+    "preparing": {"accepted": "recording", "refused": "aborting", "postponed": "preparing"},
+    # Every site voted yes, so the release is saved. The votes' signatures are logged before any
+    # site charges, so that a site which loses its vote in a rollback can always be shown it.
+    "recording": {"recorded": "committing"},
     "committing": {
         "committed": "assembling",
         "vote_lost": "preparing",
@@ -88,6 +96,7 @@ class Attempt:
     are_predecessors_void: bool = False  # As in some site's `Votes`.
     # The answers to the latest round.
     is_postponed: bool = False
+    vote_signatures: bytes = b""
     charged_sites: set[str] = field(default_factory=set)
     in_doubt_sites: set[str] = field(default_factory=set)
 
@@ -98,7 +107,7 @@ class Attempt:
         assert is_aborted == bool(self.refusals), (self.phase, self.refusals)
         self.had_invalid_reply |= event == "reply_invalid"
         self.needs_full_network |= event in ("postponed", "vote_lost")
-        self.has_sent_commit |= self.phase == "committing"
+        self.has_sent_commit |= self.phase == "recording"  # Nothing prevents it from here on.
 
     def count_votes(self) -> Event:
         """Return the outcome of a prepare that every site has answered."""
@@ -110,6 +119,15 @@ class Attempt:
     def could_be_opened(self, site_count: int) -> bool:
         """A site that aborted without a charge never sent its shares, so no sealed reply opens."""
         return len(self.charged_sites | self.in_doubt_sites) == site_count
+
+
+def assign_vote_signatures(batch: list[Attempt], site_signatures: Iterable[bytes]) -> None:
+    """Regroup each site's `Votes.signatures` by attempt. Those of a wrong length are left out."""
+    row_bytes = len(batch) * messages.VOTE_SIGNATURE_BYTES
+    rows = b"".join(item for item in site_signatures if len(item) == row_bytes)
+    table = np.frombuffer(rows, np.uint8).reshape(-1, len(batch), messages.VOTE_SIGNATURE_BYTES)
+    for index, attempt in enumerate(batch):
+        attempt.vote_signatures = table[:, index].tobytes()
 
 
 def is_attempt_number_refused(refusal: Refusal) -> bool:

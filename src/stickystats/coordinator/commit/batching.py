@@ -100,6 +100,7 @@ def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[
     size_bytes = value_count = 0
     for attempt in sorted(attempts, key=lambda item: item.request.value_count > MAX_BATCH_VALUES):
         request_bytes = attempt.request.size_bytes + network_bytes
+        request_bytes += sum(map(len, attempt.request.vote_signatures.values()))
         if batch and (
             len(batch) == MAX_BATCH_ATTEMPTS
             or size_bytes + request_bytes > MAX_BATCH_DEFINITION_BYTES

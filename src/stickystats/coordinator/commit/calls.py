@@ -41,6 +41,7 @@ class CallBuilder:
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
                 self._archive.get_network(request.network_snapshot_id).record.schema_version,
+                vote_signatures=b"".join(request.vote_signatures.values()),
             )
             for request in (attempt.request for attempt in batch)
         )

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator.commit import assembly, collection
@@ -33,7 +34,7 @@ from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import encode_state
 
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
-MAX_EVENT_BYTES = 4 * 2**20
+MAX_EVENT_BYTES = 6 * 2**20
 
 _decode_group_message = msgspec.msgpack.Decoder(
     SliceCall
@@ -162,6 +163,8 @@ class Coordinator:
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
             link = self.get_link(entry.site)
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
+        elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
+            self.driver.on_votes_recorded(entry.call_id)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
             self.driver.publisher.on_part_applied(entry)
         self._submissions.on_applied(entry, self.machine.state)
@@ -190,7 +193,7 @@ class Coordinator:
             followers,
             Caller(self._origin + term.to_bytes(8), followers, self._get_position),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
-            Publisher(term, self._propose),
+            Publisher(term, self._propose, self._get_time_ms),
             self.get_link,
             self._now_ms,
         )
@@ -233,6 +236,7 @@ class Coordinator:
                 self._get_position(link),
                 message.query_id,
                 is_last=problems is not None,
+                rollback_id=self.machine.state.rollback_id,
                 problems=problems or (),
             )
             self._history_pages.append((peer, encode(page)))
@@ -341,6 +345,7 @@ class Coordinator:
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
                 page = read_history(self.machine, link.name, position, query, self.driver)
+                page = replace(page, rollback_id=self.machine.state.rollback_id)
                 self._history_pages.append((peer, encode(page)))
 
         # Without the read barrier, a deposed leader would omit the latest charges.
@@ -370,6 +375,7 @@ class Coordinator:
                     link.get_status_delay_ms(self._now_ms),
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
+                    rollback_id=state.rollback_id,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

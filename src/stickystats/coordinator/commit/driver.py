@@ -15,6 +15,7 @@ from stickystats.coordinator.commit.assembly import Assemblies
 from stickystats.coordinator.commit.attempts import (
     Attempt,
     Event,
+    assign_vote_signatures,
     combine_refusals,
     is_attempt_number_refused,
 )
@@ -71,6 +72,7 @@ class Driver:
         self._refusing_sites: dict[tuple[str, str], frozenset[str]] = {}  # By dataset and analyst.
         self._readmission_counts: dict[bytes, int] = {}  # By release id.
         self._last_inherited_attempt = machine.state.last_attempt
+        self._recording_batches: dict[bytes, list[Attempt]] = {}  # By the prepare's call id.
         self._retries: list[Attempt] = []
         self._retry_ms = math.inf
         self._may_activate = False
@@ -115,6 +117,7 @@ class Driver:
         match call_round.body, answer:
             case messages.Prepare(), messages.Votes() as votes:
                 self._record_votes(call_id, link.name, votes)
+                call_round.vote_signatures.append(votes.signatures)
             case messages.Abort(), messages.Aborted() as outcomes:
                 self._record_abort_outcomes(call_id, link.name, outcomes)
             case messages.Commit(), messages.Committed(sealed):
@@ -126,6 +129,9 @@ class Driver:
         self.caller.record_answer(call_round, link, self.now_ms)
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
+
+    def on_votes_recorded(self, call_id: bytes) -> None:
+        self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """`documents` are by index in the batch. An empty one has failed."""
@@ -200,6 +206,9 @@ class Driver:
         if attempt and self.is_aborted(request) and is_answered and not attempt.in_doubt_sites:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
+        is_vote_counted = is_answered and call_round is not None
+        if attempt and attempt.phase == "preparing" and is_vote_counted and not attempt.refusals:
+            return True  # The other sites can still commit on the strength of this site's vote.
         is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)
         return is_inherited or (attempt is not None and attempt.has_sent_commit)
 
@@ -287,6 +296,11 @@ class Driver:
                 sites = batch[0].screening_sites
                 links = tuple(link for link in links if link.name in sites) or links
             self.caller.start_round(call, batch, links, self._select_followers(links))
+        elif phase == "recording":
+            if all(item.request.attempt in item.request.vote_signatures for item in batch):
+                return self._advance_batch(batch, "recorded")
+            self._recording_batches[batch[0].call_id] = batch
+            self.publisher.log_votes(batch, self._omit_logged_positions(_get_positions(links)))
         elif phase == "committing":
             self._calls.record_accepted_networks(batch)
             value_count = sum(attempt.request.value_count for attempt in batch)
@@ -326,6 +340,8 @@ class Driver:
             if call_round.early_documents:
                 self.finish_assembly(call_round.call_id, call_round.early_documents)
             return
+        if isinstance(body, messages.Prepare):
+            assign_vote_signatures(batch, call_round.vote_signatures)
         parts: dict[Event, list[Attempt]] = defaultdict(list)
         for attempt in batch:
             if isinstance(body, messages.Prepare):

@@ -123,7 +123,9 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
         if (snapshot := network.snapshots_by_site.get(site)) is None:
             yield number + 1, None
         else:
-            yield number + 1, ChargedStatistics(entry.dataset, snapshot, entry.definitions)
+            fields = (entry.dataset, snapshot, entry.definitions)
+            origin = machine.archive.get_origin(number, entry)
+            yield number + 1, ChargedStatistics(*fields, origin=origin)
 
 
 def _iterate_open_attempts(

@@ -8,11 +8,13 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.state.commands import (
     AnyEntry,
     CloseBatch,
     ContinueSweeps,
     Publish,
+    RecordVotes,
     Refuse,
     SaveDocumentPart,
 )
@@ -27,7 +29,10 @@ MAX_PENDING_PARTS = 4
 class Publisher:
     """Lives for one term of leadership."""
 
-    def __init__(self, term: int, propose: Callable[[AnyEntry], None]) -> None:
+    def __init__(
+        self, term: int, propose: Callable[[AnyEntry], None], get_time_ms: Callable[[], int] = int
+    ) -> None:
+        self._get_time_ms = get_time_ms
         self._term = term
         self._propose = propose
         self._documents: deque[Publish] = deque()  # Bounded by the scheduler.
@@ -47,6 +52,14 @@ class Publisher:
         if small_entries:
             self._propose(CloseBatch(positions, tuple(small_entries)))
         self._propose_entries()
+
+    def log_votes(self, attempts: list[Attempt], positions: dict[str, Position]) -> None:
+        """`attempts` were accepted in one round."""
+        votes = tuple(
+            (item.request.release_id, item.request.attempt, item.vote_signatures)
+            for item in attempts
+        )
+        self._propose(RecordVotes(attempts[0].call_id, self._get_time_ms(), positions, votes))
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

@@ -50,6 +50,7 @@ class Round:
     timeout_ms: float = MAX_TIMEOUT_MS / 2
     failed_links: set[Link] = field(default_factory=set)  # Since the last timeout.
     restarted_links: dict[Link, None] = field(default_factory=dict)  # Since the last flush.
+    vote_signatures: list[bytes] = field(default_factory=list)  # One item per site.
     sealed_replies: dict[Link, bytes] = field(default_factory=dict)
     # By index. An assembler can finish before the leader has every answer.
     early_documents: dict[int, bytes] = field(default_factory=dict)

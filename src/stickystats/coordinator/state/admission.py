@@ -44,7 +44,7 @@ from stickystats.coordinator.state.supersession import (
     get_source_digest,
 )
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
-from stickystats.protocol.messages import Refusal
+from stickystats.protocol.messages import Refusal, ReleaseOrigin
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields
 from stickystats.query.pooled import read_mechanism
 
@@ -467,6 +467,10 @@ class Admission:
             release_id, request.dataset, network_snapshot_id, request.definitions
         )
         self._archive.put_catalogue_entry(number, entry)
+        if request.vote_time_ms:
+            requester = (request.analyst, request.requesters[0].purpose)
+            origin = ReleaseOrigin(b"", request.attempt, request.vote_time_ms, *requester)
+            self._archive.put_origin(number, origin)
         return number
 
     def _refuse_request(self, request: Request, refusal: Refusal) -> None:

@@ -7,7 +7,14 @@ import msgspec
 from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
-from stickystats.protocol.messages import Message, NetworkSnapshot, Refusal, decode_roster, encode
+from stickystats.protocol.messages import (
+    Message,
+    NetworkSnapshot,
+    Refusal,
+    ReleaseOrigin,
+    decode_roster,
+    encode,
+)
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
@@ -18,7 +25,7 @@ ID_SIZE_BYTES = 32
 _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
 _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
 _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
-_UNSETTLED, _QUOTA_CHARGES = b"u", b"q"
+_UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 
 
@@ -187,6 +194,17 @@ class Archive:
     def get_catalogue_entry(self, number: int) -> CatalogueEntry:
         """Entries are numbered from 0 to `CoordinatorState.catalogue_size` - 1."""
         return _decode_catalogue_entry(self._read_record(_CATALOGUE + number.to_bytes(8)))
+
+    def get_origin(self, number: int, entry: CatalogueEntry) -> ReleaseOrigin:
+        """Return the origin of catalogue entry `number`. Versions up to 0.5.0 recorded none."""
+        record = self._records.get(_ORIGIN + number.to_bytes(8))
+        origin = (
+            msgspec.msgpack.decode(record, type=ReleaseOrigin) if record else ReleaseOrigin(b"")
+        )
+        return msgspec.structs.replace(origin, release_id=entry.release_id or b"")
+
+    def put_origin(self, number: int, origin: ReleaseOrigin) -> None:
+        self._records.put(_ORIGIN + number.to_bytes(8), encode(origin))
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))

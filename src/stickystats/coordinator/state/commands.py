@@ -287,6 +287,15 @@ class RecordSiteEvent(Message, frozen=True, tag=3):
     event: SiteEvent
 
 
+class RecordVotes(Message, frozen=True, tag=70):
+    """Every site has voted yes on these attempts. No commit is sent before this is applied."""
+
+    call_id: bytes  # Of the prepare.
+    time_ms: int
+    positions: dict[str, Position]
+    votes: tuple[tuple[bytes, int, bytes], ...]  # Release id, attempt, and the sites' signatures.
+
+
 class CloseAttempt(Message, frozen=True):
     release_id: bytes
     attempt: int
@@ -361,6 +370,7 @@ AnyEntry = (
     Genesis
     | Submission
     | RecordSiteEvent
+    | RecordVotes
     | Publish
     | SaveDocumentPart
     | Refuse

@@ -90,6 +90,8 @@ class CoordinatorMachine:
         match entry:
             case commands.Submission():
                 self._apply_submission(entry)
+            case commands.RecordVotes():
+                self._record_votes(entry)
             case commands.CloseBatch():
                 self._close_attempts(entry.positions, entry.entries)
             case commands.CloseAttempt():
@@ -119,6 +121,15 @@ class CoordinatorMachine:
                 self.state.rules_version = entry.rules_version
                 for command in entry.commands:
                     self.registry.apply(command)
+
+    def _record_votes(self, entry: commands.RecordVotes) -> None:
+        for site, position in entry.positions.items():
+            self.registry.record_position(site, position)
+        for release_id, attempt, signatures in entry.votes:
+            request = self.state.requests.get(release_id)
+            if request is not None and request.attempt == attempt:
+                request.vote_signatures.setdefault(attempt, signatures)
+                request.vote_time_ms = request.vote_time_ms or entry.time_ms
 
     def _close_attempts(
         self, positions: dict[str, Position], entries: Iterable[commands.CloseAttempt]

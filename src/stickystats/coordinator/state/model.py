@@ -180,6 +180,8 @@ class Request(msgspec.Struct):
     # Every `Admit.source` that it answers, with its first sender. Empty if any one is unknown.
     sources: dict[bytes, str] = {}
     has_margin: bool = False  # In any source.
+    vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
+    vote_time_ms: int = 0
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
 
     @property
@@ -204,9 +206,11 @@ class Request(msgspec.Struct):
         ]
 
     def copy_without_attempt(self) -> "Request":
-        return msgspec.structs.replace(
+        request = msgspec.structs.replace(
             self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
         )
+        request.vote_signatures, request.vote_time_ms = {}, 0
+        return request
 
     def merge_requesters(self, other: "Request") -> None:
         """Answer those who wait for `other` too. The payer stays."""

@@ -184,6 +184,7 @@ class Supersession:
                 request.merge_requesters(predecessor)
             if predecessor.attempt and (keeps_votes or predecessor is existing):
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
+                request.vote_signatures |= predecessor.vote_signatures
         if request.supersedes:
             # Unchecked, because sites may already have charged for it. Its sites are a subset of
             # each predecessor's, so it reserves no more budget or quota than was just refunded.

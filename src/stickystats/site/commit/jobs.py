@@ -38,6 +38,11 @@ class DrawJob:
     masker: Masker | None = None  # Required if `statistics` are pooled.
     is_delegated: bool = False  # It runs on a follower, for the leader.
 
+    @property
+    def needs_source_check(self) -> bool:
+        """A vote that a rollback lost had its check before it was first logged."""
+        return not self.is_delegated and not self.entry.signed_attempt
+
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
         items = zip(self.draw_ids, self.statistics, draw_values, strict=True)

@@ -11,6 +11,7 @@ from random import Random
 import msgspec
 
 from stickystats.consensus.interface import Group, Peer
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.protocol import messages
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
@@ -32,6 +33,7 @@ from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
+from stickystats.site.state.model import RULES_VERSION
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
 MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
@@ -83,6 +85,7 @@ class Participant:
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
         self.machine: SiteMachine
+        self.backup_chain_hash = b""  # Of the backup that this replica's disk was restored from.
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
@@ -112,8 +115,12 @@ class Participant:
             callback(LeadershipLost())
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
-            self._propose(commands.Genesis(self._get_time_ms(), check_value, self._genesis))
+            time_ms = self._get_time_ms()
+            self._propose(commands.Genesis(time_ms, check_value, self._genesis, RULES_VERSION))
+        elif is_leader and self.machine.state.rules_version < RULES_VERSION:
+            self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))
         if is_leader:
+            self._record_restore()
             self._forwarder.announce_leadership()
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
@@ -159,6 +166,8 @@ class Participant:
         if self.reporter is None or self._responder is None or not is_initialized:
             return
         is_current = self._check_position(message.position)
+        if not isinstance(message, messages.RecoveryQuery):
+            self._check_coordinator(message.rollback_id)
         if isinstance(message, messages.HistoryPage):
             self._history_pages[message.query_id] = message
             self._deliver_history_pages(self.reporter)
@@ -279,6 +288,21 @@ class Participant:
             self._proposed_position = position
             self._propose(commands.CheckPosition(self._get_time_ms(), position))
         return False
+
+    def _record_restore(self) -> None:
+        state, term = self.machine.state, self._group.term
+        if state.chain_hash == self.backup_chain_hash:
+            cause = "a backup was restored"
+        elif term - state.restore_term > OVERRIDE_TERM_INCREMENT // 2:
+            cause = "the quorum was overridden"
+        else:
+            return
+        self._propose(commands.RecordRestore(self._get_time_ms(), cause, term))
+
+    def _check_coordinator(self, rollback_id: bytes) -> None:
+        state = self.machine.state
+        if state.is_restore_unchecked or rollback_id != state.coordinator_rollback_id:
+            self._propose(commands.CheckCoordinator(self._get_time_ms(), rollback_id))
 
     def _unpin_rosters(self, oldest_versions: dict[str, int]) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -17,6 +17,11 @@ PrepareStep = PrepareAttempt | DrawJob | None
 Draft = tuple[PrepareAttempt, bytes]
 
 
+def plan_vote_without_rows(entry: PrepareAttempt) -> PrepareAttempt | None:
+    """A release that this site once saved waits for the rows, since other sites may have paid."""
+    return None if entry.signed_attempt else replace(entry, refusal=STORE_LOST_REFUSAL)
+
+
 class PreparePlanner:
     def __init__(self, machine: SiteMachine, sealer: ReplySealer) -> None:
         self._machine = machine
@@ -60,7 +65,7 @@ class PreparePlanner:
         The ledger checks roster, policy and budget itself, when it applies the entry.
         """
         snapshot = dataset.snapshots.get(entry.snapshot)
-        if snapshot is None or snapshot.fingerprint != fingerprint:
+        if snapshot is None or snapshot.fingerprint != fingerprint or entry.signed_attempt:
             return False
         for draw in entry.draws:
             if draw.values is None:
@@ -69,6 +74,20 @@ class PreparePlanner:
                     return False
         is_network_new = self._machine.networks.should_record(request.network_snapshot)
         return bool(entry.network_snapshot) or not is_network_new
+
+    def _find_lost_vote(
+        self, dataset: Dataset, entry: PrepareAttempt, signatures: bytes
+    ) -> PrepareAttempt | None:
+        """Return `entry` with a `signed_attempt`, if `signatures` hold this site's own for one."""
+        draw_ids = [draw.draw_id for draw in entry.draws]
+        for number in (entry.attempt, *filter(entry.attempt.__gt__, entry.supersedes)):
+            signed_entry = replace(entry, signed_attempt=number)
+            if (
+                self._machine.ledger.has_lost_vote(dataset, signed_entry)
+                and self._machine.proofs.sign_vote(number, draw_ids) in signatures
+            ):
+                return signed_entry
+        return None
 
     def _plan_request(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
@@ -79,19 +98,24 @@ class PreparePlanner:
             entry = replace(entry, network_snapshot=request.network_snapshot)
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):
             return entry
-        # Checked again when the entry is applied. Here it only saves a scan.
+        if entry.refusal is not None:
+            return entry
         saved, added_cost = ledger.read_request(entry)
-        refusal = entry.refusal or ledger.check_request(dataset, entry, added_cost)
-        if refusal is not None:
-            return replace(entry, refusal=refusal)
         missing = {
             draw.draw_id: statistic
             for draw, statistic in zip(entry.draws, statistics, strict=True)
             if (record := saved[draw.draw_id][1]) is None or not record.values_key
         }
-        fingerprint = dataset.snapshots[entry.snapshot].fingerprint
+        snapshot = dataset.snapshots[entry.snapshot]
+        if request.vote_signatures and not (missing and snapshot.is_retired):
+            entry = self._find_lost_vote(dataset, entry, request.vote_signatures) or entry
+        # Checked again when the entry is applied. Here it only saves a scan.
+        refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
+        if refusal is not None:
+            return replace(entry, refusal=refusal)
+        fingerprint = snapshot.fingerprint
         if missing and not fingerprint:
-            return replace(entry, refusal=STORE_LOST_REFUSAL)
+            return plan_vote_without_rows(entry)
         draws = (list(missing), list(missing.values()))
         schema = get_validator(dataset, entry.snapshot).schema
         masker = self._sealer.get_masker(entry.roster_id) if statistics[0].pooled else None

@@ -49,7 +49,7 @@ class Reporter:
         if is_pending and acknowledgement is not None and machine.is_serving:
             position = acknowledgement.position
             if position is None or not machine.audit.is_missing(position):
-                views = {name: dataset.get_view() for name, dataset in state.datasets.items()}
+                views = machine.get_views()
                 event = SiteEvent(state.event_number, machine.audit.get_position(), views)
         is_routine = not (is_pending or self._event_waiters or self.deadline_ms == -math.inf)
         self.deadline_ms = now_ms + (

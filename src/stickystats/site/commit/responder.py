@@ -9,14 +9,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from msgspec.structs import replace
-
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
 from stickystats.site.commit.delegation import Delegator
 from stickystats.site.commit.jobs import DrawJob, DrawValues
-from stickystats.site.commit.planning import Draft, PreparePlanner
+from stickystats.site.commit.planning import Draft, PreparePlanner, plan_vote_without_rows
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import (
@@ -28,7 +26,7 @@ from stickystats.site.state.commands import (
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
-from stickystats.site.state.policy import STORE_LOST_REFUSAL
+from stickystats.site.state.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
@@ -173,7 +171,7 @@ class Responder:
     def _get_answer(self, body: CallBody) -> messages.Answer:
         dataset = self._machine.state.datasets.get(body.dataset)
         if isinstance(body, Prepare):
-            return _get_votes(dataset, body)
+            return _get_votes(dataset, body, self._machine.proofs)
         if isinstance(body, Abort):
             return _get_abort_outcomes(dataset, body)
         # The shares of a batch leave only once all of it is charged.
@@ -187,7 +185,7 @@ class Responder:
         """Return `None` to postpone the vote. The coordinator then asks again, in another batch."""
         entry = job.entry
         if values == "store_lost":
-            return replace(entry, refusal=STORE_LOST_REFUSAL)
+            return plan_vote_without_rows(entry)
         if isinstance(values, str):
             return None
         return job.add_values(values)
@@ -221,11 +219,12 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
     ]
 
 
-def _get_votes(dataset: Dataset | None, call: Prepare) -> messages.Votes:
+def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
     if dataset is None:
         return messages.Votes(dict.fromkeys(call.attempts, UNKNOWN_DATASET_REFUSAL))
     refusals, postponed, void_predecessors = {}, [], []
-    for request in call.requests:
+    signatures = [bytes(messages.VOTE_SIGNATURE_BYTES)] * len(call.requests)
+    for index, request in enumerate(call.requests):
         attempt = dataset.attempts.get(number := request.attempt)
         if dataset.is_closed(number):
             refusals[number] = CLOSED_REFUSAL
@@ -236,9 +235,13 @@ def _get_votes(dataset: Dataset | None, call: Prepare) -> messages.Votes:
         else:
             if attempt.refusal is not None:
                 refusals[number] = attempt.refusal
+            else:
+                signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
             if request.supersedes and dataset.are_attempts_void(request.supersedes, number):
                 void_predecessors.append(number)
-    return messages.Votes(refusals, tuple(postponed), tuple(void_predecessors))
+    return messages.Votes(
+        refusals, tuple(postponed), tuple(void_predecessors), signatures=b"".join(signatures)
+    )
 
 
 def _get_abort_outcomes(dataset: Dataset | None, call: Abort) -> messages.Aborted:

@@ -9,6 +9,7 @@ from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.history_server import ROLLBACK_MESSAGE
 from stickystats.site.server.replica import SiteReplica
+from stickystats.site.server.restore_problems import list_restore_problems
 from stickystats.site.server.workers import DrawWorkers
 
 # A restart or a store transfer ends sooner, and is no problem to alert on.
@@ -46,14 +47,12 @@ class SiteHealth:
         state = self._replica.machine.state
         if state.missing_position is not None:
             yield ROLLBACK_MESSAGE
+        yield from list_restore_problems(state)
         if self._get_disconnected_duration_s() > GRACE_PERIOD_S:
             yield "no connection to any coordinator replica; the log names the cause"
         for name, dataset in state.datasets.items():
             if dataset.drifted_hosts:
                 yield f"the source files of {name} changed; restore them or publish a new snapshot"
-            snapshot = dataset.snapshots.get(dataset.current_snapshot or "")
-            if snapshot is not None and not snapshot.fingerprint:
-                yield f"the rows of {name} were lost in a rollback; publish a snapshot"
             for host in self._confirmation.list_suspended_hosts(name):
                 yield (
                     f"host {host} checks the source files of {name} too slowly, "

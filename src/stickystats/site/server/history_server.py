@@ -13,12 +13,12 @@ from stickystats.protocol.messages import (
     HistoryQuery,
     Position,
     Section,
-    UsedNetwork,
 )
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.server.methods import Request, register_method
 from stickystats.site.server.replica import SiteReplica
+from stickystats.site.server.restore_problems import list_restore_problems
 
 QUERY_TIMEOUT_S = 1.5
 ROLLBACK_MESSAGE = (
@@ -34,7 +34,8 @@ class LocalState(msgspec.Struct):
     schemas: dict[str, tuple[bytes, ...]]
     units: dict[str, Unit]
     charged: dict[str, str]
-    is_store_bound: dict[str, bool]  # By dataset: whether the current snapshot has a fingerprint.
+    problems: list[str]  # What a restore has left for the steward to do.
+    unaccounted_datasets: list[str]
 
 
 class GetLocalState(Request[LocalState], frozen=True):
@@ -45,13 +46,6 @@ class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
     missing: ChargedStatistics | None = None
-    networks: tuple[UsedNetwork, ...] = ()
-
-
-class ReadUsedNetworks(Request[tuple[list[UsedNetwork], bytes | None]], frozen=True):
-    """Return a page and the `start` of the next, which is `None` after the last page."""
-
-    start: bytes = b""
 
 
 class HistoryServer:
@@ -61,12 +55,6 @@ class HistoryServer:
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, GetLocalState, self._get_local_state)
         register_method(transport, ReadHistory, self._read_history)
-        register_method(transport, ReadUsedNetworks, self._read_used_networks)
-
-    async def _read_used_networks(
-        self, request: ReadUsedNetworks
-    ) -> tuple[list[UsedNetwork], bytes | None]:
-        return (await self._replica.read_machine()).networks.read_page(request.start)
 
     async def _get_local_state(self, request: GetLocalState) -> LocalState:
         machine = await self._replica.read_machine()
@@ -75,15 +63,12 @@ class HistoryServer:
         datasets = machine.state.datasets
         return LocalState(
             max(missing, key=lambda position: position.sequence, default=None),
-            {name: dataset.get_view() for name, dataset in datasets.items()},
+            machine.get_views(),
             {name: dataset.schemas for name, dataset in datasets.items()},
             {name: dataset.unit for name, dataset in datasets.items()},
             {name: format_amount(dataset.charged) for name, dataset in datasets.items()},
-            {
-                name: bool(dataset.snapshots[dataset.current_snapshot].fingerprint)
-                for name, dataset in datasets.items()
-                if dataset.current_snapshot is not None
-            },
+            list(list_restore_problems(machine.state)),
+            [name for name, dataset in datasets.items() if dataset.has_unaccounted_time],
         )
 
     def _get_checked_position(self) -> Position:
@@ -101,9 +86,7 @@ class HistoryServer:
             raise NotLeader
         position = None if request.missing is None else self._get_checked_position()
         query_id = secrets.randbits(62)
-        query = HistoryQuery(
-            query_id, request.section, request.cursor, request.missing, position, request.networks
-        )
+        query = HistoryQuery(query_id, request.section, request.cursor, request.missing, position)
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
         try:

@@ -1,6 +1,5 @@
 """How steward commands change a site's replicated state."""
 
-import hmac
 import re
 from collections.abc import Iterable
 from functools import partial
@@ -8,7 +7,7 @@ from functools import partial
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.keys import SiteKeys, check_exchange_key, get_member, list_key_generations
-from stickystats.protocol.messages import DatasetView, encode
+from stickystats.protocol.messages import encode
 from stickystats.protocol.roster import (
     Member,
     Roster,
@@ -16,16 +15,19 @@ from stickystats.protocol.roster import (
     get_key_fingerprint,
     get_roster_id,
 )
-from stickystats.query.identity import get_draw_id, get_statistic_id, hash_fields
+from stickystats.query.identity import hash_fields
 from stickystats.query.schema import check_schema_extension, decode_schema
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.drift import unwatch_sources
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
-from stickystats.site.state.policy_update import describe_policy, restore_policy, update_policy
+from stickystats.site.state.policy_update import describe_policy, update_policy
+from stickystats.site.state.proofs import Proofs
+from stickystats.site.state.restore import Restoration
 from stickystats.site.state.rosters import ROSTER_PREFIX, read_roster
 
+PUBLICATION_ID_BYTES = 8
 OBSOLETE_PUBLICATION = (
     "a publication with --retire-previous ran during this one, and erased its upload; "
     "check that the source has no withdrawn rows, and publish again"
@@ -38,6 +40,16 @@ def check_snapshot_id(snapshot: str) -> None:
         raise ValueError(
             f"snapshot id {snapshot!r} must be 1 to 64 letters, digits or the characters "
             ". _ : + -, and start with a letter or a digit"
+        )
+
+
+def _check_unit(
+    dataset: Dataset, command: commands.SetBudget | commands.AccountForLostTime
+) -> None:
+    if command.unit != dataset.unit:
+        raise ValueError(
+            f"the budget of {command.dataset!r} is in {dataset.unit}, not {command.unit}; "
+            "the unit of a dataset cannot change"
         )
 
 
@@ -60,10 +72,11 @@ class Administration:
         self._state = state
         self._records = records
         self._audit = audit
-        self._ledger = ledger
         self._site_name = site_name
         self.loaded_members = [get_member(site_name, item) for item in list_key_generations(keys)]
-        self._binding_key = hmac.digest(keys.noise_key, b"stickystats snapshot binding 1", "sha256")
+        self._proofs = Proofs(keys.noise_key)
+        self.restoration = Restoration(state, records, audit, ledger, self._proofs)
+        self.get_dataset = state.get_dataset
         self._check_loaded_keys()
         for dataset in state.datasets.values():
             for roster_id in dataset.roster_versions:
@@ -80,13 +93,6 @@ class Administration:
         """Return the keys with which a roster may list this site. Every replica agrees on them."""
         return [self.loaded_members[0], *self._state.replacement_members]
 
-    def get_dataset(self, name: str) -> Dataset:
-        if name not in self._state.datasets:
-            known = ", ".join(self._state.datasets) or "none"
-            remedy = "; `site offers` lists those that await approval"
-            raise ValueError(f"this site has no dataset {name!r}; its datasets: {known}{remedy}")
-        return self._state.datasets[name]
-
     def apply(self, command: commands.StewardCommand, actor: str = "") -> None:
         self._audit.actor = actor
         try:
@@ -100,7 +106,9 @@ class Administration:
         if isinstance(command, commands.CreateDataset):
             return self._create_dataset(command)
         if isinstance(command, commands.Resume):
-            return self._resume_site(command)
+            return self.restoration.resume_site(command)
+        if isinstance(command, commands.RestoreReleases):
+            return self.restoration.restore_releases(command.releases)
         dataset = self.get_dataset(command.dataset)
         match command:
             case commands.PinRoster():
@@ -127,7 +135,14 @@ class Administration:
             case commands.UnwatchSources():
                 kind, detail = "unwatch", unwatch_sources(dataset, command)
             case commands.RestoreCharges():
-                return self._restore_charges(dataset, command)
+                return self.restoration.restore_releases((command,))
+            case commands.RepairSnapshot():
+                kind, detail = "repair", self._repair_snapshot(dataset, command)
+            case commands.AccountForLostTime():
+                _check_unit(dataset, command)
+                for snapshot in command.lost_snapshots:
+                    check_snapshot_id(snapshot)
+                return self.restoration.account_for_lost_time(dataset, command)
         self._audit.append_steward_event(kind, command.dataset, detail)
 
     def unpin_rosters(self, dataset: Dataset, entry: commands.UnpinRosters) -> None:
@@ -209,11 +224,7 @@ class Administration:
         return f"schema version {len(schemas)}"
 
     def _set_budget(self, dataset: Dataset, command: commands.SetBudget) -> str:
-        if command.unit != dataset.unit:
-            raise ValueError(
-                f"the budget of {command.dataset!r} is in {dataset.unit}, not {command.unit}; "
-                "the unit of a dataset cannot change"
-            )
+        _check_unit(dataset, command)
         total = parse_amount(command.total)
         self._check_total(dataset, total)
         dataset.total = total
@@ -232,8 +243,16 @@ class Administration:
         check_snapshot_id(snapshot)
         if self._state.missing_position is not None:
             raise ValueError("this site's ledger was rolled back; restore it before publishing")
-        message = hash_fields("snapshot binding", dataset.lineage, snapshot.encode(), fingerprint)
-        binding = hmac.digest(self._binding_key, message, "sha256")
+        if self._state.is_restore_unchecked:
+            raise ValueError(
+                "this site was restored, and cannot publish until it has reached the coordinator"
+            )
+        if dataset.has_unaccounted_time and snapshot not in dataset.snapshots:
+            raise ValueError(
+                f"snapshot {snapshot} may have been bound in the time that this site and the "
+                "coordinator have lost; run `site account` first"
+            )
+        binding = self._proofs.get_binding(dataset.lineage, snapshot, fingerprint)
         existing = dataset.snapshots.get(snapshot)
         if existing is not None and existing.is_retired:
             raise ValueError(f"snapshot {snapshot} is retired; publish under a new snapshot id")
@@ -253,8 +272,14 @@ class Administration:
         snapshot = dataset.snapshots.setdefault(
             command.snapshot, Snapshot(command.as_of, command.schema_version, b"", binding)
         )
-        snapshot.fingerprint = command.fingerprint
-        self._set_current(dataset, command.snapshot)
+        snapshot.fingerprint, snapshot.is_repair_expected = command.fingerprint, False
+        dataset.set_current_snapshot(command.snapshot)
+        if self._state.rules_version:
+            fields = (self._state.chain_hash, binding, str(self._state.time_ms).encode())
+            publication_id = hash_fields("publication", *fields)[:PUBLICATION_ID_BYTES]
+            dataset.publication_ids.append(publication_id)
+            if command.retire_previous:
+                dataset.withdrawal_id = publication_id
         dataset.sources, dataset.is_unwatched = command.sources, command.is_unwatched
         dataset.source_reports = {report.host: report for report in command.source_reports}
         detail = f"snapshot {command.snapshot}, binding {binding.hex()}"
@@ -266,12 +291,12 @@ class Administration:
                     detail += f", retired {name}"
         return detail
 
-    def _set_current(self, dataset: Dataset, snapshot: str | None) -> None:
-        dataset.current_snapshot = snapshot
-        dataset.sources = ()
-        dataset.source_version += 1
-        dataset.drifted_hosts = []
-        dataset.source_hosts, dataset.source_reports, dataset.is_unwatched = {}, {}, False
+    def _repair_snapshot(self, dataset: Dataset, command: commands.RepairSnapshot) -> str:
+        self.check_publish(dataset, command.snapshot, command.fingerprint)
+        if (snapshot := dataset.snapshots.get(command.snapshot)) is None:
+            raise ValueError(f"there is no snapshot {command.snapshot!r} to repair")
+        snapshot.fingerprint, snapshot.is_repair_expected = command.fingerprint, True
+        return f"snapshot {command.snapshot}"
 
     def _retire_snapshot(self, dataset: Dataset, name: str) -> str:
         if name not in dataset.snapshots:
@@ -281,71 +306,3 @@ class Administration:
             raise ValueError(f"snapshot {name} is current; publish its successor first")
         dataset.snapshots[name].is_retired = True
         return f"snapshot {name}"
-
-    def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> None:
-        for charge in command.charges:
-            parse_amount(charge.cost)
-        restored = 0
-        for charge in command.charges:
-            draw_id = get_draw_id(
-                dataset.lineage, command.snapshot, get_statistic_id(charge.definition)
-            )
-            restored += self._ledger.restore_charge(
-                command.dataset, draw_id, command.snapshot, charge.cost
-            )
-        detail = f"{dataset.unit}={format_amount(restored)}"
-        definitions = tuple(charge.definition for charge in command.charges)
-        self._audit.append_steward_event(
-            "restore_charges", command.dataset, detail, command.snapshot, definitions
-        )
-
-    def _resume_site(self, command: commands.Resume) -> None:
-        state = self._state
-        if not self._audit.is_authentic(command.position):
-            raise ValueError("the ledger position was not signed by this site")
-        missing = state.missing_position
-        if missing is None and command.position.sequence <= state.restored_sequence:
-            return  # Sent again after a leader change. Its open attempts may have closed since.
-        if missing is not None and command.position.sequence < missing.sequence:
-            raise ValueError(
-                f"the restore reaches ledger sequence {command.position.sequence}, "
-                f"but sequence {missing.sequence} is missing"
-            )
-        for name, view in command.datasets.items():
-            if self.get_dataset(name).lineage != view.lineage:
-                raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
-        for name, amount in command.expected_charged.items():
-            if (charged := self.get_dataset(name).charged) < parse_amount(amount):
-                raise ValueError(
-                    f"{name!r} has charged {format_amount(charged)}, expected {amount}; "
-                    "the ledger was rolled back again, so repeat the restore"
-                )
-        for attempt in command.open_attempts.values():
-            self.get_dataset(attempt.dataset)
-            for charge in attempt.charges:
-                parse_amount(charge.cost)
-        self._ledger.restore_open_attempts(command.open_attempts)
-        for name, view in command.datasets.items():
-            self._restore_view(state.datasets[name], view)
-            state.datasets[name].closed_ranges = command.closed_ranges.get(name, ())
-        # Skipping the lost sequences makes every new position and event supersede the lost ones.
-        state.restored_sequence = max(state.restored_sequence, command.position.sequence)
-        state.sequence = max(state.sequence, state.restored_sequence)
-        state.missing_position = None
-        detail = f"restored through ledger sequence {state.restored_sequence}"
-        self._audit.append_steward_event("resume", "", detail)
-
-    def _restore_view(self, dataset: Dataset, view: DatasetView) -> None:
-        # The lower total wins, so the coordinator's copy can never raise a budget.
-        lower_total = min(dataset.total, parse_amount(view.total))
-        dataset.total = max(lower_total, min(dataset.total, dataset.charged + dataset.reserved))
-        dataset.policy = restore_policy(dataset.policy, view.policy)
-        for name, remote in view.snapshots.items():
-            local = dataset.snapshots.setdefault(
-                name, Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
-            )
-            # An id that was bound twice, before and after the rollback, is never scanned again.
-            local.is_retired |= remote.is_retired or local.binding != remote.binding
-            local.as_of = remote.as_of
-        if view.current_snapshot in view.snapshots.keys() - {dataset.current_snapshot}:
-            self._set_current(dataset, view.current_snapshot)

@@ -13,6 +13,7 @@ from stickystats.protocol.messages import (
     NumberRanges,
     Position,
     Refusal,
+    ReleaseOrigin,
 )
 from stickystats.protocol.roster import Member, Roster
 from stickystats.protocol.source_file import SourceFile
@@ -86,6 +87,28 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
 
     snapshot: str
     charges: tuple[RestoredCharge, ...]
+    origin: ReleaseOrigin | None = None
+
+
+class RestoreReleases(Message, frozen=True, tag=22):
+    """Record releases that a rollback lost, each with its charges and an audit event."""
+
+    releases: tuple[RestoreCharges, ...]
+
+
+class RepairSnapshot(DatasetCommand, frozen=True, tag=23):
+    """Announce an upload of the lost rows of `snapshot`, which does not become current."""
+
+    snapshot: str
+    fingerprint: bytes
+
+
+class AccountForLostTime(DatasetCommand, frozen=True, tag=24):
+    """The steward's statement of what both the site and the coordinator have lost."""
+
+    unit: Unit
+    spent: str
+    lost_snapshots: tuple[str, ...] = ()
 
 
 class Resume(Message, frozen=True, tag=9):
@@ -132,6 +155,9 @@ StewardCommand = (
     | RetireSnapshot
     | UnwatchSources
     | RestoreCharges
+    | RestoreReleases
+    | RepairSnapshot
+    | AccountForLostTime
     | Resume
     | ReplaceKeys
 )
@@ -144,6 +170,11 @@ class Entry(Message, frozen=True):
 class Genesis(Entry, frozen=True, tag=1):
     key_check_value: bytes
     commands: tuple[StewardCommand, ...]
+    rules_version: int = 0  # In effect after `commands`; see `SiteState`.
+
+
+class AdoptRules(Entry, frozen=True, tag=17):
+    rules_version: int  # See `SiteState`.
 
 
 class StewardAction(Entry, frozen=True, tag=2):
@@ -180,6 +211,8 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     draws: tuple[RequestedDraw, ...] = ()
     refusal: Refusal | None = None  # A cause that the leader found before it proposed the entry.
     network_snapshot: bytes = b""  # As in the call, if `UsedNetworks` has no record of it.
+    # `attempt` or one of `supersedes`, if this site's signature proves a yes vote on `draws`.
+    signed_attempt: int = 0
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):
@@ -214,6 +247,19 @@ class CheckPosition(Entry, frozen=True, tag=7):
     position: Position
 
 
+class RecordRestore(Entry, frozen=True, tag=18):
+    """The group has started from a state that may lack committed entries."""
+
+    cause: str
+    term: int
+
+
+class CheckCoordinator(Entry, frozen=True, tag=19):
+    """It follows the `CheckPosition` of the same message, if that needs one."""
+
+    rollback_id: bytes
+
+
 class UnpinRosters(Entry, frozen=True, tag=8):
     dataset: str
     below_version: int
@@ -226,11 +272,14 @@ class SaveRevocations(Entry, frozen=True, tag=40):
 AnyEntry = (
     Genesis
     | SaveRevocations
+    | AdoptRules
     | StewardAction
     | AttemptBatch
     | AnyAttemptEntry
     | RecordSourceCheck
     | CheckPosition
+    | RecordRestore
+    | CheckCoordinator
     | UnpinRosters
 )
 

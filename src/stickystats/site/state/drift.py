@@ -31,7 +31,7 @@ def unwatch_sources(dataset: Dataset, command: UnwatchSources) -> str:
         raise ValueError(f"snapshot {command.snapshot} is not the current snapshot")
     dataset.source_version += 1  # Discards the checks that are in progress.
     if (host := command.host) is None:
-        dataset.sources, dataset.is_unwatched = (), True
+        dataset.sources, dataset.is_unwatched, dataset.are_sources_lost = (), True, False
         dataset.drifted_hosts, dataset.source_hosts, dataset.source_reports = [], {}, {}
         return f"snapshot {command.snapshot} on every host"
     dataset.source_reports[host] = SourceReport(host, b"")

@@ -3,7 +3,7 @@
 `transitions` has the tables that it follows.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from operator import attrgetter
 
@@ -14,6 +14,7 @@ from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ABORTED, Refusal, encode
 from stickystats.protocol.packing import unpack_values
 from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.site.state import spending
 from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.commands import (
     AbortAttempt,
@@ -22,9 +23,11 @@ from stickystats.site.state.commands import (
     RequestedDraw,
     RestoreCharges,
 )
-from stickystats.site.state.model import Attempt, Dataset, SiteState
+from stickystats.site.state.model import MILLISECONDS_PER_DAY, Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     DRIFT_REFUSAL,
+    SOURCES_LOST_REFUSAL,
+    UNACCOUNTED_TIME_REFUSAL,
     UNPINNED_ROSTER_REFUSAL,
     check_budget,
     check_policy,
@@ -41,7 +44,6 @@ from stickystats.site.state.transitions import (
 
 DRAW_PREFIX = b"d"
 VALUES_PREFIX = b"v"
-SPENDING_HISTORY_DAYS = 366
 ABORTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted")
 
 
@@ -73,14 +75,11 @@ def _advance_attempt(dataset: Dataset, number: int, event: AttemptEvent) -> Atte
     return attempt
 
 
-def _add_spending(dataset: Dataset, cost: int, day: int) -> None:
-    if day not in dataset.spending_by_day:
-        dataset.spending_by_day = {
-            when: spent
-            for when, spent in dataset.spending_by_day.items()
-            if when > day - SPENDING_HISTORY_DAYS
-        } | {day: 0}
-    dataset.spending_by_day[day] += cost
+def _list_numbers(numbers: Collection[int], start: int, stop: int) -> list[int]:
+    """Return those of `numbers` from `start` to `stop`, by the shorter of the two iterations."""
+    if stop - start < len(numbers):
+        return [number for number in range(start, stop) if number in numbers]
+    return sorted(number for number in numbers if start <= number < stop)
 
 
 class Ledger:
@@ -130,6 +129,23 @@ class Ledger:
             if attempt is not None
         )
 
+    def has_lost_vote(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
+        """Return whether a rollback lost the yes vote on `entry.signed_attempt`, which still binds.
+
+        The signature of an attempt that is known to have ended proves nothing, or a cheating
+        coordinator could revive every vote that it has aborted.
+        """
+        number = entry.signed_attempt
+        if not number or number < dataset.floor or number in dataset.attempts:
+            return False
+        # A restore closes a superseded attempt, and puts its successor in doubt.
+        return not dataset.is_closed_by_restore(number) or any(
+            item in dataset.in_doubt_draws for item in (entry.attempt, *entry.supersedes)
+        )
+
+    def add_spending(self, dataset: Dataset, cost: int, day: int) -> None:
+        spending.add_spending(dataset, cost, day, self._state.rules_version)
+
     def read_request(self, entry: PrepareAttempt) -> tuple[RequestedDraws, int]:
         """Return the distinct draws of `entry`, and the cost of those not reserved or charged."""
         draws: RequestedDraws = {}
@@ -149,9 +165,12 @@ class Ledger:
             return UNPINNED_ROSTER_REFUSAL
         if dataset.snapshots[entry.snapshot].is_retired:
             return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
-        day = self._state.get_day()
+        if dataset.has_unaccounted_time and added_cost:
+            return UNACCOUNTED_TIME_REFUSAL
+        if dataset.are_sources_lost:
+            return SOURCES_LOST_REFUSAL
         return (
-            check_policy(dataset, entry, added_cost, day)
+            check_policy(dataset, entry, added_cost, entry.time_ms // MILLISECONDS_PER_DAY)
             or check_pooled_output(dataset.policy, entry, partial(read_roster, self._records))
             or check_budget(dataset, added_cost)
         )
@@ -159,6 +178,8 @@ class Ledger:
     def prepare(self, dataset: Dataset, entry: PrepareAttempt) -> None:
         if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
             return
+        if self._state.rules_version:
+            spending.record_vote_day(dataset, self._state.get_day())
         draws, added_cost = self.read_request(entry)
         refusal = self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
@@ -205,9 +226,11 @@ class Ledger:
             self._resolve_doubt(entry.dataset, entry.attempt, entry.keeps_charge)
         self._raise_floor(entry.dataset, min(entry.floor, entry.attempt))
 
-    def restore_charge(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> int:
-        """Mark a draw as charged, whatever the total, and return the amount that this adds."""
-        draw = self._restore_draw(dataset_name, draw_id, snapshot, cost)
+    def restore_charge(
+        self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str, day: int | None = None
+    ) -> int:
+        """Mark a draw as charged on `day`, whatever the total. Return the amount that this adds."""
+        draw = self._restore_draw(dataset_name, draw_id, snapshot, cost, day)
         return self._charge_draws(self._state.datasets[dataset_name], [(draw_id, draw)])
 
     def restore_open_attempts(self, attempts: dict[int, RestoreCharges]) -> None:
@@ -236,10 +259,12 @@ class Ledger:
         if dataset.is_attempt_charged(number):
             self._resolve_doubt(name, number, keeps_charge=True)
 
-    def _restore_draw(self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str) -> Draw:
+    def _restore_draw(
+        self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str, day: int | None = None
+    ) -> Draw:
         draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", 0, b"")
         if draw.state == "refunded":
-            self._advance_draw(self._state.datasets[dataset_name], draw_id, draw, "reserve")
+            self._advance_draw(self._state.datasets[dataset_name], draw_id, draw, "reserve", day)
         return draw
 
     def _inherit_doubt(self, entry: PrepareAttempt, predecessor: int) -> None:
@@ -271,6 +296,8 @@ class Ledger:
             return None
         if entry.refusal is not None:
             return entry.refusal
+        if entry.signed_attempt:
+            return None if self.has_lost_vote(dataset, entry) else ABORTED_REFUSAL
         if dataset.drifted_hosts:
             return DRIFT_REFUSAL
         return self.check_request(dataset, entry, added_cost)
@@ -285,15 +312,17 @@ class Ledger:
             cost = self._refund_draws(dataset, self._release_draws(attempt.draw_ids))
             self._append_outcome("abort", dataset_name, number, attempt, cost, detail)
 
-    def _advance_draw(self, dataset: Dataset, draw_id: bytes, draw: Draw, event: DrawEvent) -> int:
+    def _advance_draw(
+        self, dataset: Dataset, draw_id: bytes, draw: Draw, event: DrawEvent, day: int | None = None
+    ) -> int:
         """Move the draw's cost between the dataset's accounts, and return it. The caller saves."""
         assert event in DRAW_TRANSITIONS[draw.state], (draw.state, event)
         draw.state, cost = DRAW_TRANSITIONS[draw.state][event], parse_amount(draw.cost)
         dataset.reserved += cost if event == "reserve" else -cost
         assert dataset.reserved >= 0
         if event == "reserve":
-            draw.day = self._state.get_day()
-            _add_spending(dataset, cost, draw.day)
+            draw.day = self._state.get_day() if day is None else day
+            self.add_spending(dataset, cost, draw.day)
         elif event == "charge":
             dataset.charged += cost
         else:
@@ -307,11 +336,16 @@ class Ledger:
         dataset = self._state.datasets[dataset_name]
         if floor <= dataset.floor:
             return
+
+        def list_closed_numbers(numbers: Collection[int]) -> list[int]:
+            if self._state.rules_version:
+                return _list_numbers(numbers, dataset.floor, floor)
+            return [number for number in numbers if number < floor]
+
         # A refusal would have asked this site, so an attempt that closed without it was published.
-        is_closed = floor.__gt__
-        for number in list(filter(is_closed, dataset.in_doubt_draws)):
+        for number in list_closed_numbers(dataset.in_doubt_draws):
             self._resolve_doubt(dataset_name, number, keeps_charge=True)
-        for number in list(filter(is_closed, dataset.attempts)):
+        for number in list_closed_numbers(dataset.attempts):
             # An attempt is still prepared here only if the coordinator lost it or this site missed
             # a roster. Its values never left, so the refund is safe.
             if dataset.attempts[number].state == "prepared":

@@ -3,7 +3,7 @@
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
-from stickystats.protocol.messages import MAX_REVOCATION_IDS
+from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
@@ -13,6 +13,7 @@ from stickystats.site.state.drift import record_source_check
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import SiteState
 from stickystats.site.state.networks import UsedNetworks
+from stickystats.site.state.proofs import Proofs
 from stickystats.site.state.rosters import read_roster
 
 
@@ -29,6 +30,7 @@ class SiteMachine:
         self.audit = AuditTrail(self.state, records, keys.noise_key)
         self.ledger = Ledger(self.state, records, self.audit)
         self.networks = UsedNetworks(records)
+        self.proofs = Proofs(keys.noise_key)
         self.administration = Administration(
             self.state, records, self.audit, self.ledger, name, keys
         )
@@ -36,7 +38,12 @@ class SiteMachine:
 
     @property
     def is_serving(self) -> bool:
-        return bool(self.state.key_check_value) and self.state.missing_position is None
+        state = self.state
+        is_complete = state.missing_position is None and not state.is_restore_unchecked
+        return bool(state.key_check_value) and is_complete
+
+    def get_views(self) -> dict[str, DatasetView]:
+        return {name: self.proofs.create_view(item) for name, item in self.state.datasets.items()}
 
     def get_roster(self, roster_id: bytes) -> Roster:
         """Return a roster that is pinned, or once was."""
@@ -73,13 +80,22 @@ class SiteMachine:
             case commands.SaveRevocations():
                 revocation_ids = dict.fromkeys([*state.revocation_ids, *entry.revocation_ids])
                 state.revocation_ids = list(revocation_ids)[-MAX_REVOCATION_IDS:]
+            case commands.RecordRestore():
+                self.administration.restoration.record_restore(entry)
+            case commands.CheckCoordinator():
+                self.administration.restoration.check_coordinator(entry)
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
+            case commands.AdoptRules() if entry.rules_version > state.rules_version:
+                state.rules_version = entry.rules_version
+                # An event, so that the coordinator gets the fields that the views have gained.
+                self.audit.append_steward_event("upgrade", "", f"rules {entry.rules_version}")
             case commands.Genesis() if not state.key_check_value:
                 state.key_check_value = entry.key_check_value
                 self._check_noise_key()
                 for command in entry.commands:
                     self.administration.apply(command)
+                state.rules_version = entry.rules_version
         return None
 
     def _check_noise_key(self) -> None:

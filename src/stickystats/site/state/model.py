@@ -20,6 +20,7 @@ from stickystats.protocol.source_report import SourceReport
 from stickystats.site.state.transitions import AttemptState
 
 MILLISECONDS_PER_DAY = 86_400_000
+RULES_VERSION = 1  # See `SiteState.rules_version`.
 
 
 class Snapshot(msgspec.Struct):
@@ -28,6 +29,9 @@ class Snapshot(msgspec.Struct):
     fingerprint: bytes  # Empty if only the binding was restored after a rollback.
     binding: bytes
     is_retired: bool = False
+    # Its rows were lost, or may have been, since it was last current. Publishing it again then
+    # only restores the rows, unless the steward asks for it to become current.
+    is_repair_expected: bool = False
 
 
 class Attempt(msgspec.Struct):
@@ -52,6 +56,8 @@ class Dataset(msgspec.Struct):
     reserved: int = 0
     policy: Policy = Policy()
     spending_by_day: dict[int, int] = {}
+    last_vote_day: int = 0
+    corrected_days: dict[int, int] = {}  # See `spending`.
     roster_versions: dict[bytes, int] = {}  # The pinned rosters, by id.
     snapshots: dict[str, Snapshot] = {}
     current_snapshot: str | None = None
@@ -71,6 +77,11 @@ class Dataset(msgspec.Struct):
     # A restore pinned a roster from the coordinator. A later approval does not clear this, since
     # an offer marks only the keys that differ from that roster's.
     has_unconfirmed_roster: bool = False
+    # One per publication, oldest first. After a rollback they show which side has the later one.
+    publication_ids: list[bytes] = []
+    withdrawal_id: bytes = b""  # That of the latest publication with `retire_previous`.
+    are_sources_lost: bool = False  # A rollback lost the publication of the current snapshot.
+    has_unaccounted_time: bool = False  # Both sides were rolled back, so charges may be missing.
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
 
@@ -109,6 +120,17 @@ class Dataset(msgspec.Struct):
         numbers = [number for number, item in self.attempts.items() if item.state == "prepared"]
         return [number for number in (*numbers, *self.in_doubt_draws) if number < floor]
 
+    def set_current_snapshot(self, snapshot: str | None) -> None:
+        self.current_snapshot = snapshot
+        self.sources = ()
+        self.source_version += 1
+        self.drifted_hosts, self.source_hosts, self.source_reports = [], {}, {}
+        self.is_unwatched = self.are_sources_lost = False
+
+    def lower_total(self, total: int) -> None:
+        """Lower the total towards `total`, but not below what is charged and reserved."""
+        self.total = min(self.total, max(total, self.charged + self.reserved))
+
     def get_budget(self) -> dict[str, str]:
         return {
             "unit": self.unit,
@@ -145,6 +167,19 @@ class SiteState(msgspec.Struct):
     datasets: dict[str, Dataset] = {}
     replacement_members: list[Member] = []  # The public keys after each `ReplaceKeys`.
     revocation_ids: list[bytes] = []  # The coordinator's, kept in case it is rolled back.
+    # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
+    # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
+    rules_version: int = 0
+    is_restore_unchecked: bool = False  # From a `RecordRestore` until the coordinator answers.
+    restore_term: int = 0  # The Raft term of the latest `RecordRestore`.
+    coordinator_rollback_id: bytes = b""  # It changes with each rollback of the coordinator.
+
+    def get_dataset(self, name: str) -> Dataset:
+        if name not in self.datasets:
+            known = ", ".join(self.datasets) or "none"
+            remedy = "; `site offers` lists those that await approval"
+            raise ValueError(f"this site has no dataset {name!r}; its datasets: {known}{remedy}")
+        return self.datasets[name]
 
     def get_day(self) -> int:
         return self.time_ms // MILLISECONDS_PER_DAY

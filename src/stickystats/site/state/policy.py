@@ -14,11 +14,21 @@ from stickystats.protocol.roster import Roster
 from stickystats.query.pooled import read_mechanism
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.model import Dataset
+from stickystats.site.state.spending import get_period_spending as get_period_spending
 
 DRIFT_REFUSAL = Refusal(
     "data_drift",
     "the source files of the current snapshot changed; "
     "the steward must restore them or publish a new snapshot id",
+)
+SOURCES_LOST_REFUSAL = Refusal(
+    "data_drift",
+    "a rollback lost the record of the current snapshot's source files; "
+    "the steward must publish it again",
+)
+UNACCOUNTED_TIME_REFUSAL = Refusal(
+    "site_policy",
+    "the site and the coordinator were both restored; the steward must account for the lost time",
 )
 STORE_LOST_REFUSAL = Refusal(
     "data_drift",
@@ -59,12 +69,6 @@ def check_pooled_output(
         f"the pooled release has max_colluding={mechanism.max_colluding}, and the steward "
         f"requires {required}; send the request again",
     )
-
-
-def get_period_spending(dataset: Dataset, day: int) -> int:
-    """Return what is charged or reserved in the policy's period that ends with `day`."""
-    first_day = day - dataset.policy.period_days + 1
-    return sum(cost for when, cost in dataset.spending_by_day.items() if when >= first_day)
 
 
 def check_budget(dataset: Dataset, added_cost: int) -> Refusal | None:

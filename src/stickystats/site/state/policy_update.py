@@ -9,8 +9,8 @@ from stickystats.protocol.messages import Policy
 from stickystats.protocol.roster import Roster
 from stickystats.query.schema import decode_schema
 from stickystats.site.state.commands import UpdatePolicy
-from stickystats.site.state.ledger import SPENDING_HISTORY_DAYS
 from stickystats.site.state.model import Dataset
+from stickystats.site.state.spending import SPENDING_HISTORY_DAYS
 
 
 def update_policy(
@@ -42,7 +42,7 @@ def update_policy(
 
 
 def restore_policy(local: Policy, remote: Policy) -> Policy:
-    """Return the policy after a rollback, given the coordinator's copy `remote`.
+    """Return the coordinator's copy `remote`, with the pooled setting that holds after a rollback.
 
     Only the steward can decide to trust other sites. So pooled output stays allowed only if both
     copies agree on it.
@@ -51,6 +51,26 @@ def restore_policy(local: Policy, remote: Policy) -> Policy:
     if setting == (local.pooled_max_colluding, local.pooled_roster_id):
         return remote
     return replace(remote, pooled_max_colluding=None, pooled_roster_id=None)
+
+
+def merge_policies(local: Policy, remote: Policy) -> Policy:
+    """Return the policy after a rollback. It refuses all that `local` or `remote` refuses."""
+    policies = (local, remote)
+    period_days = [item.period_days for item in policies if item.period_cap is not None]
+    return replace(
+        restore_policy(local, remote),
+        is_paused=local.is_paused or remote.is_paused,
+        statistic_cap=_select_lower_cap(local.statistic_cap, remote.statistic_cap),
+        period_cap=_select_lower_cap(local.period_cap, remote.period_cap),
+        period_days=max(period_days, default=remote.period_days),
+        forbidden_columns=tuple(sorted({*local.forbidden_columns, *remote.forbidden_columns})),
+        blocked_analysts=tuple(sorted({*local.blocked_analysts, *remote.blocked_analysts})),
+        requires_purpose=local.requires_purpose or remote.requires_purpose,
+    )
+
+
+def _select_lower_cap(*caps: str | None) -> str | None:
+    return min(filter(None, caps), key=parse_amount, default=None)
 
 
 def describe_policy(policy: Policy) -> str:

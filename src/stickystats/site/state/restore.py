@@ -1,0 +1,247 @@
+"""How a site's replicated state recovers from a rollback, without undoing a newer or safer one."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stickystats.consensus.interface import Records
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin
+from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.site.state import commands
+from stickystats.site.state.audit import AuditEvent, AuditTrail
+from stickystats.site.state.ledger import Ledger
+from stickystats.site.state.model import MILLISECONDS_PER_DAY, Dataset, SiteState, Snapshot
+from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
+from stickystats.site.state.proofs import Proofs
+
+RESTORED_RELEASE_PREFIX = b"l"
+RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
+
+
+class MergedSnapshots(NamedTuple):
+    retired_snapshots: set[str]
+    current_snapshot: str | None
+    keeps_sources: bool  # The site's ledger has the latest publication of `current_snapshot`.
+    has_later_withdrawal: bool  # The coordinator lacks the site's latest `--retire-previous`.
+
+
+def merge_snapshots(local: DatasetView, remote: DatasetView) -> MergedSnapshots:
+    """Combine the site's view with the coordinator's copy, `remote`.
+
+    A publication that `remote` lacks is later than all of its own: it was either made after the
+    rollback, or never reported.
+    """
+    has_later_withdrawal = local.withdrawal_id not in (b"", *remote.publication_ids)
+    retired = {name for name, snapshot in local.snapshots.items() if snapshot.is_retired}
+    for name, snapshot in remote.snapshots.items():
+        known = local.snapshots.get(name)
+        # An id that was bound twice, before and after the rollback, is never scanned again.
+        if snapshot.is_retired or (
+            has_later_withdrawal if known is None else known.binding != snapshot.binding
+        ):
+            retired.add(name)
+    is_local_later = local.current_snapshot not in remote.snapshots or any(
+        item not in remote.publication_ids for item in local.publication_ids[-1:]
+    )
+    candidates = [view.current_snapshot for view in (remote, local)]
+    if is_local_later:
+        candidates.reverse()
+    live_snapshots = (local.snapshots.keys() | remote.snapshots.keys()) - retired
+    current = next((name for name in candidates if name in live_snapshots), None)
+    keeps_sources = current == local.current_snapshot and (
+        is_local_later or local.publication_ids[-1:] == remote.publication_ids[-1:]
+    )
+    return MergedSnapshots(retired, current, keeps_sources, has_later_withdrawal)
+
+
+class Restoration:
+    """Every method raises `ValueError` before it changes anything, or not at all."""
+
+    def __init__(
+        self, state: SiteState, records: Records, audit: AuditTrail, ledger: Ledger, proofs: Proofs
+    ) -> None:
+        self._state = state
+        self._records = records
+        self._audit = audit
+        self._ledger = ledger
+        self._proofs = proofs
+
+    def record_restore(self, entry: commands.RecordRestore) -> None:
+        state = self._state
+        state.is_restore_unchecked, state.restore_term = True, max(state.restore_term, entry.term)
+        for dataset in state.datasets.values():
+            _expect_repairs(dataset)
+        self._audit.append(AuditEvent("restored", state.time_ms, "", entry.cause))
+
+    def check_coordinator(self, entry: commands.CheckCoordinator) -> None:
+        """A coordinator whose `rollback_id` is in this ledger has all that the ledger has lost."""
+        state = self._state
+        is_incomplete = state.is_restore_unchecked or state.missing_position is not None
+        if is_incomplete and entry.rollback_id != state.coordinator_rollback_id:
+            for name, dataset in state.datasets.items():
+                dataset.has_unaccounted_time = True
+                detail = "the coordinator was rolled back too"
+                self._audit.append(AuditEvent("time_unaccounted", state.time_ms, name, detail))
+                # The steward may have raised t or disallowed pooled output in the lost time.
+                policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
+                self._set_policy(name, policy)
+        state.coordinator_rollback_id, state.is_restore_unchecked = entry.rollback_id, False
+
+    def account_for_lost_time(self, dataset: Dataset, command: commands.AccountForLostTime) -> None:
+        state, spent = self._state, parse_amount(command.spent)
+        if state.missing_position is not None:
+            raise ValueError("this site's ledger was rolled back; run `site restore` first")
+        if not dataset.has_unaccounted_time:
+            return  # Sent again after a leader change.
+        dataset.has_unaccounted_time = False
+        dataset.lower_total(dataset.total - spent)
+        self._ledger.add_spending(dataset, spent, state.get_day())
+        detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
+        for name in command.lost_snapshots:
+            if name not in dataset.snapshots:
+                # Without its binding, no rows can be shown to be the ones that its draws counted.
+                dataset.snapshots[name] = Snapshot(None, 1, b"", bytes(32), is_retired=True)
+                detail += f", retired {name}"
+        self._audit.append_steward_event("account", command.dataset, detail)
+
+    def restore_releases(self, releases: tuple[commands.RestoreCharges, ...]) -> None:
+        for release in releases:
+            self._check_charges(release)
+        for release in releases:
+            self._restore_charges(self._state.datasets[release.dataset], release)
+        self._state.event_number = self._state.sequence
+
+    def resume_site(self, command: commands.Resume) -> None:
+        state = self._state
+        if not self._audit.is_authentic(command.position):
+            raise ValueError("the ledger position was not signed by this site")
+        missing = state.missing_position
+        if missing is None and command.position.sequence <= state.restored_sequence:
+            return  # Sent again after a leader change. Its open attempts may have closed since.
+        if missing is not None and command.position.sequence < missing.sequence:
+            raise ValueError(
+                f"the restore reaches ledger sequence {command.position.sequence}, "
+                f"but sequence {missing.sequence} is missing"
+            )
+        for name, view in command.datasets.items():
+            if state.get_dataset(name).lineage != view.lineage:
+                raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
+        for name, amount in command.expected_charged.items():
+            if (charged := state.get_dataset(name).charged) < parse_amount(amount):
+                raise ValueError(
+                    f"{name!r} has charged {format_amount(charged)}, expected {amount}; "
+                    "the ledger was rolled back again, so repeat the restore"
+                )
+        for attempt in command.open_attempts.values():
+            self._check_charges(attempt)
+        self._ledger.restore_open_attempts(command.open_attempts)
+        for name, dataset in state.datasets.items():
+            dataset.closed_ranges = command.closed_ranges.get(name, ())
+        # Sequences jump ahead, so that the next position and event supersede the lost ones.
+        state.restored_sequence = max(state.restored_sequence, command.position.sequence)
+        state.sequence = max(state.sequence, state.restored_sequence)
+        state.missing_position = None
+        detail = f"restored through ledger sequence {state.restored_sequence}"
+        self._audit.append_steward_event("resume", "", detail)
+        for name, view in command.datasets.items():
+            if state.rules_version:
+                self._restore_total(name, view)
+                self._set_policy(name, merge_policies(state.datasets[name].policy, view.policy))
+                self._restore_snapshots(name, view)
+            else:
+                _replay_legacy_view(state.datasets[name], view)
+
+    def _check_charges(self, command: commands.RestoreCharges) -> None:
+        self._state.get_dataset(command.dataset)
+        for charge in command.charges:
+            parse_amount(charge.cost)
+
+    def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> None:
+        name, snapshot, now_ms = command.dataset, command.snapshot, self._state.time_ms
+        origin = command.origin or ReleaseOrigin(b"")
+        time_ms = min(origin.time_ms or now_ms, now_ms)
+        key = RESTORED_RELEASE_PREFIX + origin.release_id
+        needs_event = bool(origin.release_id) and self._records.get(key) is None
+        attempt = dataset.attempts.get(origin.attempt) if needs_event else None
+        if attempt and attempt.release_id == origin.release_id and attempt.state != "aborted":
+            self._ledger.commit(dataset, commands.CommitAttempt(now_ms, name, origin.attempt))
+            needs_event = False
+        cost, day = 0, time_ms // MILLISECONDS_PER_DAY
+        for charge in command.charges:
+            draw_id = get_draw_id(dataset.lineage, snapshot, get_statistic_id(charge.definition))
+            cost += self._ledger.restore_charge(name, draw_id, snapshot, charge.cost, day)
+        definitions = tuple(charge.definition for charge in command.charges)
+        if needs_event:
+            self._records.put(key, b"1")
+            header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
+            request = (origin.analyst, origin.purpose, snapshot, definitions)
+            self._audit.append(
+                AuditEvent(*header, origin.release_id, format_amount(cost), *request)
+            )
+        elif cost or command.origin is None:
+            detail = f"{dataset.unit}={format_amount(cost)}"
+            self._audit.append_steward_event("restore_charges", name, detail, snapshot, definitions)
+
+    def _restore_total(self, name: str, view: DatasetView) -> None:
+        """The lower total wins, so the coordinator's copy never adds to the remaining budget."""
+        dataset, remote_total = self._state.datasets[name], parse_amount(view.total)
+        previous_total = dataset.total
+        dataset.lower_total(remote_total)
+        if self._proofs.is_total_authentic(view):
+            spent = dataset.charged + dataset.reserved
+            dataset.total = max(dataset.total, min(remote_total, spent))
+        if dataset.total != previous_total:
+            detail = f"{dataset.unit}={format_amount(dataset.total)}"
+            self._audit.append_steward_event("set_budget", name, detail)
+
+    def _set_policy(self, name: str, policy: Policy) -> None:
+        if policy != (dataset := self._state.datasets[name]).policy:
+            dataset.policy = policy
+            self._audit.append_steward_event("set_policy", name, describe_policy(policy))
+
+    def _restore_snapshots(self, dataset_name: str, view: DatasetView) -> None:
+        dataset = self._state.datasets[dataset_name]
+        merged = merge_snapshots(self._proofs.create_view(dataset), view)
+        changes = []
+        for name, remote in view.snapshots.items():
+            if (local := dataset.snapshots.get(name)) is None:
+                local = Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
+                dataset.snapshots[name] = local
+                changes.append(f"bound {name}")
+            local.as_of = remote.as_of  # Saved documents state it.
+            if not local.fingerprint and local.binding == remote.binding:
+                local.fingerprint = self._proofs.decrypt_fingerprint(dataset.lineage, name, remote)
+            if name in merged.retired_snapshots and not local.is_retired:
+                local.is_retired = True
+                changes.append(f"retired {name}")
+        remote_count = view.erasure_count + merged.has_later_withdrawal
+        dataset.erasure_count = max(dataset.erasure_count, remote_count)
+        publication_ids = (*view.publication_ids, *dataset.publication_ids)
+        dataset.publication_ids = list(dict.fromkeys(publication_ids))
+        if not merged.keeps_sources:
+            dataset.set_current_snapshot(merged.current_snapshot)
+            dataset.are_sources_lost = merged.current_snapshot is not None
+            changes.append(f"current {merged.current_snapshot or 'none'}")
+        _expect_repairs(dataset)
+        if changes:
+            self._audit.append_steward_event("restore_snapshots", dataset_name, ", ".join(changes))
+
+
+def _expect_repairs(dataset: Dataset) -> None:
+    for name, snapshot in dataset.snapshots.items():
+        snapshot.is_repair_expected = name != dataset.current_snapshot
+
+
+def _replay_legacy_view(dataset: Dataset, view: DatasetView) -> None:
+    """Apply a `Resume` that version 0.5.0 or an earlier one logged, with its first result."""
+    dataset.lower_total(parse_amount(view.total))
+    dataset.policy = restore_policy(dataset.policy, view.policy)
+    for name, remote in view.snapshots.items():
+        local = dataset.snapshots.setdefault(
+            name, Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
+        )
+        local.is_retired |= remote.is_retired or local.binding != remote.binding
+        local.as_of = remote.as_of
+    if view.current_snapshot in view.snapshots.keys() - {dataset.current_snapshot}:
+        dataset.set_current_snapshot(view.current_snapshot)

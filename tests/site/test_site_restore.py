@@ -1,0 +1,356 @@
+"""What `site restore` does to snapshots, policy, budget, audit trail and saved releases."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
+from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.coordinator.state.model import Request
+from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.messages import Policy, encode
+from stickystats.site.commit.store_copies import list_store_keys
+from stickystats.site.server.audit_server import GetAuditHead
+from stickystats.site.server.restore_problems import list_restore_problems
+from stickystats.site.state import commands
+from stickystats.site.state.model import MILLISECONDS_PER_DAY
+from stickystats.site.state.policy_update import merge_policies
+from stickystats.site.state.spending import get_period_spending
+from stickystats.steward.audit_check import verify_chain
+from stickystats.steward.audit_report import describe_record, merge_events
+from tests.simulation.attempt_calls import Abort
+from tests.simulation.direct import SITE_NAMES, HonestCoordinator, HonestSite, create_prepare
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_publish_command
+from tests.simulation.restore import run_handler
+from tests.support.site_rollback import (
+    restore_site,
+    roll_back_site,
+    run_network,
+    save_site,
+    submit_refused_command,
+)
+
+FIRST, SECOND, THIRD = PROBE_QUERIES[:3]  # Each costs epsilon 0.1.
+SITE, OTHER_SITE, LAST_SITE = SITE_NAMES
+
+
+@pytest.fixture
+def coordinator():
+    return HonestCoordinator()
+
+
+@pytest.fixture
+def site(coordinator):
+    return coordinator.sites[SITE]
+
+
+def publish_snapshot(site, snapshot, retire_previous=False):
+    site.submit(create_publish_command(SITE, snapshot, retire_previous))
+
+
+def get_outcome(coordinator, release_id):
+    while isinstance(release := coordinator.application.machine.get_release(release_id), Redirect):
+        release_id = release.release_id
+    if isinstance(release, Saved | Request):
+        return "saved" if isinstance(release, Saved) else "pending"
+    return release.refusal.code
+
+
+def request_release(coordinator, *queries):
+    run_network(coordinator)
+    outcome = coordinator.admit_request(*queries)
+    run_network(coordinator)
+    return outcome.refusal.code if outcome.refusal else get_outcome(coordinator, outcome.release_id)
+
+
+def list_audit_records(site, kind):
+    audit = site.application.machine.audit
+    verify_chain(audit.scan(), run_handler(site.application, GetAuditHead()), [])
+    return [describe_record(item) for item in merge_events(audit.scan()) if item.kind == kind]
+
+
+def list_problems(site):
+    return "\n".join(list_restore_problems(site.application.machine.state))
+
+
+def test_restore_binds_the_stores_of_lost_publications(coordinator, site):
+    backup = save_site(site)
+    publish_snapshot(site, "s1")
+    publish_snapshot(site, "s2", retire_previous=True)
+    run_network(coordinator)
+    state = site.application.machine.state
+    views = encode(coordinator.application.machine.state.sites[SITE].datasets)
+    assert site.dataset.snapshots["s2"].fingerprint not in views
+
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    for is_retired in (False, True):
+        expected = list_store_keys(state, is_retired)
+        assert list_store_keys(site.application.machine.state, is_retired) == expected
+    assert site.dataset.erasure_count == 1
+
+
+def test_restore_rejects_a_fingerprint_that_the_coordinator_changed(coordinator, site):
+    backup = save_site(site)
+    publish_snapshot(site, "s1")
+    run_network(coordinator)
+    snapshots = coordinator.application.machine.state.sites[SITE].datasets[DATASET].snapshots
+    snapshots["s1"] = replace(snapshots["s1"], encrypted_fingerprint=bytes(32))
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert site.dataset.snapshots["s1"].fingerprint == b""
+    assert f"no intact store of {DATASET} s1" in list_problems(site)
+
+
+@pytest.mark.parametrize("lost_publication", ["s0", "s1", "s2"])
+@pytest.mark.parametrize("is_export_deleted", [False, True])
+def test_lost_sources_refuse_new_releases(coordinator, site, lost_publication, is_export_deleted):
+    publish_snapshot(site, "s1")
+    backup = save_site(site)
+    publish_snapshot(site, lost_publication)
+    run_network(coordinator)
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert site.dataset.current_snapshot == lost_publication
+    assert request_release(coordinator, FIRST) == "data_drift"
+    assert "publish its current snapshot again" in list_problems(site)
+    if is_export_deleted:
+        site.submit(commands.UnwatchSources(DATASET, lost_publication))
+    else:
+        publish_snapshot(site, lost_publication)
+    assert request_release(coordinator, FIRST) == "saved"
+    assert not list_problems(site)
+
+
+@pytest.mark.parametrize("later_snapshot", ["s0", "s2"])
+@pytest.mark.parametrize("retire_previous", [False, True])
+def test_restore_keeps_a_later_publication(coordinator, site, later_snapshot, retire_previous):
+    backup = save_site(site)
+    publish_snapshot(site, "s1")
+    assert request_release(coordinator, FIRST) == "saved"
+    roll_back_site(site, backup)
+    publish_snapshot(site, later_snapshot, retire_previous)
+    sources = site.dataset.sources
+    restore_site(coordinator, site)
+    assert (site.dataset.current_snapshot, site.dataset.sources) == (later_snapshot, sources)
+    assert site.dataset.snapshots["s1"].is_retired == retire_previous
+    assert request_release(coordinator, SECOND) == "saved"
+
+
+def test_restore_never_leaves_a_retired_snapshot_current(coordinator, site):
+    backup = save_site(site)
+    publish_snapshot(site, "s1")
+    assert request_release(coordinator, FIRST) == "saved"
+    roll_back_site(site, backup)
+    site.submit(replace(create_publish_command(SITE, "s2"), snapshot="s1"))
+    restore_site(coordinator, site)
+    assert site.dataset.snapshots["s1"].is_retired
+    assert site.dataset.current_snapshot is None
+    assert "publish a new snapshot id" in list_problems(site)
+    publish_snapshot(site, "s2")
+    assert request_release(coordinator, SECOND) == "saved"
+
+
+def test_restore_keeps_the_stricter_of_each_setting_and_audits_it(coordinator, site):
+    backup = save_site(site)
+    site.submit(commands.UpdatePolicy(DATASET, blocked_analysts=("eve",), statistic_cap="2"))
+    assert request_release(coordinator, FIRST) == "saved"
+    roll_back_site(site, backup)
+    site.submit(commands.UpdatePolicy(DATASET, forbidden_columns=("smoker",), statistic_cap="1"))
+    restore_site(coordinator, site)
+    expected = Policy(statistic_cap="1", forbidden_columns=("smoker",), blocked_analysts=("eve",))
+    assert site.dataset.policy == expected
+    assert "smoker; blocked analysts: eve" in list_audit_records(site, "set_policy")[-1]["detail"]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "expected"),
+    [(("9", 7), ("10", 30), ("9", 30)), (("0", 7), (None, 30), ("0", 7))],
+)
+def test_merged_period_cap_is_as_strict_as_both(first, second, expected):
+    policies = [Policy(period_cap=cap, period_days=days) for cap, days in (first, second)]
+    for merged in (merge_policies(*policies), merge_policies(*reversed(policies))):
+        assert (merged.period_cap, merged.period_days) == expected
+
+
+@pytest.mark.parametrize(("is_total_forged", "expected_total"), [(False, "0.2"), (True, "0.1")])
+def test_total_rises_only_to_charges_that_the_steward_allowed(
+    coordinator, site, is_total_forged, expected_total
+):
+    site.submit(commands.SetBudget(DATASET, "epsilon", "0.1"))
+    backup = save_site(site)
+    site.submit(commands.SetBudget(DATASET, "epsilon", "5"))
+    assert request_release(coordinator, FIRST, SECOND) == "saved"
+    if is_total_forged:
+        views = coordinator.application.machine.state.sites[SITE].datasets
+        views[DATASET] = replace(views[DATASET], total="6")
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert site.dataset.get_budget()["total"] == expected_total
+    assert request_release(coordinator, THIRD) == "budget_exceeded"
+
+
+def test_restored_releases_keep_their_dates_and_audit_records(coordinator, site):
+    backup, publisher = save_site(site), coordinator.application.driver.publisher
+    for day, queries in ((1, [FIRST]), (40, [SECOND]), (41, [FIRST, SECOND])):
+        publisher._get_time_ms = lambda day=day: day * MILLISECONDS_PER_DAY
+        assert request_release(coordinator, *queries) == "saved"
+    release_ids = [record["release"] for record in list_audit_records(site, "release")]
+    roll_back_site(site, backup)
+    site.application._get_time_ms = lambda: 50 * MILLISECONDS_PER_DAY
+    assert "add 3 releases to the audit trail" in restore_site(coordinator, site)
+
+    assert format_amount(get_period_spending(site.dataset, 50)) == "0.1"
+    assert get_period_spending(site.dataset, 70) == 0
+    records = list_audit_records(site, "release")
+    assert [record["release"] for record in records] == release_ids
+    assert [(record["time"][:10], record["analyst"], record["cost"]) for record in records] == [
+        ("1970-01-02", ADMINISTRATOR, "0.1"),
+        ("1970-02-10", ADMINISTRATOR, "0.1"),
+        ("1970-02-11", ADMINISTRATOR, "0"),
+    ]
+    assert restore_site(coordinator, site) == []
+
+
+def lose_rows(site):
+    """Return a list. While it is empty, every scan finds no store."""
+    application, publications = site.application, []
+    finish_job = application.finish_job
+    application.finish_job = lambda job, values: finish_job(
+        job, values if publications else "store_lost"
+    )
+    return publications
+
+
+def vote_and_roll_back(coordinator, site):
+    """Roll back `site` after its yes vote, to a policy and a total that refuse the release."""
+    site.submit(commands.SetBudget(DATASET, "epsilon", "0"))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    backup = save_site(site)
+    site.submit(commands.SetBudget(DATASET, "epsilon", "5"))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
+    run_network(coordinator)
+    release_id = coordinator.admit_request(FIRST).release_id
+    coordinator.exchange_messages(1000, silent_site=OTHER_SITE)
+    assert site.get_account() == ("0", "0.1")
+    roll_back_site(site, backup)
+    return release_id
+
+
+@pytest.mark.parametrize("order", ["commit first", "failover", "restore first"])
+def test_saved_release_waits_for_the_rows_of_a_restored_site(coordinator, site, order):
+    release_id = vote_and_roll_back(coordinator, site)
+    publications = lose_rows(site)
+    if order != "restore first":
+        run_network(coordinator, silent_site=SITE)
+        assert coordinator.sites[OTHER_SITE].get_account() == ("0.1", "0")
+    if order == "failover":
+        coordinator.restart()
+    restore_site(coordinator, site, silent_site=OTHER_SITE)
+    run_network(coordinator)
+    assert get_outcome(coordinator, release_id) == "pending"
+
+    publications.append("s0")
+    run_network(coordinator)
+    assert get_outcome(coordinator, release_id) == "saved"
+    assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}
+    assert site.dataset.get_budget()["total"] == "0.1"
+
+
+def test_lost_vote_also_binds_the_successor_after_a_drop(coordinator, site):
+    release_id = vote_and_roll_back(coordinator, site)
+    run_network(coordinator, silent_site=SITE)
+    publications = lose_rows(site)
+    restore_site(coordinator, site)
+    coordinator.submit(ProposeRoster(DATASET, (SITE, OTHER_SITE)))
+    run_network(coordinator)
+    roster = site.application.reporter.offers[DATASET].rosters[1]
+    for name in roster.site_names:
+        coordinator.sites[name].submit(commands.PinRoster(DATASET, roster))
+    run_network(coordinator, silent_site=LAST_SITE)
+    assert isinstance(coordinator.application.machine.get_release(release_id), Redirect)
+    publications.append("s0")
+    run_network(coordinator, silent_site=LAST_SITE)
+    assert get_outcome(coordinator, release_id) == "saved"
+
+
+def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site):
+    release_id = vote_and_roll_back(coordinator, site)
+    run_network(coordinator, silent_site=SITE)
+    lose_rows(site)
+    restore_site(coordinator, site)
+    publish_snapshot(site, "s1", retire_previous=True)
+    run_network(coordinator)
+    assert get_outcome(coordinator, release_id) == "snapshot_retired"
+    # The site cannot know that it had not committed, so the values may have been opened.
+    assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}
+
+
+@pytest.mark.parametrize("attack", ["forged", "other draws", "aborted", "forgotten", "closed"])
+def test_signature_revives_only_a_lost_vote(attack):
+    site = HonestSite(SITE)
+    backup = save_site(site)
+    site.send_calls(create_prepare(2, [FIRST]))
+    machine = site.application.machine
+    signature = machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
+    if attack == "aborted":
+        site.send_calls(Abort(DATASET, 2))
+    elif attack == "forgotten":
+        site.send_calls(create_prepare(3, [THIRD], floor=3))
+    else:
+        roll_back_site(site, backup)
+    if attack == "closed":
+        position = machine.audit.get_position()
+        site.submit(commands.Resume(position, {}, closed_ranges={DATASET: ((1, 3),)}))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    call = create_prepare(4, [SECOND if attack == "other draws" else FIRST], supersedes=[2])
+    signatures = bytes(len(signature)) if attack == "forged" else signature
+    [vote] = site.send_calls(replace(call, vote_signatures=signatures))
+    assert "paused" in vote.refusal.detail
+
+
+def restore_backup(site, backup, is_override=False):
+    roll_back_site(site, backup)
+    if is_override:
+        site.term += OVERRIDE_TERM_INCREMENT
+    else:
+        site.application.backup_chain_hash = site.application.machine.state.chain_hash
+    site.application.set_leadership(True)
+    site.flush()
+
+
+@pytest.mark.parametrize("is_override", [False, True])
+def test_site_makes_no_new_draw_after_both_sides_were_restored(coordinator, site, is_override):
+    assert request_release(coordinator, FIRST, SECOND) == "saved"
+    restore_backup(site, save_site(site), is_override)
+    command = create_publish_command(SITE, "s1")
+    assert "reached the coordinator" in submit_refused_command(site, command)
+    coordinator.application.machine.state.rollback_id = b"restored"
+
+    assert request_release(coordinator, THIRD) == "site_policy"
+    assert request_release(coordinator, FIRST) == "saved"
+    assert "site account" in list_problems(site)
+    assert "site account" in submit_refused_command(site, command)
+    for _ in range(2):  # A client repeats the command after a leader change.
+        site.submit(commands.AccountForLostTime(DATASET, "epsilon", "4", ("s0", "s1")))
+    assert site.dataset.get_budget()["total"] == "6"
+    assert "is retired" in submit_refused_command(site, command)
+    assert request_release(coordinator, THIRD) == "saved"
+    assert not list_problems(site)
+
+
+def test_coordinator_rollback_before_the_backup_needs_no_account(coordinator, site):
+    coordinator.application.machine.state.rollback_id = b"restored"
+    assert request_release(coordinator, FIRST) == "saved"
+    restore_backup(site, save_site(site))
+    assert request_release(coordinator, SECOND) == "saved"
+
+
+def test_coordinator_rollback_before_site_restore_needs_an_account(coordinator, site):
+    backup = save_site(site)
+    assert request_release(coordinator, FIRST) == "saved"
+    roll_back_site(site, backup)
+    run_network(coordinator)
+    coordinator.application.machine.state.rollback_id = b"restored"
+    restore_site(coordinator, site)
+    assert request_release(coordinator, SECOND) == "site_policy"
