@@ -53,6 +53,9 @@ def publish_snapshot(
         bool,
         typer.Option("--retire-previous", help="Retire and erase every other snapshot, for good."),
     ] = False,
+    is_unwatched: Annotated[
+        bool, typer.Option("--unwatched", help="Never check the source files for changes.")
+    ] = False,
     is_confirmed: YesOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -72,6 +75,7 @@ def publish_snapshot(
             as_of,
             options,
             retire_previous=retire_previous,
+            is_unwatched=is_unwatched,
             confirm_refresh=confirm_refresh,
             timeout_s=timeout_s,
             on_load_progress=progress.update_load,
@@ -80,10 +84,11 @@ def publish_snapshot(
     _warn_of_doubtful_values(publication.report)
     for replica, reason in publication.replicas_without_store.items():
         print_warning(f"{replica} will fetch the store from a peer later: {reason}")
-    if not publication.are_sources_readable:
+    if len(publication.source_hosts) == 1 < publication.host_count:
         print_warning(
-            "no running replica can read the source files at these paths, so the site will not "
-            "detect a change to them"
+            f"only host {publication.source_hosts[0]} has read the source files, so new releases "
+            "wait while it is down; a copy at the same paths on another replica's machine, or "
+            "shared storage, restores failover"
         )
     _warn_of_pending_erasures(publication.replicas_not_erased)
     verb = "Rebound" if publication.is_rebinding else "Published"
@@ -162,6 +167,8 @@ def list_snapshots(
         if name == status.current_snapshot:
             state = "drifted" if status.drifted_hosts else "current"
         rows.append([name, state, snapshot.as_of, snapshot.schema_version])
+    if status.is_unwatched:
+        print_warning(f"the source files of snapshot {status.current_snapshot} are not watched")
     if as_json:
         print_json({"snapshots": [dict(zip(header, row, strict=True)) for row in rows]})
     else:

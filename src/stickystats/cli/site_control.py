@@ -1,4 +1,4 @@
-"""`site policy` and `site erasure`."""
+"""`site policy`, `site unwatch` and `site erasure`."""
 
 import re
 from typing import Annotated, Literal
@@ -6,13 +6,13 @@ from typing import Annotated, Literal
 import typer
 
 from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
-from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption
-from stickystats.cli.output import print_json, print_table
+from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption, YesOption
+from stickystats.cli.output import print_json, print_table, print_warning
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
 from stickystats.site.server.methods import DatasetStatus, GetDataset
-from stickystats.site.state.commands import UpdatePolicy
+from stickystats.site.state.commands import UnwatchSources, UpdatePolicy
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 
@@ -96,6 +96,32 @@ def show_policy(
             with tolerate_coordinator_timeout():
                 client.wait_for_coordinator(client.submit_command(command), "the new policy")
         _print_policy(client.call_leader(GetDataset(dataset)), as_json)
+
+
+@app.command("unwatch")
+def unwatch_sources(
+    site_directory: SiteDirectory,
+    dataset: DatasetOption,
+    host: Annotated[
+        str | None, typer.Option(help="Forget only this host's copy, which is gone for good.")
+    ] = None,
+    is_confirmed: YesOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Serve the current snapshot without checking its source files. Its rows are kept."""
+    with StewardClient(site_directory, timeout_s) as client:
+        status = client.call_leader(GetDataset(dataset))
+        if (snapshot := status.current_snapshot) is None:
+            raise ValueError(f"this site has published no snapshot of {dataset}")
+        hosts = sorted(client.hosts.union(status.source_hosts))
+        if host not in (None, *hosts):
+            raise ValueError(f"--host must be one of {', '.join(hosts)}; got {host!r}")
+        subject = f"the source files of snapshot {snapshot} on {host or 'any host'}"
+        if drifted_hosts := [other for other in status.drifted_hosts if host in (None, other)]:
+            print_warning(f"this ends the drift that {', '.join(drifted_hosts)} reported")
+        confirm_action(f"Serve releases without a check of {subject}?", is_confirmed)
+        client.submit_command(UnwatchSources(dataset, snapshot, host))
+    print(f"Releases no longer need a check of {subject}.")
 
 
 @app.command("erasure")

@@ -11,8 +11,10 @@ class SourceState(IntEnum):
 
     UNCHANGED = 0
     CHANGED = 1
-    UNREADABLE = 2  # Includes a deleted file.
+    UNREADABLE = 2  # The check failed.
     NO_NEW_FILE = 3  # Of a directory, also on a host where it does not exist.
+    ABSENT = 4  # Of a file that does not exist. In the log: that the host has never read.
+    DELETED = 5  # In the log, of a file that the host has read, and that no longer exists.
 
 
 class SourceFile(msgspec.Struct, frozen=True):

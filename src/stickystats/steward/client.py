@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import pwd
+import secrets
 import socket
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
@@ -12,7 +13,9 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-from stickystats.runtime.config import ConfigError, load_group_config
+from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
+from stickystats.runtime.config import ConfigError, load_group_config, parse_address
 from stickystats.runtime.net.rpc import GroupClient, RpcError, RpcUnavailable
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
@@ -71,6 +74,7 @@ class StewardClient:
         self._runner = asyncio.Runner()
         self.site_name = config.group
         self.replica_names = list(config.peers)
+        self.hosts = {parse_address(address)[0] for address in config.peers.values()}
 
     def __enter__(self) -> Self:
         return self
@@ -144,16 +148,22 @@ class StewardClient:
             )
         )
 
-    def check_sources(self, request: methods.CheckSources) -> dict[str, bytes]:
-        """Return the `SourceState` of each source, by replica, for those that answer."""
-        results = {}
+    def check_sources(self, dataset: str, sources: tuple[SourceFile, ...]) -> dict[str, SourceReport]:
+        """Return the report of each replica that answers. A hash is awaited while it progresses."""
+        results: dict[str, SourceReport] = {}
+        request = methods.CheckSources(dataset, sources, secrets.token_bytes(16))
 
         async def check_on_replica(name: str) -> None:
-            channel = self._channels[name]
+            deadline_s = time.monotonic() + self._timeout_s
             with suppress(RpcUnavailable):
-                while (states := await call_method(channel, request, CHECK_TIMEOUT_S)) is None:
-                    pass
-                results[name] = states
+                while name not in results and time.monotonic() < deadline_s:
+                    result = await call_method(self._channels[name], request, CHECK_TIMEOUT_S)
+                    if isinstance(result, SourceReport):
+                        results[name] = result
+                    elif result == "hashing":
+                        deadline_s = time.monotonic() + self._timeout_s
+                    elif any(report.has_all_sources() for report in results.values()):
+                        return
 
         self._run_on_replicas(check_on_replica)
         return results

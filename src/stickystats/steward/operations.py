@@ -26,6 +26,7 @@ from stickystats.site.state.administration import check_snapshot_id
 from stickystats.site.state.offers import Approval
 from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
+from stickystats.steward.source_checks import check_sources
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
 from stickystats.store.options import LoadOptions, ProgressCallback
@@ -40,7 +41,8 @@ MIN_REFRESH_ROW_SHARE = 0.5
 class Publication:
     report: "LoadReport"
     is_rebinding: bool  # The snapshot id was already bound to these rows.
-    are_sources_readable: bool
+    source_hosts: list[str]  # Those that can check the sources. Releases need one of them.
+    host_count: int  # Of the group.
     # The reason for each replica that has yet to fetch the store, or to erase retired stores.
     replicas_without_store: dict[str, str]
     replicas_not_erased: dict[str, str]
@@ -59,6 +61,7 @@ def publish_snapshot(
     options: LoadOptions | None = None,
     *,
     retire_previous: bool = False,
+    is_unwatched: bool = False,
     confirm_refresh: Callable[[str], None] = _refuse_refresh,
     timeout_s: float = DEFAULT_TIMEOUT_S,
     on_load_progress: ProgressCallback | None = None,
@@ -68,6 +71,7 @@ def publish_snapshot(
 
     If the rows are far fewer or older than the current snapshot's, `confirm_refresh` is called with
     that reason before anything changes, and cancels the publication by raising.
+    Unless `is_unwatched`, some replica must be able to read `sources`.
     """
     from stickystats.store.ingest.load import (
         load_snapshot,  # Imports Arrow, which nothing else needs.
@@ -89,13 +93,14 @@ def publish_snapshot(
             _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
             key = StoreKey(dataset, snapshot, report.fingerprint)
             client.call_leader(methods.CheckPublish(key))
+            source_files = () if is_unwatched else tuple(report.source_files)
+            check_sources(client, dataset, source_files, timeout_s)  # Before any rows are uploaded.
             if doubts := _list_refresh_doubts(client, status, key, as_of, report.row_count):
                 confirm_refresh(f"snapshot {snapshot} {', and '.join(doubts)}")
             upload_failures = client.upload_store(
                 store_directory, key, status.erasure_count, on_upload_progress or (lambda *_: None)
             )
-        source_files = tuple(report.source_files)
-        is_readable = _check_sources(client, methods.CheckSources(dataset, source_files))
+        source_reports = check_sources(client, dataset, source_files, timeout_s)
         command = commands.PublishSnapshot(
             dataset,
             snapshot,
@@ -105,12 +110,15 @@ def publish_snapshot(
             source_files,
             retire_previous,
             status.erasure_count,
+            source_reports,
+            is_unwatched,
         )
         event_number = client.submit_command(command)
         erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
     is_rebinding = snapshot in status.snapshots
-    return Publication(report, is_rebinding, is_readable, upload_failures, erase_failures)
+    source_hosts = [item.host for item in source_reports if item.has_all_sources()]
+    return Publication(report, is_rebinding, source_hosts, len(client.hosts), upload_failures, erase_failures)
 
 
 def validate_snapshot(
@@ -230,22 +238,6 @@ def _read_row_count(client: StewardClient, key: StoreKey) -> int | None:
                 content += chunk
             return decode_manifest(content).row_count
     return None
-
-
-def _check_sources(client: StewardClient, request: methods.CheckSources) -> bool:
-    """Return whether a replica can read the sources; raise RpcError if one sees other content.
-
-    Each replica keeps the digests, so that no release waits for its first hash.
-    """
-    results = client.check_sources(request)
-    for name, states in results.items():
-        if SourceState.CHANGED in states:
-            raise RpcError(
-                f"the source files changed after the load, or the host of {name} has other content "
-                f"at {request.sources[states.index(SourceState.CHANGED)].path}; "
-                "nothing was published"
-            )
-    return any(SourceState.UNREADABLE not in states for states in results.values())
 
 
 def _normalize_date(text: str) -> str:

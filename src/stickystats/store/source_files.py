@@ -1,5 +1,6 @@
 """Source files: recording their digests and detecting drift."""
 
+import errno
 import hashlib
 import os
 import threading
@@ -9,17 +10,24 @@ from contextlib import suppress
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile, SourceState
+from stickystats.protocol.source_report import SourceReport
 from stickystats.store.source_listing import has_new_file, list_data_files, list_other_entries
+from stickystats.store.timestamps import has_reliable_timestamps
 
 AUDIT_CORE_SHARE = 0.002  # Spent on hashing files that look unchanged.
+_READ_SIZE_BYTES = 1 << 18
 
 StatSignature = tuple[int, int, int, int, int]
 VerifiedFiles = dict[str, tuple[bytes, StatSignature]]  # By path: a digest, and when it held.
 
 
-def hash_file(path: Path) -> bytes:
+def hash_file(path: Path, on_progress: Callable[[], None] = lambda: None) -> bytes:
+    digest, buffer = hashlib.sha256(), memoryview(bytearray(_READ_SIZE_BYTES))
     with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").digest()
+        while size_bytes := file.readinto(buffer):
+            digest.update(buffer[:size_bytes])
+            on_progress()
+    return digest.digest()
 
 
 def get_stat_signature(status: os.stat_result) -> StatSignature:
@@ -60,29 +68,44 @@ class FileMonitor:
         self._lock = threading.Lock()
         self._signature = verified_signature
         self._is_changed = False
-        self._last_signature: StatSignature | None = None
+        self._has_reliable_timestamps: bool | None = None
+        self.last_signature: StatSignature | None = None
         self.version = 0  # Increases whenever a check finds the file written or replaced.
 
-    def has_changed(self) -> bool:
-        """Raises OSError if the file cannot be read."""
+    def has_changed(self, is_strict: bool = False) -> bool:
+        """Raises OSError if the file cannot be read.
+
+        With `is_strict`, a file whose timestamps can miss a write is always hashed.
+        """
         with self._lock:
             status = os.stat(self.path)
             signature = get_stat_signature(status)
-            self.version += signature != self._last_signature
-            self._last_signature = signature
+            self.version += signature != self.last_signature
+            self.last_signature = signature
             if status.st_size != self._size_bytes:
                 return True
             if signature != self._signature:
-                self._signature = None
+                self._signature = self._has_reliable_timestamps = None
                 self._on_hash()
                 is_recent = abs(time.time_ns() - status.st_ctime_ns) < _get_tick_ns(status)
-                _write_back_pages(self.path)
-                self._is_changed = hash_file(self.path) != self.digest
+                is_clean = _write_back_pages(self.path)
+                self._is_changed = hash_file(self.path, self._on_hash) != self.digest
                 if get_stat_signature(self.path.stat()) != signature:
-                    self._is_changed = hash_file(self.path) != self.digest
-                elif not is_recent:
+                    self._is_changed = hash_file(self.path, self._on_hash) != self.digest
+                elif is_clean and not is_recent:
                     self._signature = signature
+            elif is_strict and not self._has_reliable_timestamps:
+                self._hash_if_unreliable()
             return self._is_changed
+
+    def _hash_if_unreliable(self) -> None:
+        with self.path.open("rb") as file:
+            self._has_reliable_timestamps = has_reliable_timestamps(file.fileno())
+            if self._has_reliable_timestamps:
+                return
+            if hasattr(os, "posix_fadvise"):  # NFS validates its cache by timestamps too.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        self._is_changed = hash_file(self.path) != self.digest
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
@@ -169,26 +192,34 @@ class SourceMonitor:
             file: DirectoryMonitor(file, paths) for file in files if file.is_directory
         }
         self._next_audit_s: float | None = None
+        self._report = SourceReport("", b"")
 
-    def read_states(self) -> bytes:
-        """Return one `SourceState` for each source."""
+    def read_report(self, host: str = "", is_strict: bool = True) -> SourceReport:
+        """Check every source. `is_strict` is as in `FileMonitor.has_changed`."""
         start_s = time.thread_time() if self._next_audit_s is None else None
-        states = bytes(map(self._read_state, self._files))
+        errors: list[str] = []
+        states = bytes(self._read_state(file, is_strict, errors) for file in self._files)
+        report = self._report
+        if states != report.states or errors or SourceState.ABSENT in states:
+            parents = {parent for it in self._monitors.values() for parent in it.path.parents}
+            mount_points = tuple(sorted(map(str, filter(os.path.ismount, parents))))
+            copy_id = self._compute_copy_id(states)
+            report = self._report = SourceReport(host, states, copy_id, "".join(errors[:1]), mount_points)
         if start_s is not None:
             self._schedule_audit(start_s)
-        return states
+        return report
 
     def check(self) -> bool | None:
         """Return True if changed, False if all present and unchanged, None if undetermined."""
-        states = self.read_states()
+        states = self.read_report().states
         if SourceState.CHANGED in states:
             return True
-        return None if SourceState.UNREADABLE in states else False
+        return None if SourceState.UNREADABLE in states or SourceState.ABSENT in states else False
 
     def audit_files(self) -> VerifiedFiles:
         """Hash the files again when that is due, and return those that are known to be unchanged.
 
-        On tmpfs and some network file systems, a write through a mapping changes no timestamp.
+        This finds damage by the device, and without a request a write that changed no timestamp.
         """
         if self._next_audit_s is not None and time.monotonic() >= self._next_audit_s:
             start_s = time.thread_time()
@@ -208,19 +239,30 @@ class SourceMonitor:
         cpu_time_s = time.thread_time() - start_thread_time_s
         self._next_audit_s = time.monotonic() + cpu_time_s / AUDIT_CORE_SHARE
 
-    def _read_state(self, file: SourceFile) -> SourceState:
+    def _compute_copy_id(self, states: bytes) -> bytes:
+        """Hash the inode numbers and ctimes. The device number differs between hosts."""
+        identities = [
+            (file.path, signature[1], signature[4])
+            for file, state in zip(self._files, states, strict=True)
+            if state == SourceState.UNCHANGED
+            and (signature := self._monitors[file.path].last_signature)
+        ]
+        return hashlib.sha256(repr(identities).encode()).digest()[:16] if identities else b""
+
+    def _read_state(self, file: SourceFile, is_strict: bool, errors: list[str]) -> SourceState:
         try:
-            if file.is_directory:
-                return (
-                    SourceState.CHANGED
-                    if self._directories[file].has_changed()
-                    else SourceState.NO_NEW_FILE
-                )
-            is_changed = self._monitors[file.path].has_changed()
-        except OSError:
-            is_deleted_directory = file.is_directory and not os.path.lexists(file.path)
-            return SourceState.NO_NEW_FILE if is_deleted_directory else SourceState.UNREADABLE
-        return SourceState.CHANGED if is_changed else SourceState.UNCHANGED
+            if not file.is_directory:
+                is_changed = self._monitors[file.path].has_changed(is_strict)
+                return SourceState.CHANGED if is_changed else SourceState.UNCHANGED
+            is_changed = self._directories[file].has_changed()
+            return SourceState.CHANGED if is_changed else SourceState.NO_NEW_FILE
+        except OSError as error:
+            path = Path(error.filename or file.path)
+            if isinstance(error, FileNotFoundError | NotADirectoryError) and path == Path(file.path):
+                return SourceState.NO_NEW_FILE if file.is_directory else SourceState.ABSENT
+            name = os.fsencode(path).decode(errors="backslashreplace")
+            errors.append(f"cannot read {name}: {error.strerror}")
+            return SourceState.UNREADABLE
 
 
 def _get_tick_ns(status: os.stat_result) -> int:
@@ -228,7 +270,11 @@ def _get_tick_ns(status: os.stat_result) -> int:
     return 20_000_000 if status.st_ctime_ns % 1_000_000_000 else 2_000_000_000
 
 
-def _write_back_pages(path: Path) -> None:
-    """A write through a mapping updates the timestamps only if its page is clean."""
-    with path.open("rb") as file, suppress(OSError):  # Read-only file systems have no sync.
-        os.fdatasync(file.fileno())
+def _write_back_pages(path: Path) -> bool:
+    """Return whether all pages are clean. Only then does a mapped write update the timestamps."""
+    with path.open("rb") as file:
+        try:
+            os.fdatasync(file.fileno())
+        except OSError as error:
+            return error.errno in (errno.EINVAL, errno.EROFS, errno.ENOTSUP)  # It has no sync.
+    return True

@@ -4,10 +4,13 @@ A load and the drift check use the same rules, so a file that a load would read 
 drift if it appears later.
 """
 
+import errno
+import fnmatch
 import glob
 import json
 import os
 import re
+import stat
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
@@ -60,21 +63,59 @@ def list_data_files(paths: Iterable[Path]) -> list[Path]:
     return files
 
 
-def list_matching_files(pattern: str) -> list[Path]:
+def _raise_error(error: OSError) -> None:
+    raise error
+
+
+def list_matching_files(pattern: str, on_error: Callable[[OSError], None] = _raise_error) -> list[Path]:
     """Expand a glob pattern. As in a directory, a wildcard skips hidden files and markers."""
     prefix, *rest = re.split(r"(?<![^/])\*\*(?:/|$)", pattern, maxsplit=1)
-    if rest:  # `glob` would follow a cycle of symbolic links under `**`.
+    if rest:  # `**` must not follow a cycle of symbolic links.
         paths = [
             path
-            for root in glob.glob(prefix or "./")
-            for directory, _ in _walk_directories(Path(root))
-            for path in list_matching_files(f"{glob.escape(str(directory))}/{rest[0] or '*'}")
+            for root in _expand_wildcards(prefix, True, on_error)
+            for directory, _ in _walk_directories(root, on_error)
+            for path in list_matching_files(f"{glob.escape(str(directory))}/{rest[0] or '*'}", on_error)
         ]
     else:
-        paths = [path for path in map(Path, glob.glob(pattern)) if not path.is_dir()]
+        paths = _expand_wildcards(pattern, False, on_error)
         if not _is_hidden(os.path.basename(pattern)):
             paths = [path for path in paths if not _is_hidden(path.name)]
     return sorted(set(paths))
+
+
+def _expand_wildcards(
+    pattern: str, selects_directories: bool, on_error: Callable[[OSError], None]
+) -> list[Path]:
+    """As `glob.glob`, which would treat a directory that it cannot read as empty."""
+    matches, pending = [], [(Path(), Path(pattern).parts)]
+    while pending:
+        path, parts = pending.pop()
+        try:
+            if not parts:
+                path.lstat()
+                if stat.S_ISDIR(_get_mode(path)) == selects_directories:
+                    matches.append(path)
+            elif glob.has_magic(parts[0]):
+                names = [it for it in os.listdir(path) if it[0] != "." or parts[0][0] == "."]
+                pending += [(path / name, parts[1:]) for name in fnmatch.filter(names, parts[0])]
+            else:
+                pending.append((path / parts[0], parts[1:]))
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        except OSError as error:
+            on_error(error)
+    return matches
+
+
+def _get_mode(path: Path) -> int:
+    """Return 0 for a dangling link. From Python 3.14, `Path.is_dir` hides every error."""
+    try:
+        return path.stat().st_mode
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+            raise
+        return 0
 
 
 def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
@@ -82,16 +123,18 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
 
     An unreadable entry hides no other entry. If there is no new file, its OSError is raised.
     """
-    if record.listing == "pattern":
-        return any(path not in known_paths for path in list_matching_files(record.path))
     is_data_file = _has_data_suffix if record.listing == "suffix" else _is_data_file
     errors: list[OSError] = []
-    paths = [it for _, files in _walk_directories(Path(record.path), errors.append) for it in files]
+    if is_pattern := record.listing == "pattern":
+        paths = list_matching_files(record.path, errors.append)
+    else:
+        directories = _walk_directories(Path(record.path), errors.append)
+        paths = [path for _, files in directories for path in files]
     rules = SkipRules(path for path in paths if path in known_paths)
     for path in paths:
         try:
             if path not in known_paths and (
-                is_data_file(path) or (record.listing == "complete" and rules.may_hold_rows(path))
+                is_pattern or is_data_file(path) or (record.listing == "complete" and rules.may_hold_rows(path))
             ):
                 return True
         except OSError as error:
@@ -122,16 +165,12 @@ def _has_data_suffix(path: Path) -> bool:
 
 def _is_data_file(path: Path) -> bool:
     return _has_data_suffix(path) or (
-        not path.name.lower().endswith(_COPY_SUFFIXES) and path.is_file() and is_parquet_file(path)
+        not path.name.lower().endswith(_COPY_SUFFIXES) and stat.S_ISREG(_get_mode(path)) and is_parquet_file(path)
     )
 
 
 def _list_files_below(root: Path) -> list[Path]:
     return sorted(path for _, files in _walk_directories(root) for path in files)
-
-
-def _raise_error(error: OSError) -> None:
-    raise error
 
 
 def _walk_directories(
@@ -154,7 +193,7 @@ def _walk_directories(
             continue
         for entry in entries:
             try:
-                if not entry.is_dir():
+                if not stat.S_ISDIR(_get_mode(entry)):
                     files.append(entry)
                 elif entry.is_symlink():
                     pending.append(entry)  # Last, so that a new alias does not rename known files.

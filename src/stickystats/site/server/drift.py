@@ -2,14 +2,17 @@
 
 import asyncio
 import math
+import secrets
 from collections import deque
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from stickystats.protocol.source_file import SourceFile
+from msgspec.structs import replace
+
+from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.host import get_monotonic_ms
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.commit.drift import CheckResult, DriftConfirmation
+from stickystats.site.commit.drift import Check, CheckResult, DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.server.methods import Channel, CheckSources, call_method
 from stickystats.site.server.replica import SiteReplica
@@ -36,6 +39,7 @@ class DriftMonitor:
             for host in hosts.values()
         }
         self._checks = checks
+        self._nonce = secrets.token_bytes(8)
         self._task_group = task_group
         self._loop = asyncio.get_running_loop()
         self._is_flush_scheduled = self._is_closed = False
@@ -83,30 +87,25 @@ class DriftMonitor:
         self._timer_deadline_ms = math.inf
         self._run_step()
 
-    def _start_check(
-        self,
-        host: str,
-        dataset: str,
-        sources: tuple[SourceFile, ...],
-        callback: Callable[[CheckResult], None],
-    ) -> None:
-        deliver = partial(self._run_step, callback)
-        if host == self._local_host:
-            self._checks.get_check(dataset, sources).request_states(deliver)
-        else:
-            request = CheckSources(dataset, sources)
-            self._task_group.create_task(self._call_host(self._channels[host], request, deliver))
+    def _start_check(self, check: Check, callback: Callable[[CheckResult], None]) -> None:
+        async def run_check() -> None:
+            check_id = self._nonce + check.number.to_bytes(8)
+            request = CheckSources(check.dataset, check.sources, check_id, check.is_for_vote)
+            result = await self._call_host(check.host, request)
+            if isinstance(result, SourceReport):
+                result = replace(result, host=check.host)
+            self._run_step(callback, result)
 
-    async def _call_host(
-        self,
-        channels: deque[Channel],
-        request: CheckSources,
-        deliver: Callable[[CheckResult], None],
-    ) -> None:
+        self._task_group.create_task(run_check())
+
+    async def _call_host(self, host: str, request: CheckSources) -> CheckResult:
         """Any replica on a host answers for it. One that failed is tried last the next time."""
+        if host == self._local_host:
+            return await self._checks.check_sources(request)
+        channels = self._channels[host]
         for channel in list(channels):
             try:
-                return deliver(await call_method(channel, request, CHECK_TIMEOUT_S))
+                return await call_method(channel, request, CHECK_TIMEOUT_S)
             except RpcError:
                 channels.rotate(-1)
-        deliver("unreachable")
+        return "unreachable"

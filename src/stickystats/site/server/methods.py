@@ -12,6 +12,7 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
+from stickystats.site.commit.drift import CheckProgress
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.stores import FileName
 from stickystats.site.state.commands import StewardCommand
@@ -25,8 +26,6 @@ LEDGER_PAGE_SIZE = 256  # A page of a long ledger holds the event loop for about
 ResponseT = TypeVar("ResponseT")
 Offset = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 UploadId = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
-# One `SourceState` per source, or `None` while a file is being hashed: ask again.
-SourceStates = bytes | None
 # Sends (method, payload, timeout_s) to one replica or to the leader, and returns the response.
 Channel = Callable[[str, bytes, float], Awaitable[bytes]]
 
@@ -48,6 +47,8 @@ class DatasetStatus(msgspec.Struct):
     period_spending: str  # Charged or reserved in the policy's period, up to now.
     erasure_count: int
     rosters: list[Roster]  # Those that are pinned, oldest first.
+    source_hosts: list[str] = []  # Those that have reported on the current sources.
+    is_unwatched: bool = False
 
 
 class LedgerEntry(msgspec.Struct, gc=False):
@@ -97,11 +98,13 @@ class WaitForEvent(Request[bool], frozen=True):
 # Served by every replica.
 
 
-class CheckSources(Request[SourceStates], frozen=True):
+class CheckSources(Request[CheckProgress], frozen=True):
     """Compare `sources` with the files on the replica's machine, as they are after this call."""
 
     dataset: str
     sources: tuple[SourceFile, ...]
+    check_id: bytes  # A repeated call with this id polls the same check.
+    is_for_vote: bool = False  # As in `Check`.
 
 
 class BeginUpload(Request[bool], frozen=True):

@@ -2,17 +2,24 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+import math
+import secrets
+import threading
+import time
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
+from typing import NamedTuple
 
 import msgspec
 
 from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.transport import Transport
-from stickystats.site.commit.drift import PROMPT_CHECK_MS
-from stickystats.site.server.methods import CheckSources, SourceStates, register_method
+from stickystats.site.commit.drift import PROMPT_CHECK_MS, CheckProgress
+from stickystats.site.server.methods import CheckSources, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.store.source_files import SourceMonitor, VerifiedFiles
 
@@ -20,76 +27,82 @@ from stickystats.store.source_files import SourceMonitor, VerifiedFiles
 VERIFIED_FILES_NAME = "verified-sources.v1"
 AUDIT_INTERVAL_S = 5.0
 HASH_POLL_INTERVAL_S = PROMPT_CHECK_MS / 4000
-
-Callback = Callable[[SourceStates], None]
+POLL_TIMEOUT_S = 1.0  # After this long without progress, a check is "pending".
+MAX_POLLED_CHECKS = 16
 
 logger = logging.getLogger(__name__)
+
+
+class _Request(NamedTuple):
+    future: asyncio.Future[SourceReport]
+    is_for_vote: bool
 
 
 class _SourceCheck:
     """One binding of sources. Callers share a pass, which begins after the last of them called.
 
-    A pass runs on a thread, because even `stat` can block for minutes on a network file system.
+    A pass runs on a daemon thread, because even `stat` can block for ever on a network file system.
     """
 
-    def __init__(
-        self,
-        sources: tuple[SourceFile, ...],
-        verified_files: VerifiedFiles,
-        on_failure: Callable[[Exception], None],
-    ) -> None:
+    def __init__(self, host: str, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles) -> None:
         self.sources = sources
-        self.monitor = SourceMonitor(sources, verified_files, self._report_hash)
-        self._on_failure = on_failure
+        self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
+        self._host = host
         self._loop = asyncio.get_running_loop()
-        self._executor = ThreadPoolExecutor(1, "sources")  # Its thread ends with this object.
-        self._running_callbacks: list[Callback] | None = None
-        self._queued_callbacks: list[Callback] = []
-        self._hash_timer: asyncio.TimerHandle | None = None
+        self._hashed_at_s = -math.inf
+        self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
+        self._requests: SimpleQueue[_Request | None] = SimpleQueue()
+        threading.Thread(target=self._run_passes, name="sources", daemon=True).start()
 
-    def request_states(self, callback: Callback) -> None:
-        self._queued_callbacks.append(callback)
-        self._start_pass()
+    async def poll_check(self, check_id: bytes, is_for_vote: bool) -> CheckProgress:
+        if (future := self._futures.pop(check_id, None)) is None:
+            future = self._loop.create_future()
+            self._requests.put(_Request(future, is_for_vote))
+        is_hashing = False
+        # Counting intervals keeps a pause of this process from ending the wait.
+        for _ in range(round(POLL_TIMEOUT_S / HASH_POLL_INTERVAL_S)):
+            await asyncio.wait([future], timeout=HASH_POLL_INTERVAL_S)
+            if future.done():
+                return future.result()
+            # Without a prompt answer, the leader would stop waiting for a file that was written.
+            if is_hashing := time.monotonic() - self._hashed_at_s < POLL_TIMEOUT_S:
+                break
+        self._futures[check_id] = future
+        if len(self._futures) > MAX_POLLED_CHECKS:
+            del self._futures[next(iter(self._futures))]
+        return "hashing" if is_hashing else "pending"
 
-    def _start_pass(self) -> None:
-        if self._running_callbacks is None and self._queued_callbacks:
-            self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
-            self._executor.submit(self._run_pass)
+    def close(self) -> None:
+        """End the thread, once it has answered the earlier requests."""
+        self._requests.put(None)
 
-    def _run_pass(self) -> None:
+    def _record_hash_progress(self) -> None:
+        self._hashed_at_s = time.monotonic()
+
+    def _run_passes(self) -> None:
+        items: list[_Request | None] = []
+        while None not in items:
+            items = [self._requests.get()]
+            items += [self._requests.get() for _ in range(self._requests.qsize())]
+            if requests := list(filter(None, items)):
+                self._run_pass(requests)
+
+    def _run_pass(self, requests: list[_Request]) -> None:
         try:
-            self._loop.call_soon_threadsafe(self._finish_pass, self.monitor.read_states())
+            report = self.monitor.read_report(self._host, any(it.is_for_vote for it in requests))
+            callbacks = [partial(request.future.set_result, report) for request in requests]
         except Exception as error:
-            self._loop.call_soon_threadsafe(self._on_failure, error)
-
-    def _finish_pass(self, states: bytes) -> None:
-        if self._hash_timer is not None:
-            self._hash_timer.cancel()
-            self._hash_timer = None
-        callbacks, self._running_callbacks = self._running_callbacks or [], None
-        self._start_pass()
-        for callback in callbacks:
-            callback(states)
-
-    def _report_hash(self) -> None:
-        self._loop.call_soon_threadsafe(self._start_hash_timer)
-
-    def _start_hash_timer(self) -> None:
-        if self._hash_timer is None:
-            self._hash_timer = self._loop.call_later(HASH_POLL_INTERVAL_S, self._answer_hashing)
-
-    def _answer_hashing(self) -> None:
-        """Without a prompt answer, the leader would stop waiting for a file that was written."""
-        callbacks = (self._running_callbacks or []) + self._queued_callbacks
-        self._running_callbacks, self._queued_callbacks, self._hash_timer = [], [], None
-        self._start_hash_timer()
-        for callback in callbacks:
-            callback(None)
+            callbacks = [partial(request.future.set_exception, error) for request in requests]
+        self._hashed_at_s = -math.inf
+        with suppress(RuntimeError):  # The event loop has closed.
+            for callback in callbacks:
+                self._loop.call_soon_threadsafe(callback)
 
 
 class SourceChecks:
-    def __init__(self, replica: SiteReplica, data_directory: Path) -> None:
+    def __init__(self, replica: SiteReplica, host: str, data_directory: Path) -> None:
         self._replica = replica
+        self._host = host
         self._path = data_directory / VERIFIED_FILES_NAME
         # By dataset: its bound sources, and those that are about to be bound.
         self._checks: dict[str, list[_SourceCheck]] = {}
@@ -97,47 +110,46 @@ class SourceChecks:
         try:
             content = self._path.read_bytes()
             self._verified_files = msgspec.msgpack.decode(content, type=VerifiedFiles)
-        except (FileNotFoundError, ValueError):
+        except (OSError, ValueError):  # The first check then hashes every source.
             self._verified_files = {}
 
     def register_methods(self, transport: Transport) -> None:
-        register_method(transport, CheckSources, self._check_sources)
+        register_method(transport, CheckSources, self.check_sources)
 
-    def get_check(self, name: str, sources: tuple[SourceFile, ...]) -> _SourceCheck:
+    async def check_sources(self, request: CheckSources) -> CheckProgress:
+        check = self._get_check(request.dataset, request.sources)
+        return await check.poll_check(request.check_id, request.is_for_vote)
+
+    async def run(self) -> None:
+        """Keep the digests of the bound sources known, on followers too, and audit them."""
+        check_id = secrets.token_bytes(16)
+        while True:
+            verified_files: VerifiedFiles = {}
+            for name, dataset in list(self._replica.machine.state.datasets.items()):
+                check = self._get_check(name, dataset.sources)
+                if isinstance(await check.poll_check(check_id, False), SourceReport):
+                    verified_files |= await asyncio.to_thread(check.monitor.audit_files)
+            if verified_files and verified_files != self._verified_files:
+                self._verified_files = verified_files
+                await asyncio.to_thread(self._save_verified_files)
+            await asyncio.sleep(AUDIT_INTERVAL_S)
+
+    def _get_check(self, name: str, sources: tuple[SourceFile, ...]) -> _SourceCheck:
         checks = self._checks.setdefault(name, [])
         for check in checks:
             if check.sources == sources:
                 return check
         # A follower's applied state can be behind, so the latest check stays as well.
         dataset = self._replica.machine.state.datasets.get(name)
-        checks[:-1] = [
-            check for check in checks[:-1] if dataset and check.sources == dataset.sources
-        ]
-        checks.append(_SourceCheck(sources, self._verified_files, self._replica.stop_with_error))
+        for check in checks[:-1]:
+            if dataset is None or check.sources != dataset.sources:
+                checks.remove(check)
+                check.close()
+        checks.append(_SourceCheck(self._host, sources, self._verified_files))
         return checks[-1]
-
-    async def run(self) -> None:
-        """Keep the digests of the bound sources known, on followers too, and audit them."""
-        while True:
-            verified_files: VerifiedFiles = {}
-            for name, dataset in list(self._replica.machine.state.datasets.items()):
-                monitor = self.get_check(name, dataset.sources).monitor
-                if await self._check_sources(CheckSources(name, dataset.sources)) is not None:
-                    verified_files |= await asyncio.to_thread(monitor.audit_files)
-            if verified_files and verified_files != self._verified_files:
-                self._verified_files = verified_files
-                await asyncio.to_thread(self._save_verified_files)
-            await asyncio.sleep(AUDIT_INTERVAL_S)
 
     def _save_verified_files(self) -> None:
         try:
             write_private_file(self._path, msgspec.msgpack.encode(self._verified_files))
         except OSError as error:
             logger.warning("cannot save the verified sources", extra={"error": str(error)})
-
-    async def _check_sources(self, request: CheckSources) -> SourceStates:
-        future: asyncio.Future[SourceStates] = asyncio.get_running_loop().create_future()
-        self.get_check(request.dataset, request.sources).request_states(
-            lambda states: None if future.cancelled() else future.set_result(states)
-        )
-        return await future
