@@ -26,6 +26,7 @@ from stickystats.steward.audit_check import verify_site
 from stickystats.steward.audit_report import read_records
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
+from stickystats.steward.source_checks import UnreadableSources
 from tests.faults.record import Action, Ledger, RecordWriter, SiteSample
 from tests.support.pooled import set_max_colluding
 
@@ -108,19 +109,25 @@ class Steward:
         return site_commands.get_budget(self.site_directory, DATASET)
 
     def publish_source(self, source: Source, retire_previous: bool = False) -> None:
+        def run_publication(is_unwatched: bool) -> None:
+            self._publish_executor.submit(
+                site_commands.publish_snapshot,
+                self.site_directory,
+                DATASET,
+                source.snapshot,
+                [self.get_published_path(source)],
+                retire_previous=retire_previous,
+                is_unwatched=is_unwatched,
+            ).result()
+            self.can_read_sources = not is_unwatched
+
         def publish_snapshot() -> None:
-            self.can_read_sources = (
-                self._publish_executor.submit(
-                    site_commands.publish_snapshot,
-                    self.site_directory,
-                    DATASET,
-                    source.snapshot,
-                    [self.get_published_path(source)],
-                    retire_previous=retire_previous,
-                )
-                .result()
-                .are_sources_readable
-            )
+            try:
+                run_publication(is_unwatched=False)
+            except UnreadableSources:
+                if self.can_read_sources:
+                    raise
+                run_publication(is_unwatched=True)  # The replicas are on other machines.
 
         self.run_command("publish", source.snapshot, publish_snapshot)
 

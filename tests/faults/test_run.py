@@ -15,7 +15,6 @@ from stickystats.query.statistic import Statistic
 from stickystats.query.statistic_codec import encode_statistic
 from tests.faults.analysts import DEFAULT_QUOTA_ANALYST
 from tests.faults.checker import CHECKS, check_documents_are_complete, check_record
-from tests.faults.drift_checks import check_drift_refuses_new_releases
 from tests.faults.history import History
 from tests.faults.injector import FAULTS
 from tests.faults.ledger_checks import check_charges_match_documents, check_ledgers_lose_nothing
@@ -474,6 +473,7 @@ EXPECTED_CHECKS = {
     ignore_drift: "P5 check_drift_refuses_new_releases",
     ignore_drift_while_another_replica_fails: "P5 check_drift_refuses_new_releases",
     ignore_drift_while_the_reader_repairs_a_store: "P5 check_drift_refuses_new_releases",
+    publish_during_reader_fault: "P5 check_drift_refuses_new_releases",
     forget_reported_drift: "P5 check_drift_refuses_new_releases",
     prolong_drift_while_another_replica_fails: "P4 check_refusals_have_a_cause",
     ignore_default_quota: "P4 check_quota_totals",
@@ -526,12 +526,6 @@ def test_checker_accepts_a_pooled_charge_under_the_roster_before_a_drop(original
     record = copy.deepcopy(original_record)
     charge_superseded_request(record, site_count=2)
     assert list(check_charges_match_documents(History(record))) == []
-
-
-def test_checker_accepts_an_unreported_drift_while_its_only_reader_is_down(original_record):
-    record = copy.deepcopy(original_record)
-    publish_during_reader_fault(record)
-    assert list(check_drift_refuses_new_releases(History(record))) == []
 
 
 def test_checker_rejects_a_value_beyond_the_noise_bound(record_directory, original_record):

@@ -16,7 +16,6 @@ import time
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import patch
 
 from stickystats.cluster import processes
@@ -59,7 +58,6 @@ def use_old_version(version: str, old_directory: Path) -> ExitStack:
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode or "has not confirmed it" in result.stderr:
             raise RpcError(result.stderr)
-        return SimpleNamespace(are_sources_readable=True)
 
     def fetch_old_json(api, *arguments, fetch_json=analysts.Api.fetch_json, **options):
         """Version 0.3.0 takes no limit as an omitted dataset, and refuses null."""

@@ -9,17 +9,14 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
-from stickystats.site.commit.drift import PROMPT_CHECK_MS
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
-from tests.simulation.fixtures import DATASET, Table, get_site_keys
+from tests.simulation.fixtures import Table, get_site_keys
 from tests.simulation.hosts import Group
 from tests.simulation.replay import serve_reads
 from tests.simulation.scheduler import require
 from tests.simulation.site_services import SiteServices
-
-DRIFT_POLL_INTERVAL_MS = 300
 
 
 def assemble_unless_overflowed(job):
@@ -90,21 +87,6 @@ class SiteGroup(Group):
             return "retry"
         true_values = Table(job.fingerprint).evaluate(job.statistics)
         return compute_noisy_values(true_values, job, self._keys.noise_key)
-
-    def can_miss_drift(self):
-        """Return whether a fault can keep the only host of the sources from answering promptly."""
-        profile = self.world.profile
-        has_faults = set(profile.fault_names) - {"transfer_leadership"} or profile.roster_changes
-        return profile.hides_sources and bool(has_faults or 2 * profile.delay_ms > PROMPT_CHECK_MS)
-
-    def monitor_sources(self):
-        """Tell the model when a replica has the drift in its state."""
-        while True:
-            for node in self.nodes:
-                dataset = node.replica and node.application.machine.state.datasets.get(DATASET)
-                if dataset and dataset.drifted_hosts:
-                    self.world.models[DATASET].sites[self.name].confirm_first_drift()
-            yield DRIFT_POLL_INTERVAL_MS
 
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world

@@ -78,12 +78,6 @@ class SiteModel:
     def get_cost(self, draws):
         return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
 
-    def confirm_first_drift(self):
-        """A replica holds the drift in its state. A later drift can race with a stale report."""
-        changes = self.is_drifted.changes
-        if [change.value for change in changes].count(True) == 1 and changes[-1].value:
-            changes[-1].applied_ms = min(changes[-1].applied_ms, self._scheduler.now_ms)
-
 
 @dataclass
 class AttemptModel:

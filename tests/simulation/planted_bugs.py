@@ -80,12 +80,13 @@ def sample_noise_per_attempt(values, job, noise_key, compute=groups.compute_nois
     return compute(values, job, blake2s(job.entry.attempt.to_bytes(8), key=noise_key).digest())
 
 
-def skip_drift_check(self, batch, dataset, probes, queue_batch=DriftConfirmation._queue_batch):
-    queue_batch(self, batch, dataset, [])
+def skip_drift_check(self, watch, number):
+    return False
 
 
-def check_only_own_host(self, batch, dataset, probes, queue_batch=DriftConfirmation._queue_batch):
-    queue_batch(self, batch, dataset, [probe for probe in probes if probe.host == self._local_host])
+def check_only_own_host(self, watch, number):
+    probes = [probe for probe in watch.probes if probe.host == self._local_host]
+    return None if any(probe.answered_number < number for probe in probes) else False
 
 
 def ignore_shares(batch_id, site_name, combined_share, create_cipher=seal._create_cipher):
@@ -242,9 +243,9 @@ PLANTED_BUGS = {
     "admission_applied_twice": PlantedBug(
         "duplicates", "P4", CoordinatorMachine, "_apply_submission", apply_submission_again
     ),
-    "drift_ignored": PlantedBug("drift", "P5", DriftConfirmation, "_queue_batch", skip_drift_check),
+    "drift_ignored": PlantedBug("drift", "P5", DriftConfirmation, "_find_drift", skip_drift_check),
     "source_host_not_asked": PlantedBug(
-        "hidden_drift", "P5", DriftConfirmation, "_queue_batch", check_only_own_host
+        "hidden_drift", "P5", DriftConfirmation, "_find_drift", check_only_own_host
     ),
     "store_assumed_present": PlantedBug(
         "stores", "P2", StoreCopies, "list_intact_keys", StoreCopies._list_bound_keys

@@ -4,6 +4,7 @@ from math import inf
 
 from stickystats.protocol.messages import encode
 from stickystats.protocol.source_file import SourceState
+from stickystats.protocol.source_report import SourceReport
 from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.store_copies import UNREACHABLE_PEER_TIMEOUT_MS, StoreCopies, StoreKey
 from stickystats.site.server.drift import CHECK_TIMEOUT_S
@@ -129,12 +130,16 @@ class SiteServices:
             self._timer_ms = inf
             self._run_step()
 
-    def _start_check(self, host, dataset, sources, callback):
+    def _start_check(self, check, callback):
+        host, sources = check.host, check.sources
+
         def read_states(node):
+            """Unless the profile hides the sources, every node reads one shared copy."""
             if self._world.profile.hides_sources and node is not self._group.nodes[0]:
-                return bytes([SourceState.UNREADABLE] * len(sources))
-            changed_paths = self._group.changed_sources if dataset == DATASET else ()
-            return bytes(SourceState(source.path in changed_paths) for source in sources)
+                return SourceReport(host, bytes([SourceState.ABSENT] * len(sources)))
+            changed_paths = self._group.changed_sources if check.dataset == DATASET else ()
+            states = bytes(SourceState(source.path in changed_paths) for source in sources)
+            return SourceReport(host, states, b"shared")
 
         def deliver(result):
             self._run_step(lambda: callback(result))

@@ -1,7 +1,5 @@
 """A site's steward: rotations, retirements, drift, budgets, policies, rosters and restores."""
 
-import math
-
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Policy
@@ -27,7 +25,6 @@ class Steward:
         self._approved_sites = set(dataset.members)
         self._snapshot_count = 0
         self._event_number = 0
-        self._is_monitoring = False
 
     def run_workload(self):
         profile = self._world.profile
@@ -126,13 +123,9 @@ class Steward:
         model, group, now_ms = self._model, self._group, self._scheduler.now_ms
         if self._dataset != DATASET:
             return
-        if not self._is_monitoring:
-            self._is_monitoring = True
-            self._scheduler.start_task(group.monitor_sources())
         group.changed_sources ^= {model.snapshot.latest}
         is_drifted = model.snapshot.latest in group.changed_sources
-        applied_ms = math.inf if group.can_miss_drift() else now_ms
-        model.is_drifted.changes.append(Change(is_drifted, now_ms, applied_ms))
+        model.is_drifted.changes.append(Change(is_drifted, now_ms, now_ms))
         yield 0
 
     def change_budget(self):

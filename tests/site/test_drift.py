@@ -5,19 +5,21 @@ from pathlib import Path
 
 import pytest
 
+from stickystats.cluster.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward import operations as steward
 from tests.support.ages import (
     BUDGET,
     assert_refused,
     create_new_count,
+    get_counts,
     get_settled_budgets,
     publish_rows,
     request_new_counts,
     write_rows,
     write_schema,
 )
-from tests.support.network import wait_until
+from tests.support.network import run_command, wait_until
 
 HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 
@@ -93,7 +95,7 @@ def test_only_the_sources_of_the_current_snapshot_are_checked(network):
     assert request_new_counts(network, snapshot=pinned_snapshot)["site-01"] == ("s1", 10)
 
 
-def test_drift_on_several_hosts_ends_with_the_restore_unless_one_is_down(create_network, tmp_path):
+def test_drift_on_several_hosts_ends_with_the_restore_even_if_one_is_down(create_network, tmp_path):
     network = create_network(
         site_count=1, schema_path=write_schema(tmp_path), budget=BUDGET, hosts=HOSTS
     )
@@ -112,8 +114,6 @@ def test_drift_on_several_hosts_ends_with_the_restore_unless_one_is_down(create_
     change_source()
     network.kill_node(network.get_leader("site-01"))
     write_rows(source, 10)
-    assert_drift_refusal(network)
-    publish_rows(network, "site-01", "s1", 10)
     assert request_new_counts(network)["site-01"] == ("s1", 10)
 
 
@@ -137,13 +137,54 @@ def test_source_that_only_a_follower_reads_refuses_the_next_release(
         write_rows(source, 10)
     assert request_new_counts(network)["site-01"] == ("s1", 10)
 
-    network.pause_node(holder)
-    assert request_new_counts(network)["site-01"] == ("s1", 10)
+    for stop_node, start_node in (
+        (network.pause_node, network.resume_node),
+        (network.kill_node, network.start_node),
+    ):
+        stop_node(holder)
+        source.write_bytes(source.read_bytes().replace(b"9,9", b"9,8"))
+        statistics = assert_release_waits(network, network.nodes[holder].host)
+        start_node(holder)
+        assert_drift_refusal(network, statistics)
+        write_rows(source, 10)
+        assert request_new_counts(network)["site-01"] == ("s1", 10)
+
     network.kill_node(holder)
+    statistics = assert_release_waits(network, host := network.nodes[holder].host)
+    options = ("--dataset", "people", "--host", host, "--yes")
+    run_command("site", "unwatch", network.directory / "site-01", *options)
+    assert get_counts(network.request_release(statistics))["site-01"] == ("s1", 10)
+    wait_for_problem(network, "no replica can read the source files of people")
+
+
+def wait_for_problem(network, text):
+    def list_problems():
+        statuses = get_cluster_status(network.directory / "site-01")
+        return [item for status in statuses for item in status.details.get("problems", ())]
+
+    wait_until(lambda: any(text in problem for problem in list_problems()))
+
+
+def assert_release_waits(network, host):
+    statistics = [create_new_count()]
+    network.request_release(statistics, wait_s=0)
+    wait_for_problem(network, f"releases wait until host {host} has checked")
+    response = network.request_release(statistics, wait_s=1)
+    assert (response.status, response.json()["waiting_for"]) == (202, ["site-01"])
+    return statistics
+
+
+def test_source_that_no_replica_can_read_needs_the_unwatched_option(network, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    source = write_rows(Path("/proc/self/cwd/steward-only.csv"), 11)
+    directory, options = network.directory / "site-01", ("--dataset", "people")
+    arguments = ("site", "publish", directory, *options, "--snapshot", "s2", source)
+    result = run_command(*arguments, check=False)
+    assert result.returncode == 1 and "no replica can read the source files" in result.stderr
     assert request_new_counts(network)["site-01"] == ("s1", 10)
-    source.write_bytes(source.read_bytes().replace(b"9,9", b"9,8"))
-    network.start_all()
-    assert_drift_refusal(network)
+    run_command(*arguments, "--unwatched")
+    assert request_new_counts(network)["site-01"] == ("s2", 11)
+    assert "not watched" in run_command("site", "snapshots", directory, *options).stderr
 
 
 def test_added_file_is_drift_only_until_it_is_removed_even_after_the_export_was_deleted(

@@ -11,26 +11,40 @@ from stickystats.site.state.drift import record_source_check
 from stickystats.site.state.model import Dataset, SiteState
 
 HOSTS = {"r1": "local", "r2": "holder", "r3": "other"}
-UNCHANGED, CHANGED, UNREADABLE = (bytes([state]) for state in list(SourceState)[:3])
+UNCHANGED, CHANGED, UNREADABLE, NO_NEW_FILE, ABSENT, _ = (bytes([state]) for state in SourceState)
 
 
 class Leader:
-    """Its proposals apply at once. Only the host "holder" reads the two sources."""
+    """Its proposals apply at once. The hosts in `copy_ids` read the two sources."""
 
     leader_term, slow_name, probe_count = 1, None, 0
     get_time_ms = int
 
-    def __init__(self):
+    def __init__(self, **copy_ids):
         self.dataset = Dataset(b"", (), "rho", 1, sources=(SourceFile("a", 1, b""),) * 2)
         self.machine = SimpleNamespace(state=SiteState(datasets={"people": self.dataset}))
-        self.checks, self.votes, self.now_ms = {}, [], 0
+        self.checks, self.votes, self.now_ms, self.copy_ids = {}, [], 0, copy_ids
+        self.prompt_results = {}  # By host: how it answers each check at once.
         self.confirmation = DriftConfirmation(self, "r1", HOSTS, self._start_check)
         self.advance_time(0)
         for host in HOSTS.values():
-            self.answer_check(host, 2 * (UNCHANGED if host == "holder" else UNREADABLE))
+            self.answer_check(host, 2 * (UNCHANGED if host in copy_ids else ABSENT))
 
-    def _start_check(self, host, dataset, sources, callback):
-        assert self.checks.setdefault(host, callback) is callback
+    def _start_check(self, check, callback):
+        assert self.checks.setdefault(check.host, callback) is callback
+
+    def start_term(self):
+        self.leader_term += 1
+        self.checks.clear()
+
+    def get_problems(self):
+        return " ".join(self.confirmation.list_problems("people"))
+
+    def flush_checks(self):
+        self.confirmation.flush()
+        for host, result in self.prompt_results.items():
+            if host in self.checks:
+                self.answer_check(host, result)
 
     def is_replica_slow(self, name):
         return name == self.slow_name
@@ -42,26 +56,28 @@ class Leader:
         record_source_check(self.machine.state, Mock(), entry)
 
     def finish_job(self, job, values):
-        self.votes.append("no" if self.dataset.drifted_hosts else "yes")
+        self.votes.append("no" if self.dataset.drifted_hosts or values == "drifted" else "yes")
 
     def run_jobs(self, job_count=1):
         jobs = [Mock(entry=Mock(dataset="people"), is_delegated=False) for _ in range(job_count)]
         for job in jobs:
             self.confirmation.begin_job(job)
-        self.confirmation.flush()
+        self.flush_checks()
         for job in jobs:
             self.confirmation.finish_job(job, [])
 
-    def answer_check(self, host, result):
+    def answer_check(self, host, result, mount_points=("/", "/export")):
+        if isinstance(result, bytes):
+            result = SourceReport(host, result, self.copy_ids.get(host, b""), "", mount_points)
         self.checks.pop(host)(result)
-        self.confirmation.flush()
+        self.flush_checks()
 
     def advance_time(self, duration_ms):
         end_ms = self.now_ms + duration_ms
         while True:
             self.now_ms = max(self.now_ms, min(end_ms, self.confirmation.get_deadline_ms()))
             self.confirmation.tick(self.now_ms)
-            self.confirmation.flush()
+            self.flush_checks()
             if self.now_ms == end_ms:
                 return
 
@@ -73,7 +89,14 @@ class Leader:
 
 @pytest.fixture
 def leader():
-    return Leader()
+    return Leader(holder=b"a")
+
+
+@pytest.fixture
+def leader_with_copy():
+    leader = Leader(holder=b"a", local=b"b")
+    leader.prompt_results["local"] = 2 * UNCHANGED
+    return leader
 
 
 def test_batch_shares_one_check_on_the_host_that_reads_the_sources(leader):
@@ -92,7 +115,8 @@ def test_check_that_began_before_a_prepare_does_not_confirm_it(leader):
     assert leader.votes == ["yes", "no"]
 
 
-def test_silent_host_delays_one_batch_and_is_awaited_again_once_it_is_prompt(leader):
+def test_silent_host_delays_one_batch_and_is_awaited_again_once_it_is_prompt(leader_with_copy):
+    leader = leader_with_copy
     leader.run_jobs()
     leader.advance_time(300)
     assert leader.votes == []
@@ -107,7 +131,10 @@ def test_silent_host_delays_one_batch_and_is_awaited_again_once_it_is_prompt(lea
 
 
 @pytest.mark.parametrize("round_trip_ms", [75, 100, 300])
-def test_slow_host_sets_no_latency_after_two_seconds_and_still_reports(leader, round_trip_ms):
+def test_slow_host_sets_no_latency_after_two_seconds_and_still_reports(
+    leader_with_copy, round_trip_ms
+):
+    leader = leader_with_copy
     while leader.now_ms < 5000:
         leader.votes.clear()
         leader.run_jobs()
@@ -119,7 +146,8 @@ def test_slow_host_sets_no_latency_after_two_seconds_and_still_reports(leader, r
     assert leader.dataset.drifted_hosts == ["holder"]
 
 
-def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(leader):
+def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(leader_with_copy):
+    leader = leader_with_copy
     leader.slow_name = "r2"
     assert leader.get_vote(2 * CHANGED) == "no"
     assert leader.get_vote(2 * UNCHANGED) == "yes"
@@ -140,34 +168,36 @@ def test_only_a_late_check_requests_probes(leader):
     assert leader.probe_count > 0
 
 
-def test_pause_of_the_leader_itself_suspends_no_host(leader):
+def test_pause_of_the_leader_itself_suspends_no_host(leader_with_copy):
+    leader = leader_with_copy
     leader.run_jobs()
     leader.confirmation.tick(5000)
     leader.answer_check("holder", 2 * CHANGED)
     assert leader.votes == ["no"]
 
 
-def test_host_that_is_hashing_is_awaited_however_long_it_takes(leader):
+def test_host_that_is_hashing_is_awaited_however_long_it_takes(leader_with_copy):
+    leader = leader_with_copy
     leader.run_jobs()
     for _ in range(1000):
         leader.advance_time(10)
-        leader.answer_check("holder", None)
+        leader.answer_check("holder", "hashing")
     leader.answer_check("holder", 2 * CHANGED)
     assert leader.votes == ["no"]
 
 
 def test_drift_ends_only_when_each_changed_file_is_restored(leader):
-    assert leader.get_vote(CHANGED + UNREADABLE) == "no"
+    assert leader.get_vote(CHANGED + ABSENT) == "no"
+    assert leader.get_vote(ABSENT + UNCHANGED) == "no"
     assert leader.get_vote(UNREADABLE + UNCHANGED) == "no"
     assert leader.get_vote("unreachable") == "no"
-    assert leader.get_vote(UNCHANGED + UNREADABLE) == "yes"
-    assert leader.get_vote("unreachable") == "yes"
+    assert leader.get_vote(UNCHANGED + ABSENT) == "yes"
 
 
 def test_drift_recorded_without_its_files_ends_when_all_are_restored(leader):
-    leader.leader_term = 2
-    leader.dataset.source_hosts, leader.dataset.drifted_hosts = {}, ["holder"]
-    for result, expected in [(UNCHANGED + UNREADABLE, ["holder"]), (2 * UNCHANGED, [])]:
+    leader.start_term()
+    leader.dataset.source_reports, leader.dataset.drifted_hosts = {}, ["holder"]
+    for result, expected in [(UNCHANGED + ABSENT, ["holder"]), (2 * UNCHANGED, [])]:
         leader.advance_time(1000)
         leader.answer_check("holder", result)
         assert leader.dataset.drifted_hosts == expected
@@ -177,13 +207,101 @@ def test_result_from_an_earlier_term_or_for_earlier_sources_is_ignored(leader):
     leader.run_jobs()
     leader.dataset.source_version += 1
     leader.answer_check("holder", 2 * CHANGED)
-    assert (list(leader.checks), leader.votes) == (["holder"], [])
-    leader.leader_term = 3
-    leader.answer_check("holder", 2 * CHANGED)
+    assert "holder" in leader.checks and leader.votes == []
+    callback = leader.checks["holder"]
+    leader.start_term()
+    callback(SourceReport("holder", 2 * CHANGED))
+    leader.flush_checks()
     assert (leader.dataset.drifted_hosts, leader.votes) == ([], [])
 
 
 def test_host_is_awaited_before_the_entry_that_names_it_is_applied(leader):
-    leader.dataset.source_hosts.clear()
+    leader.dataset.source_reports.clear()
     leader.run_jobs()
-    assert "holder" in leader.checks
+    assert "holder" in leader.checks and leader.votes == []
+
+
+@pytest.mark.parametrize("host", ["local", "holder"])
+@pytest.mark.parametrize("failure", ["unreachable", "pending", UNCHANGED + UNREADABLE])
+@pytest.mark.parametrize(("result", "expected"), [(UNCHANGED, "yes"), (CHANGED, "no")])
+def test_vote_waits_for_the_only_holder(host, failure, result, expected):
+    leader = Leader(**{host: b"a"})
+    leader.start_term()
+    leader.slow_name = "r2"
+    leader.prompt_results = {other: 2 * ABSENT for other in HOSTS.values() if other != host}
+    leader.run_jobs()
+    for _ in range(5):
+        leader.answer_check(host, failure)
+        leader.advance_time(2000)
+    assert leader.votes == []
+    assert f"releases wait until host {host} has checked" in leader.get_problems()
+    leader.answer_check(host, 2 * result)
+    assert leader.votes == [expected]
+
+
+def test_hung_check_on_the_leader_is_skipped_once_another_holder_has_checked():
+    leader = Leader(holder=b"a", local=b"b")
+    leader.run_jobs()
+    leader.advance_time(5000)
+    assert leader.votes == []
+    leader.answer_check("holder", 2 * UNCHANGED)
+    assert leader.votes == ["yes"]
+
+
+@pytest.mark.parametrize("result", [2 * ABSENT, UNCHANGED + ABSENT])
+def test_host_without_every_file_does_not_replace_a_holder(leader_with_copy, result):
+    leader_with_copy.prompt_results = {"local": result, "holder": "unreachable"}
+    leader_with_copy.run_jobs()
+    leader_with_copy.advance_time(5000)
+    assert leader_with_copy.votes == []
+
+
+def test_deleted_source_needs_its_host_only_while_that_is_reachable(leader):
+    assert leader.get_vote(2 * ABSENT) == "yes"
+    leader.run_jobs()
+    leader.advance_time(1900)
+    assert leader.votes == []
+    leader.answer_check("holder", "unreachable")
+    assert (leader.votes, leader.get_problems()) == (["yes"], "")
+
+
+def test_unmounted_source_is_not_a_deleted_one(leader):
+    leader.run_jobs()
+    leader.answer_check("holder", 2 * ABSENT, mount_points=("/",))
+    leader.advance_time(1000)
+    assert leader.votes == [] and "/export was mounted or unmounted" in leader.get_problems()
+    leader.answer_check("holder", 2 * UNCHANGED)
+    assert leader.votes == ["yes"]
+
+
+@pytest.mark.parametrize(("copy_id", "expected"), [(b"a", "yes"), (b"b", "no")])
+@pytest.mark.parametrize("hosts", [("local", "holder"), ("holder", "local")])
+def test_drift_of_a_dead_host_ends_only_if_its_own_copy_is_restored(copy_id, expected, hosts):
+    leader = Leader(holder=b"a", local=copy_id)
+    leader.prompt_results["local"] = 2 * UNCHANGED
+    assert leader.get_vote(2 * CHANGED) == "no"
+    results = {"local": 2 * UNCHANGED, "holder": "unreachable"}
+    leader.prompt_results = {host: results[host] for host in hosts}
+    leader.run_jobs()
+    assert leader.votes == [expected]
+
+
+def test_deletion_on_shared_storage_needs_no_dead_host():
+    leader = Leader(holder=b"a", local=b"a")
+    leader.prompt_results = {"local": 2 * ABSENT, "holder": "unreachable"}
+    leader.run_jobs()
+    assert leader.votes == ["yes"]
+
+
+def test_old_snapshot_that_no_host_reads_is_served_once_every_host_has_reported(leader):
+    leader.start_term()
+    leader.dataset.source_reports = {}
+    leader.prompt_results = {"local": 2 * ABSENT, "other": 2 * UNREADABLE}
+    leader.run_jobs()
+    leader.answer_check("holder", "unreachable")
+    leader.advance_time(1000)
+    assert leader.votes == []
+    leader.answer_check("holder", 2 * ABSENT)
+    assert leader.votes == ["yes"] and "no replica can read" in leader.get_problems()
+    leader.start_term()
+    assert leader.get_vote("unreachable") == "yes"

@@ -1,6 +1,5 @@
 import mmap
 import os
-import subprocess
 import tempfile
 from pathlib import Path
 from unittest.mock import Mock
@@ -56,17 +55,21 @@ def write_twice_through_mapping(directory):
 
 
 def test_second_write_to_a_mapped_page_is_drift_at_once(tmp_path):
-    file_system = subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True).strip()
-    if file_system == "tmpfs":
-        pytest.skip("tmpfs has no write-back, so only the audit detects the write")
     assert write_twice_through_mapping(tmp_path).check() is True
+
+
+def test_write_that_changes_no_timestamp_is_drift_at_once():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        monitor = write_twice_through_mapping(Path(directory))
+        assert monitor.check() is True
+        assert list(monitor.read_report(is_strict=False).states) == [SourceState.CHANGED]
 
 
 def test_write_that_changes_no_timestamp_is_found_by_the_audit():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         monitor = write_twice_through_mapping(Path(directory))
         wait_until(lambda: monitor.audit_files() == {})
-        assert monitor.check() is True
+        assert list(monitor.read_report(is_strict=False).states) == [SourceState.CHANGED]
 
 
 def test_saved_signature_spares_the_hash_only_of_the_same_file_and_digest(tmp_path):
@@ -86,7 +89,7 @@ def test_deleted_directory_has_no_new_file(tmp_path):
     monitor = SourceMonitor(describe_sources([tmp_path]))
     path.unlink()
     tmp_path.rmdir()
-    assert list(monitor.read_states()) == [SourceState.UNREADABLE, SourceState.NO_NEW_FILE]
+    assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.NO_NEW_FILE]
 
 
 @pytest.mark.parametrize("name", ["new.csv", "empty/new.csv", "unfinished"])
@@ -100,3 +103,45 @@ def test_cached_listing_hides_no_new_data_file(tmp_path, monkeypatch, name):
     wait_until(lambda: monitor.check() is False and directory._signatures)
     (tmp_path / name).write_bytes(b"PAR1")
     assert monitor.check() is True
+
+
+def deny_access(monkeypatch, denied_path):
+    """File modes do not stop root."""
+
+    def patch_function(owner, name):
+        function = getattr(owner, name)
+
+        def call_function(path, *arguments, **options):
+            if str(path) == str(denied_path):
+                raise PermissionError(13, "Permission denied", str(path))
+            return function(path, *arguments, **options)
+
+        monkeypatch.setattr(owner, name, call_function)
+
+    for owner, name in ((os, "listdir"), (Path, "iterdir"), (Path, "open")):
+        patch_function(owner, name)
+
+
+@pytest.mark.parametrize("pattern", [None, "*/*.csv", "**/*.csv"])
+def test_unreadable_directory_is_a_failed_check_and_hides_no_new_file(
+    tmp_path, monkeypatch, pattern
+):
+    for name in ("a", "b"):
+        (tmp_path / name).mkdir()
+    path = write_csv(tmp_path / "b", "a\n")
+    arguments = ([path], [f"{tmp_path}/{pattern}"]) if pattern else ([tmp_path],)
+    monitor = SourceMonitor(describe_sources(*arguments))
+    deny_access(monkeypatch, tmp_path / "a")
+    report = monitor.read_report()
+    assert list(report.states) == [SourceState.UNCHANGED, SourceState.UNREADABLE]
+    assert report.error == f"cannot read {tmp_path / 'a'}: Permission denied"
+    write_csv(tmp_path / "b", "a\n", "part-2.csv")
+    assert monitor.check() is True
+
+
+def test_unreadable_file_differs_from_a_deleted_one(tmp_path, monkeypatch):
+    paths = [write_csv(tmp_path, "a\n", name) for name in ("1.csv", "2.csv")]
+    monitor = SourceMonitor(describe_sources(paths))
+    paths[0].unlink()
+    deny_access(monkeypatch, paths[1])
+    assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.UNREADABLE]

@@ -5,8 +5,9 @@ from typing import Annotated, Literal
 
 import typer
 
+from stickystats.cli.confirmation import YesOption, confirm_action
 from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
-from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption, YesOption
+from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption
 from stickystats.cli.output import print_json, print_table, print_warning
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.protocol.messages import Policy

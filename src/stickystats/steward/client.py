@@ -148,7 +148,9 @@ class StewardClient:
             )
         )
 
-    def check_sources(self, dataset: str, sources: tuple[SourceFile, ...]) -> dict[str, SourceReport]:
+    def check_sources(
+        self, dataset: str, sources: tuple[SourceFile, ...]
+    ) -> dict[str, SourceReport]:
         """Return the report of each replica that answers. A hash is awaited while it progresses."""
         results: dict[str, SourceReport] = {}
         request = methods.CheckSources(dataset, sources, secrets.token_bytes(16))

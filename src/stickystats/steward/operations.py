@@ -14,7 +14,6 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.protocol.source_file import SourceState
 from stickystats.query.schema import decode_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
@@ -26,8 +25,8 @@ from stickystats.site.state.administration import check_snapshot_id
 from stickystats.site.state.offers import Approval
 from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
-from stickystats.steward.source_checks import check_sources
 from stickystats.steward.erasure import erase_retired_rows
+from stickystats.steward.source_checks import check_sources
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
 from stickystats.store.options import LoadOptions, ProgressCallback
 
@@ -118,7 +117,9 @@ def publish_snapshot(
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
     is_rebinding = snapshot in status.snapshots
     source_hosts = [item.host for item in source_reports if item.has_all_sources()]
-    return Publication(report, is_rebinding, source_hosts, len(client.hosts), upload_failures, erase_failures)
+    return Publication(
+        report, is_rebinding, source_hosts, len(client.hosts), upload_failures, erase_failures
+    )
 
 
 def validate_snapshot(

@@ -34,7 +34,9 @@ def check_sources(
                     "nothing was published"
                 )
         if any(result.has_all_sources() for result in results.values()):
-            by_host = {it.host: it for it in sorted(results.values(), key=SourceReport.has_all_sources)}
+            by_host = {
+                it.host: it for it in sorted(results.values(), key=SourceReport.has_all_sources)
+            }
             return tuple(merge_report(None, result, sources)[0] for result in by_host.values())
         is_final = len(results) == len(client.replica_names)
         if is_final or time.monotonic() >= deadline_s:

@@ -204,7 +204,9 @@ class SourceMonitor:
             parents = {parent for it in self._monitors.values() for parent in it.path.parents}
             mount_points = tuple(sorted(map(str, filter(os.path.ismount, parents))))
             copy_id = self._compute_copy_id(states)
-            report = self._report = SourceReport(host, states, copy_id, "".join(errors[:1]), mount_points)
+            report = self._report = SourceReport(
+                host, states, copy_id, "".join(errors[:1]), mount_points
+            )
         if start_s is not None:
             self._schedule_audit(start_s)
         return report
@@ -258,7 +260,9 @@ class SourceMonitor:
             return SourceState.CHANGED if is_changed else SourceState.NO_NEW_FILE
         except OSError as error:
             path = Path(error.filename or file.path)
-            if isinstance(error, FileNotFoundError | NotADirectoryError) and path == Path(file.path):
+            if isinstance(error, FileNotFoundError | NotADirectoryError) and path == Path(
+                file.path
+            ):
                 return SourceState.NO_NEW_FILE if file.is_directory else SourceState.ABSENT
             name = os.fsencode(path).decode(errors="backslashreplace")
             errors.append(f"cannot read {name}: {error.strerror}")

@@ -67,7 +67,9 @@ def _raise_error(error: OSError) -> None:
     raise error
 
 
-def list_matching_files(pattern: str, on_error: Callable[[OSError], None] = _raise_error) -> list[Path]:
+def list_matching_files(
+    pattern: str, on_error: Callable[[OSError], None] = _raise_error
+) -> list[Path]:
     """Expand a glob pattern. As in a directory, a wildcard skips hidden files and markers."""
     prefix, *rest = re.split(r"(?<![^/])\*\*(?:/|$)", pattern, maxsplit=1)
     if rest:  # `**` must not follow a cycle of symbolic links.
@@ -75,7 +77,9 @@ def list_matching_files(pattern: str, on_error: Callable[[OSError], None] = _rai
             path
             for root in _expand_wildcards(prefix, True, on_error)
             for directory, _ in _walk_directories(root, on_error)
-            for path in list_matching_files(f"{glob.escape(str(directory))}/{rest[0] or '*'}", on_error)
+            for path in list_matching_files(
+                f"{glob.escape(str(directory))}/{rest[0] or '*'}", on_error
+            )
         ]
     else:
         paths = _expand_wildcards(pattern, False, on_error)
@@ -134,7 +138,9 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
     for path in paths:
         try:
             if path not in known_paths and (
-                is_pattern or is_data_file(path) or (record.listing == "complete" and rules.may_hold_rows(path))
+                is_pattern
+                or is_data_file(path)
+                or (record.listing == "complete" and rules.may_hold_rows(path))
             ):
                 return True
         except OSError as error:
@@ -165,7 +171,9 @@ def _has_data_suffix(path: Path) -> bool:
 
 def _is_data_file(path: Path) -> bool:
     return _has_data_suffix(path) or (
-        not path.name.lower().endswith(_COPY_SUFFIXES) and stat.S_ISREG(_get_mode(path)) and is_parquet_file(path)
+        not path.name.lower().endswith(_COPY_SUFFIXES)
+        and stat.S_ISREG(_get_mode(path))
+        and is_parquet_file(path)
     )
 
 

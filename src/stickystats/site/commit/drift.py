@@ -89,6 +89,7 @@ class _Probe:
     is_suspended: bool = False
     is_requested: bool = True
     is_available: bool = True  # Its latest result was neither "unreachable" nor "pending".
+    is_reachable: bool = True
     remaining_ms: float | None = None  # Until the check in progress is late.
     error: str = ""  # Why its latest check is incomplete.
     answered_number: int = 0  # Of the latest check that ended, or is "pending".
@@ -121,8 +122,8 @@ class _Watch:
         ]
 
     def list_required_hosts(self, checked_hosts: list[str]) -> list[str]:
-        available_hosts = [probe.host for probe in self.probes if probe.is_available]
-        return self.holders.list_required_hosts(checked_hosts, available_hosts)
+        reachable_hosts = [probe.host for probe in self.probes if probe.is_reachable]
+        return self.holders.list_required_hosts(checked_hosts, reachable_hosts)
 
 
 class DriftConfirmation:
@@ -224,7 +225,9 @@ class DriftConfirmation:
                 probe.is_requested |= is_background_due
                 if probe.is_requested and probe.remaining_ms is None:
                     probe.is_requested, number = False, self._take_number()
-                    check = Check(probe.host, watch.dataset, watch.sources, number, bool(watch.batches))
+                    check = Check(
+                        probe.host, watch.dataset, watch.sources, number, bool(watch.batches)
+                    )
                     self._poll_check(watch, probe, check)
             self._decide_batches(watch)
 
@@ -283,22 +286,28 @@ class DriftConfirmation:
         probe.delay_ms = min(probe.delay_ms + delay_ms, MAX_DELAY_MS)
         probe.is_suspended |= probe.delay_ms == MAX_DELAY_MS
 
-    def _receive_result(self, watch: _Watch, probe: _Probe, check: Check, result: CheckResult) -> None:
+    def _receive_result(
+        self, watch: _Watch, probe: _Probe, check: Check, result: CheckResult
+    ) -> None:
         if not self._update_leadership() or watch is not self._get_watch(watch.dataset):
             return
         assert probe.remaining_ms is not None
         is_late, probe.remaining_ms = probe.remaining_ms < 0, None
         probe.is_suspended &= is_late or probe.delay_ms > RESUMPTION_DELAY_MS
         probe.is_available = result not in ("unreachable", "pending")
+        probe.is_reachable = result != "unreachable"
         if result == "hashing":
             return self._poll_check(watch, probe, check)
         probe.answered_number, previous_reports = check.number, dict(watch.holders.reports)
         if isinstance(result, SourceReport):
-            probe.error, probe.report_number = watch.holders.record_result(result), self._take_number()
+            probe.error, probe.report_number = (
+                watch.holders.record_result(result),
+                self._take_number(),
+            )
             if not probe.error:
                 probe.checked_number, probe.checked_result = check.number, result
         elif result == "pending":
-            probe.error = "its file system is slow or hangs"
+            probe.error, probe.is_suspended = "its file system is slow or hangs", True
             self._poll_check(watch, probe, check)
         else:
             probe.error = "no replica there answers"
@@ -306,7 +315,10 @@ class DriftConfirmation:
         for host, report in watch.holders.reports.items():
             if report is not previous_reports.get(host):
                 location = (watch.dataset, watch.source_version, host)
-                time_ms, is_drifted = self._replica.get_time_ms(), host in watch.holders.drifted_hosts
+                time_ms, is_drifted = (
+                    self._replica.get_time_ms(),
+                    host in watch.holders.drifted_hosts,
+                )
                 self._replica.propose(RecordSourceCheck(time_ms, *location, is_drifted, (), report))
         # Only more checks can end a suspension, or the wait for a host that failed.
         if probe.is_suspended or (probe.error and watch.batches):

@@ -39,7 +39,10 @@ class SourceHolders:
 
     def __init__(self, dataset: Dataset, hosts: Collection[str]) -> None:
         self._sources, self._hosts = dataset.sources, hosts
-        old_hosts = [*(host for host in dataset.source_hosts if host in hosts), *dataset.drifted_hosts]
+        old_hosts = [
+            *(host for host in dataset.source_hosts if host in hosts),
+            *dataset.drifted_hosts,
+        ]
         self.reports = {host: _convert_old_record(dataset, host) for host in old_hosts}
         self.reports |= dataset.source_reports
         self._update_readers()
@@ -60,17 +63,18 @@ class SourceHolders:
             self.record_result(replace(result, host=host, mount_points=report.mount_points))
 
     def list_required_hosts(
-        self, checked_hosts: Collection[str], available_hosts: Collection[str]
+        self, checked_hosts: Collection[str], reachable_hosts: Collection[str]
     ) -> list[str]:
         """Return the hosts that a vote still needs after complete checks on `checked_hosts`.
 
-        A host whose files were all deleted is needed only while it is available.
+        A host whose files were all deleted is needed only while it is reachable.
         """
         checked_indexes = [self.readers[host] for host in checked_hosts if host in self.readers]
         return [
             host
             for host, indexes in self.readers.items()
-            if (indexes or host in available_hosts) and not any(map(indexes.issubset, checked_indexes))
+            if (indexes or host in reachable_hosts)
+            and not any(map(indexes.issubset, checked_indexes))
         ]
 
     def _update_readers(self) -> None:

@@ -5,7 +5,6 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Callable, Mapping
-from functools import partial
 
 from msgspec.structs import replace
 

@@ -44,7 +44,9 @@ class _SourceCheck:
     A pass runs on a daemon thread, because even `stat` can block for ever on a network file system.
     """
 
-    def __init__(self, host: str, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles) -> None:
+    def __init__(
+        self, host: str, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles
+    ) -> None:
         self.sources = sources
         self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
         self._host = host
