@@ -7,8 +7,9 @@ import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
 from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
+from stickystats.cli.messages import print_warning
 from stickystats.cli.options import DatasetOption, JsonOption, SiteDirectory, TimeoutOption
-from stickystats.cli.output import print_json, print_table, print_warning
+from stickystats.cli.output import print_json, print_table
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
@@ -114,7 +115,7 @@ def unwatch_sources(
         status = client.call_leader(GetDataset(dataset))
         if (snapshot := status.current_snapshot) is None:
             raise ValueError(f"this site has published no snapshot of {dataset}")
-        hosts = sorted(client.hosts.union(status.source_hosts))
+        hosts = sorted({*client.hosts.values(), *status.source_hosts})
         if host not in (None, *hosts):
             raise ValueError(f"--host must be one of {', '.join(hosts)}; got {host!r}")
         subject = f"the source files of snapshot {snapshot} on {host or 'any host'}"

@@ -13,6 +13,8 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.config import ConfigError, load_group_config, parse_address
@@ -74,7 +76,7 @@ class StewardClient:
         self._runner = asyncio.Runner()
         self.site_name = config.group
         self.replica_names = list(config.peers)
-        self.hosts = {parse_address(address)[0] for address in config.peers.values()}
+        self.hosts = {name: parse_address(address)[0] for name, address in config.peers.items()}
 
     def __enter__(self) -> Self:
         return self
@@ -161,7 +163,7 @@ class StewardClient:
                 while name not in results and time.monotonic() < deadline_s:
                     result = await call_method(self._channels[name], request, CHECK_TIMEOUT_S)
                     if isinstance(result, SourceReport):
-                        results[name] = result
+                        results[name] = replace(result, host=self.hosts[name])
                     elif result == "hashing":
                         deadline_s = time.monotonic() + self._timeout_s
                     elif any(report.has_all_sources() for report in results.values()):

@@ -118,7 +118,12 @@ def publish_snapshot(
     is_rebinding = snapshot in status.snapshots
     source_hosts = [item.host for item in source_reports if item.has_all_sources()]
     return Publication(
-        report, is_rebinding, source_hosts, len(client.hosts), upload_failures, erase_failures
+        report,
+        is_rebinding,
+        source_hosts,
+        len(set(client.hosts.values())),
+        upload_failures,
+        erase_failures,
     )
 
 

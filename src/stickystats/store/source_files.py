@@ -194,8 +194,8 @@ class SourceMonitor:
         self._next_audit_s: float | None = None
         self._report = SourceReport("", b"")
 
-    def read_report(self, host: str = "", is_strict: bool = True) -> SourceReport:
-        """Check every source. `is_strict` is as in `FileMonitor.has_changed`."""
+    def read_report(self, is_strict: bool = True) -> SourceReport:
+        """Return a report without a `host`. `is_strict` is as in `FileMonitor.has_changed`."""
         start_s = time.thread_time() if self._next_audit_s is None else None
         errors: list[str] = []
         states = bytes(self._read_state(file, is_strict, errors) for file in self._files)
@@ -205,7 +205,7 @@ class SourceMonitor:
             mount_points = tuple(sorted(map(str, filter(os.path.ismount, parents))))
             copy_id = self._compute_copy_id(states)
             report = self._report = SourceReport(
-                host, states, copy_id, "".join(errors[:1]), mount_points
+                "", states, copy_id, "".join(errors[:1]), mount_points
             )
         if start_s is not None:
             self._schedule_audit(start_s)

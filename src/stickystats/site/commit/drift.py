@@ -190,7 +190,7 @@ class DriftConfirmation:
         prompt_hosts = [it.host for it in watch.probes if not (it.error or it.is_suspended)]
         skipped_hosts = watch.holders.readers.keys() - watch.list_required_hosts(prompt_hosts)
         for probe in watch.probes:
-            has_problem = probe.is_suspended or (probe.error and probe.is_available)
+            has_problem = probe.is_reachable and (probe.is_suspended or probe.error)
             if has_problem and probe.host in skipped_hosts:
                 yield (
                     f"releases do not wait for host {probe.host} to check {subject}: "

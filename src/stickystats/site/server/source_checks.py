@@ -44,12 +44,9 @@ class _SourceCheck:
     A pass runs on a daemon thread, because even `stat` can block for ever on a network file system.
     """
 
-    def __init__(
-        self, host: str, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles
-    ) -> None:
+    def __init__(self, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles) -> None:
         self.sources = sources
         self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
-        self._host = host
         self._loop = asyncio.get_running_loop()
         self._hashed_at_s = -math.inf
         self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
@@ -91,7 +88,7 @@ class _SourceCheck:
 
     def _run_pass(self, requests: list[_Request]) -> None:
         try:
-            report = self.monitor.read_report(self._host, any(it.is_for_vote for it in requests))
+            report = self.monitor.read_report(any(it.is_for_vote for it in requests))
             callbacks = [partial(request.future.set_result, report) for request in requests]
         except Exception as error:
             callbacks = [partial(request.future.set_exception, error) for request in requests]
@@ -102,9 +99,8 @@ class _SourceCheck:
 
 
 class SourceChecks:
-    def __init__(self, replica: SiteReplica, host: str, data_directory: Path) -> None:
+    def __init__(self, replica: SiteReplica, data_directory: Path) -> None:
         self._replica = replica
-        self._host = host
         self._path = data_directory / VERIFIED_FILES_NAME
         # By dataset: its bound sources, and those that are about to be bound.
         self._checks: dict[str, list[_SourceCheck]] = {}
@@ -147,7 +143,7 @@ class SourceChecks:
             if dataset is None or check.sources != dataset.sources:
                 checks.remove(check)
                 check.close()
-        checks.append(_SourceCheck(self._host, sources, self._verified_files))
+        checks.append(_SourceCheck(sources, self._verified_files))
         return checks[-1]
 
     def _save_verified_files(self) -> None:

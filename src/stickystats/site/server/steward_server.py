@@ -62,6 +62,8 @@ class StewardServer:
             ),
             dataset.erasure_count,
             sorted(rosters, key=lambda roster: roster.version),
+            [*dataset.source_reports, *dataset.drifted_hosts],
+            dataset.is_unwatched,
         )
 
     async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:
@@ -76,7 +78,8 @@ class StewardServer:
                 partial(reporter.wait_for_event, 0), LONG_POLL_TIMEOUT_S
             ):
                 return None
-        return list_approvals(self._replica.machine, reporter.offers or {})
+        offers = reporter.offers
+        return None if offers is None else list_approvals(self._replica.machine, offers)
 
     async def _check_publish(self, request: methods.CheckPublish) -> None:
         administration, key = (await self._replica.read_machine()).administration, request.key
