@@ -18,8 +18,8 @@ from stickystats.query.statistic import Statistic
 from stickystats.site.state.commands import PrepareAttempt
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
-# not scan; "store_lost" if no replica has one.
-DrawValues = list[bytes] | Literal["retry", "store_lost"]
+# not scan; "store_lost" if no replica has one; "drifted" if the source files changed.
+DrawValues = list[bytes] | Literal["retry", "store_lost", "drifted"]
 
 
 @dataclass(slots=True, eq=False)

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
@@ -26,6 +28,7 @@ from stickystats.site.state.commands import (
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
+from stickystats.site.state.policy import DRIFT_REFUSAL
 from stickystats.site.state.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
@@ -186,6 +189,8 @@ class Responder:
         entry = job.entry
         if values == "store_lost":
             return plan_vote_without_rows(entry)
+        if values == "drifted":
+            return replace(entry, refusal=DRIFT_REFUSAL)
         if isinstance(values, str):
             return None
         return job.add_values(values)

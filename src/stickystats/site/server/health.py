@@ -53,11 +53,7 @@ class SiteHealth:
         for name, dataset in state.datasets.items():
             if dataset.drifted_hosts:
                 yield f"the source files of {name} changed; restore them or publish a new snapshot"
-            for host in self._confirmation.list_suspended_hosts(name):
-                yield (
-                    f"host {host} checks the source files of {name} too slowly, "
-                    "so releases do not wait for it"
-                )
+            yield from self._confirmation.list_problems(name)
         for key, copy_state in self._copies.get_states().items():
             if status := self._migration_statuses.get(key):
                 yield f"the store of {_describe_store(key)} has an older format: {status}"

@@ -14,6 +14,7 @@ def record_source_check(state: SiteState, audit: AuditTrail, entry: RecordSource
         dataset.source_hosts[entry.host] = entry.changed_indexes
     else:
         dataset.source_reports[entry.host] = entry.report
+        dataset.source_hosts.pop(entry.host, None)
     if entry.is_drifted == (entry.host in dataset.drifted_hosts):
         return
     if entry.is_drifted:
