@@ -48,16 +48,21 @@ def test_refusal_names_its_sites_in_the_order_of_its_version(columns, expected):
     assert log.admit_names(["old", "new"], columns=columns).refusal.sites == expected
 
 
-def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns():
+UNKNOWN_SUM = pytest.mark.xfail(strict=True, reason="nothing shows that the account lacks the sum")
+
+
+@pytest.mark.parametrize("rules_version", [1, pytest.param(0, marks=UNKNOWN_SUM)])
+def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns(rules_version):
     log = CoordinatorLog(rules_version=0, has_incarnation=False)
     log.create_analyst("ada", "2")
     log.publish_release(log.admit_names(["first"], "ada", columns=None).release_id)
     log.apply_entry(commands.StartIncarnation(1, 0, 1))
     log.change_roster(SITES[:2])
     log.publish_release(log.admit_names(["second"], "ada").release_id)
-    log.start_incarnation()
+    log.start_incarnation(rules_version)
     log.change_roster(SITES)
     log.publish_release(log.admit_names(["second"], "ada").release_id)
+    log.start_incarnation()
     log.rotate_snapshot("site-c", "s1")
     assert log.admit_names(["first"], "ada").refusal.code == "quota_exceeded"
 

@@ -18,7 +18,14 @@ from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
 from stickystats.protocol.document import InvalidDocument
 from stickystats.protocol.document_verification import verify_document
-from tests.faults import disks, drift_checks, ledger_checks, pooled_checks, quota_checks
+from tests.faults import (
+    availability_checks,
+    disks,
+    drift_checks,
+    ledger_checks,
+    pooled_checks,
+    quota_checks,
+)
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release, is_forbidden, is_rejected
@@ -325,6 +332,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P1", ledger_checks.check_charges_precede_documents),
     ("P2", check_saved_releases_stay_identical),
     ("P2", ledger_checks.check_ledgers_lose_nothing),
+    ("P2", availability_checks.check_saved_releases_stay_readable),
     ("P2", check_estimates_find_saved_releases),
     ("P2", disks.check_replicas_hold_equal_records),
     ("P3", check_draws_are_sticky),

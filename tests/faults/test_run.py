@@ -89,6 +89,11 @@ def add_later_call(record, call, **fields):
     record.events.append(replace(call, start_s=LATER_S, end_s=LATER_S, is_final=False, **fields))
 
 
+def freeze_coordinator(record):
+    read = replace(get_probe(record), start_s=LATER_S, end_s=LATER_S + 6, is_final=False)
+    record.events.append(read)
+
+
 def add_later_refusal(record, code):
     fields = {"code": code, "sites": [SITE]}
     add_later_call(
@@ -495,6 +500,7 @@ EXPECTED_CHECKS = {
     diverge_ledgers: "P8 check_ledgers_agree",
     accept_syntax_error: "API check_invalid_requests_are_rejected",
     estimate_saved_release_as_new: "P2 check_estimates_find_saved_releases",
+    freeze_coordinator: "P2 check_saved_releases_stay_readable",
     diverge_replicas: "P2 check_replicas_hold_equal_records",
     hide_key_from_lookups: "P2 check_replicas_hold_equal_records",
     keep_retired_store: "P8 check_stores_match_snapshots",

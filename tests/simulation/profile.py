@@ -127,6 +127,9 @@ def draw_profile(random, preset="swarm"):
         extends_schema=random.random() < 0.15,
         conflict_rate=0.3 if random.random() < 0.07 else 0,
     )
+    # Selected by values that are drawn anyway, so that every other seed keeps its random sequence.
+    if preset == "swarm" and profile.unit == "rho" and profile.steward_interval_ms == 800:
+        profile = replace(profile, **_POOLED)
     return replace(profile, **PRESETS[preset])
 
 

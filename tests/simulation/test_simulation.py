@@ -55,6 +55,7 @@ EXPECTED_COVERAGE = {
     "follower scanned",
     "message duplicated",
     "partial opening tried",
+    "pooled release published",
     "process failure: OSError",
     "process failure: SimulatedCrash",
     "quorum overridden",
