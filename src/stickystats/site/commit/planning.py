@@ -33,6 +33,7 @@ class PreparePlanner:
         if (dataset := self._machine.state.datasets.get(call.dataset)) is None:
             return []
         steps: list[PrepareStep] = []
+        needs_drift_check = True
         for index, request in enumerate(map(self._resolve_request, call.requests)):
             if (
                 request is None
@@ -42,10 +43,14 @@ class PreparePlanner:
                 steps.append(None)
             elif index not in drafts or not self._is_draft_valid(dataset, request, *drafts[index]):
                 steps.append(self._plan_request(dataset, call, request, time_ms))
-            else:
+            elif needs_drift_check:
+                # The call is logged only after all of its jobs, so one check covers every draft.
+                needs_drift_check = False
                 entry, fingerprint = drafts[index]
                 schema = get_validator(dataset, entry.snapshot).schema
                 steps.append(DrawJob(entry, fingerprint, [], [], schema))
+            else:
+                steps.append(drafts[index][0])
         return steps
 
     def _resolve_request(self, request: ReleaseRequest) -> ReleaseRequest | None:

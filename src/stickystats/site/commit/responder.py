@@ -34,6 +34,8 @@ from stickystats.site.state.proofs import Proofs
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
 
+_Step = AnyAttemptEntry | DrawJob | None
+
 
 @dataclass(slots=True)
 class _PendingCall:
@@ -42,7 +44,7 @@ class _PendingCall:
     routes: dict[str, Route]  # By forwarder.
     load: limits.Load = field(init=False)
     # In the order of the call. A job stands for its entry until the draws are computed.
-    steps: list[AnyAttemptEntry | DrawJob | None] = field(default_factory=list)
+    steps: list[_Step] = field(default_factory=list)
     job_count: int = 0
     is_proposed: bool = False
 
@@ -108,6 +110,8 @@ class Responder:
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         pending, index = self._jobs.pop(job)
         pending.steps[index] = self._complete_entry(job, values)
+        if values == "drifted" and not job.statistics:  # It may stand for the call's drafts too.
+            pending.steps[:] = map(_refuse_for_drift, pending.steps)
         pending.job_count -= 1
         if not pending.job_count:
             self._log_call(pending)
@@ -194,6 +198,12 @@ class Responder:
         if isinstance(values, str):
             return None
         return job.add_values(values)
+
+
+def _refuse_for_drift(step: _Step) -> _Step:
+    if isinstance(step, PrepareAttempt) and step.refusal is None and not step.signed_attempt:
+        return replace(step, refusal=DRIFT_REFUSAL)
+    return step
 
 
 def _get_states(dataset: Dataset, call: Commit) -> set[str]:
