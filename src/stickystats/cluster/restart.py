@@ -78,7 +78,7 @@ def override_quorum(directory: Path, name: str) -> None:
                 spawn_node(node, overrides_quorum=True)
             else:
                 raise ClusterError(f"{name} does not respond; stop it and run this on its machine")
-            await _wait_for_boot(client, node, status, lambda current: current.is_trusted)
+            await wait_for_boot(client, node, status, lambda current: current.is_trusted)
 
     uvloop.run(boot_replica())
 
@@ -116,7 +116,7 @@ async def _restart_member(
         )
 
     await _request_restart(client, node, overrides_quorum=False)
-    await _wait_for_boot(client, node, previous, is_ready)
+    await wait_for_boot(client, node, previous, is_ready)
     return f"{node.name}: restarted"
 
 
@@ -125,7 +125,7 @@ async def _request_restart(client: StatusClient, node: Node, overrides_quorum: b
         await client.call(node, "restart", msgspec.msgpack.encode(overrides_quorum))
 
 
-async def _wait_for_boot(
+async def wait_for_boot(
     client: StatusClient, node: Node, previous: NodeStatus, is_ready: Callable[[NodeStatus], bool]
 ) -> None:
     deadline_s = time.monotonic() + REJOIN_TIMEOUT_S

@@ -91,6 +91,8 @@ def get_cluster_status(directory: Path) -> list[NodeStatus]:
 
 def describe_recovery(status: NodeStatus) -> str | None:
     """Return why a running replica is not caught up, if it is not."""
+    if status.details.get("is_diverged"):
+        return f"{status.name} has diverged from its group; see `cluster resync`"
     if status.pending_stores:
         stores = ", ".join(status.pending_stores)
         return f"{status.name} is recovering: it has no verified store of {stores} yet"

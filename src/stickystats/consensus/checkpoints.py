@@ -48,6 +48,7 @@ class Checkpoints:
         self._is_installing = False
         self.install_count = 0
         self._is_job_running = False
+        self._job_start_ms = 0.0
         self._checkpoint_deadline_ms = self._size_limit_bytes = inf
         self._state_bytes = 0  # in the last checkpoint
         self._download: Download | None = None
@@ -76,6 +77,10 @@ class Checkpoints:
     def is_apply_paused(self) -> bool:
         is_overlay_full = self._overlay.size_bytes >= self._raft.settings.max_overlay_bytes
         return self._is_installing or (self._is_job_running and is_overlay_full)
+
+    def get_blocking_job_age_ms(self) -> float:
+        is_blocking = self.is_apply_paused() and not self._is_installing
+        return self._raft.now_ms - self._job_start_ms if is_blocking else 0
 
     def receive(self, sender: str, message: ChunkRequest | Chunk) -> None:
         if message.term != self._raft.term:
@@ -116,7 +121,7 @@ class Checkpoints:
             self._is_job_running = False
             complete(result)
 
-        self._is_job_running = True
+        self._is_job_running, self._job_start_ms = True, self._raft.now_ms
         return DiskJob(run, complete_job)
 
     def _delete_segments(self, numbers: list[int]) -> None:

@@ -158,6 +158,18 @@ class Keepalive(Compact, tag=16):
     pass
 
 
+class DigestRequest(BaseMessage, tag=17):
+    index: int  # of an entry of `term`
+    key_range: tuple[bytes, bytes | None] | None  # without its end; `None` selects the state
+
+
+class Digest(Compact, tag=18):
+    request: DigestRequest
+    value: bytes
+    nonce: bytes
+    is_diverged: bool  # the sender knows that from an earlier round
+
+
 Message = (
     PreVoteRequest
     | PreVoteReply
@@ -175,6 +187,8 @@ Message = (
     | Probe
     | Keepalive
     | ApplicationMessage
+    | DigestRequest
+    | Digest
 )
 
 _VERSION_PREFIX = bytes([WIRE_VERSION])

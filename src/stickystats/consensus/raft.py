@@ -289,7 +289,10 @@ class Raft:
         duration_ms = self._sync_duration_ms
         if self.leader:
             self._sync_duration_ms = 0
-        return max(duration_ms, self.now_ms - self._write_start_ms if self._is_writing else 0)
+        return max(duration_ms, self.get_write_age_ms())
+
+    def get_write_age_ms(self) -> float:
+        return self.now_ms - self._write_start_ms if self._is_writing else 0
 
     def complete_batch(self, batch: Batch) -> None:
         """Count `batch`, which is synced and recorded in the witness."""

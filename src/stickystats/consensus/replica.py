@@ -14,6 +14,7 @@ from typing import Generic, Literal, TypeVar
 import msgspec
 
 from stickystats.consensus.checkpoints import Checkpoints
+from stickystats.consensus.comparison import Comparison
 from stickystats.consensus.disk import Disk, DiskJob, SegmentWrite
 from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.consensus.interface import Application, Group, Peer, Records
@@ -23,6 +24,8 @@ from stickystats.consensus.messages import (
     Boot,
     Chunk,
     ChunkRequest,
+    Digest,
+    DigestRequest,
     Keepalive,
     Probe,
     ReadReply,
@@ -43,6 +46,7 @@ from stickystats.consensus.witness import encode_witness
 logger = logging.getLogger(__name__)
 
 NONCE_BYTES = 16
+DISK_STALL_MS = 5000
 A = TypeVar("A", bound=Application)
 State = Literal["leader", "follower", "recovering"]
 
@@ -91,6 +95,7 @@ class Replica(Generic[A]):
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
         self.checkpoints = Checkpoints(self.raft, self.machine, self._overlay, disk)
+        self.comparison = Comparison(self.raft, self.machine, self._overlay)
         self._compacted_index = 0
 
     @property
@@ -117,7 +122,8 @@ class Replica(Generic[A]):
         raft = self.raft
         progress = raft.leader.progress.get(name) if raft.leader else None
         is_recovering = progress is not None and not progress.is_trusted
-        return is_recovering or name in raft.slow_names or name in raft.disconnected_names
+        unusable = (raft.slow_names, raft.disconnected_names, self.comparison.diverged_names)
+        return is_recovering or any(name in names for names in unusable)
 
     def request_probes(self) -> None:
         self.selection.probes.request_urgent_probe()
@@ -129,14 +135,15 @@ class Replica(Generic[A]):
         self.raft.propose(command)
 
     def request_read(self, callback: Callable[[], None]) -> None:
-        self._reads.add(callback)
+        if not self.comparison.is_diverged:
+            self._reads.add(callback)
 
     def transfer_leadership(self, successor: str | None = None) -> None:
         if self.raft.leader:
             self.raft.leader.choose_successor(successor)
 
     def get_state(self) -> State:
-        if not self.raft.is_trusted:
+        if not self.raft.is_trusted or self.comparison.is_diverged:
             return "recovering"
         return "follower" if self._leadership_term is None else "leader"
 
@@ -160,6 +167,7 @@ class Replica(Generic[A]):
 
     def set_connected(self, name: str, is_connected: bool) -> None:
         self.raft.set_connected(name, is_connected)
+        self.comparison.request_round()
 
     def set_peer_connected(self, peer: Peer, is_connected: bool) -> None:
         self.selection.paths.set_connected(peer, is_connected)
@@ -188,6 +196,12 @@ class Replica(Generic[A]):
             self.selection.probes.receive_probe(sender, message)
         elif isinstance(message, ReadReply):
             self._reads.receive_reply(message)
+        elif isinstance(message, (DigestRequest, Digest)):
+            self.comparison.receive(sender, message)
+        elif (
+            isinstance(message, (ApplicationMessage, ChunkRequest)) and self.comparison.is_diverged
+        ):
+            pass
         elif isinstance(message, ApplicationMessage):
             self.application.receive_from_replica(sender, message.payload)
         elif isinstance(message, (ChunkRequest, Chunk)):
@@ -203,15 +217,22 @@ class Replica(Generic[A]):
         A replica that has just woken up has cold caches, so each step is skipped unless it is due.
         """
         raft, machine, reads = self.raft, self.machine, self._reads
+        comparison = self.comparison
         raft.process_inputs()
-        if not raft.leader and self._leadership_term is not None:
+        if self._leadership_term is not None and (not raft.leader or comparison.is_diverged):
             self._report_leadership_loss()
         if machine.applied_index < raft.commit_index:
             for _ in range(self._get_apply_count()):
                 machine.apply_entry(raft.log.get_entry(machine.applied_index + 1))
+                if machine.applied_index == comparison.due_index:
+                    comparison.send_digest()
         if not raft.is_trusted:
             self._update_trust()
-        if raft.leader and self._leadership_term is None:
+        if raft.leader and raft.peer_names:
+            comparison.start_round()
+            if comparison.is_diverged or self._is_blocked_by_disk():
+                self.transfer_leadership()
+        if raft.leader and self._leadership_term is None and not comparison.is_diverged:
             self._report_leadership_gain(raft.leader.first_index)
         if not reads.is_idle:
             reads.exchange_messages()
@@ -237,6 +258,16 @@ class Replica(Generic[A]):
             output.replica_messages.append((name, payload))
         raft.outbox.clear()
         return output
+
+    def is_disk_stalled(self) -> bool:
+        """Return whether a log write, or a checkpoint that blocks the apply loop, is overdue."""
+        age_ms = max(self.raft.get_write_age_ms(), self.checkpoints.get_blocking_job_age_ms())
+        return age_ms >= DISK_STALL_MS
+
+    def _is_blocked_by_disk(self) -> bool:
+        """Return whether the followers commit entries that this leader's disk holds up."""
+        local_index = min(self.raft.durable_index, self.machine.applied_index)
+        return self.raft.commit_index > local_index and self.is_disk_stalled()
 
     def _get_apply_count(self) -> int:
         """Return how many committed entries the next flush applies."""

@@ -5,7 +5,7 @@ import contextvars
 import logging
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from math import inf
 from random import Random
@@ -19,6 +19,7 @@ from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.records.database import RecordDatabase
@@ -34,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 A = TypeVar("A", bound=Application)
 
+DIVERGENCE_MARKER_NAME = "diverged"
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
 IDLE_CHECK_INTERVAL_S = 15.0
@@ -114,7 +116,16 @@ class Host(Generic[A]):
         self._resources.callback(self._watchdog.close)
         # Returns False while the application could not serve as leader.
         self.is_ready: Callable[[], bool] = lambda: True
-        self._replica.selection.is_ready = lambda: self.is_ready()
+        self.comparison = self._replica.comparison
+        self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
+        if overrides_quorum or not self._replica.raft.log.last_index:
+            self._divergence_path.unlink(missing_ok=True)
+        self._is_divergence_saved = self._divergence_path.exists()
+        if self._is_divergence_saved:
+            self.comparison.diverged_names.add(config.name)
+        self._replica.selection.is_ready = lambda: (
+            self.is_ready() and not (self.comparison.is_diverged or self._replica.is_disk_stalled())
+        )
         self.application = self._replica.application
         self.group: Group = self._replica
         transport.on_failure = self._stop_with_error
@@ -168,7 +179,28 @@ class Host(Generic[A]):
             "state_transfer_count": replica.checkpoints.install_count,
             "scores_ms": replica.selection.scores_ms,
             "pid": os.getpid(),
+            "is_diverged": self.comparison.is_diverged,
+            "differing_replicas": sorted(self.comparison.differing_names),
         }
+
+    def list_problems(self) -> Iterator[str]:
+        comparison = self.comparison
+        if comparison.is_diverged:
+            yield (
+                "its state has diverged from its group's, so it neither answers nor leads; "
+                "see `cluster resync`"
+            )
+        elif names := sorted(comparison.differing_names - comparison.diverged_names):
+            yield (
+                f"its state differs from that of {', '.join(names)}, and no majority agrees; "
+                "start every replica, or see `cluster resync`"
+            )
+        if self._replica.is_disk_stalled():
+            yield "a write to its data directory does not finish; check that disk"
+
+    def discard_state(self) -> None:
+        """Restart with the files set aside, to copy the leader's state."""
+        self._stop_with_error(DivergedState("the operator chose to copy the leader's state"))
 
     def request_checkpoint(self) -> None:
         self.deliver_input(self._replica.checkpoints.request_checkpoint)
@@ -241,6 +273,9 @@ class Host(Generic[A]):
         self._has_unflushed_input = False
         replica = self._replica
         output = replica.flush()
+        if self.comparison.is_diverged and not self._is_divergence_saved:
+            self._is_divergence_saved = True
+            write_private_file(self._divergence_path, b"")
         if output.replica_messages or output.peer_messages:
             self._transport.send_messages(output.replica_messages, output.peer_messages)
         if output.log_write:

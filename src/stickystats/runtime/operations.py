@@ -16,6 +16,7 @@ import msgspec
 
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.times import format_date
+from stickystats.runtime.commitments import CommitmentServer
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.host import Host
 from stickystats.runtime.net.certificates import find_oldest_issuer, get_expiry, list_fingerprints
@@ -92,6 +93,7 @@ class OperationsServer:
         transport.register_method("status", self._get_status)
         transport.register_method("metrics", self._get_metrics)
         transport.register_method("checkpoint", self._request_checkpoint)
+        CommitmentServer(host, transport)
         transport.register_method("restart", self._restart)
 
     async def log_problems(self) -> None:
@@ -107,7 +109,7 @@ class OperationsServer:
             previous = problems
 
     def _list_problems(self) -> list[str]:
-        problems = list(self._health.list_problems())
+        problems = [*self._host.list_problems(), *self._health.list_problems()]
         if time.monotonic() >= self._file_check_deadline_s:
             self._file_check_deadline_s = time.monotonic() + FILE_CHECK_INTERVAL_S
             try:

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from stickystats.consensus.comparison import LogicalView
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.backend import Backend, get_time_ms
 from stickystats.coordinator.api.cache import clear_idle_caches
@@ -29,6 +30,7 @@ from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
+from stickystats.coordinator.state.archive import describe_record
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,
@@ -36,6 +38,7 @@ from stickystats.coordinator.state.commands import (
     ResolveRequest,
     decode_genesis,
 )
+from stickystats.coordinator.state.logical_view import create_logical_view
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
@@ -72,6 +75,7 @@ class CoordinatorService:
             self._create_coordinator,
             overrides_quorum=lifecycle.overrides_quorum,
         )
+        self._host.comparison.view = create_logical_view(lambda: self._host.application.machine)
         self._health = CoordinatorHealth(self._host, self._assembler)
         self._operations = OperationsServer(
             config, self._host, self._transport, self._health, lifecycle

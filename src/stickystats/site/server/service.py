@@ -5,9 +5,9 @@ import logging
 from contextlib import ExitStack
 from functools import partial
 
+from stickystats.consensus.comparison import LogicalView
 from stickystats.consensus.interface import Group
-from stickystats.protocol.keys import SiteKeys, decode_site_keys
-from stickystats.runtime.config import ConfigError, NodeConfig, parse_address
+from stickystats.runtime.config import NodeConfig, parse_address
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
 from stickystats.runtime.memory import enlarge_young_generation, trim_heap_periodically
@@ -21,6 +21,7 @@ from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
 from stickystats.site.server.history_server import HistoryServer
 from stickystats.site.server.key_replacement import KeyReplacement
+from stickystats.site.server.keys_file import check_keys_file, load_keys
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.source_checks import SourceChecks
 from stickystats.site.server.steward_server import StewardServer
@@ -28,6 +29,7 @@ from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.site.server.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
+from stickystats.site.state.logical_view import create_logical_view
 from stickystats.site.state.commands import decode_genesis
 
 logger = logging.getLogger(__name__)
@@ -58,7 +60,7 @@ def _start_services(
     cleanup: ExitStack,
     task_group: asyncio.TaskGroup,
 ) -> Host[Participant]:
-    keys = _load_keys(config)
+    keys = load_keys(config)
     genesis = decode_genesis(read_genesis(config.genesis_file))
     host_names = {name: parse_address(address)[0] for name, address in config.peers.items()}
 
@@ -81,6 +83,7 @@ def _start_services(
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     replica = SiteReplica(host)
+    host.comparison.view = create_logical_view(lambda: replica.machine)
     stores.discard_idle_uploads(idle_timeout_s=0)
     peers = {
         name: partial(transport.call_replica, name) for name in config.peers if name != config.name
@@ -109,17 +112,9 @@ def _start_services(
     )
     operations = OperationsServer(config, host, transport, health, lifecycle, health.get_details)
     drift_monitor.request_check()
+    operations.check_files = partial(check_keys_file, config, keys)
     task_group.create_task(operations.log_problems())
     task_group.create_task(store_sync.run())
     task_group.create_task(source_checks.run())
     task_group.create_task(trim_heap_periodically())
     return host
-
-
-def _load_keys(config: NodeConfig) -> SiteKeys:
-    if config.keys_file is None:
-        raise ConfigError(f"the configuration of site replica {config.name} has no keys_file")
-    try:
-        return decode_site_keys(config.keys_file.read_bytes())
-    except ValueError as error:
-        raise ConfigError(f"invalid keys_file {config.keys_file}: {error}") from error

@@ -1,0 +1,57 @@
+"""Replaces a diverged replica's state with its leader's. The replica keeps its old files."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from stickystats.cluster.processes import select_nodes
+from stickystats.cluster.restart import wait_for_boot
+from stickystats.cluster.status import Node, StatusClient, list_nodes
+from stickystats.runtime.commitments import (
+    CHECK_METHOD,
+    DISCARD_METHOD,
+    LIST_METHOD,
+    CommitmentPage,
+)
+from stickystats.runtime.net.rpc import RpcUnavailable
+
+
+def resync_replica(directory: Path, name: str, confirm_loss: Callable[[list[str]], None]) -> None:
+    """`confirm_loss` gets the commitments that the leader lacks, if there are any. It may raise."""
+    nodes = list_nodes(directory)
+    (node,) = select_nodes(nodes, name, None)
+    members = [member for member in nodes if member.name in node.config.peers]
+    if missing := uvloop.run(_find_missing_commitments(node, members)):
+        confirm_loss(missing)
+    uvloop.run(_discard_state(node))
+
+
+async def _find_missing_commitments(node: Node, members: list[Node]) -> list[str]:
+    async with StatusClient() as client:
+        statuses = {status.name: status for status in await client.get_statuses(members)}
+        details = statuses[node.name].details
+        leader = next((it for it in members if statuses[it.name].state == "leader"), None)
+        if "error" in details:
+            raise ValueError(f"cannot call {node.name}: {details['error']}")
+        if leader is None or leader == node:
+            raise ValueError(f"{node.config.group} has no other leader whose state it could copy")
+        if not details["is_diverged"] and leader.name not in details["differing_replicas"]:
+            raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
+        missing: list[str] = []
+        next_key: bytes | None = b""
+        while next_key is not None:
+            page = msgspec.convert(await client.call(node, LIST_METHOD, next_key), CommitmentPage)
+            missing += await client.call(leader, CHECK_METHOD, msgspec.msgpack.encode(page))
+            next_key = page.next_key
+        return missing
+
+
+async def _discard_state(node: Node) -> None:
+    async with StatusClient() as client:
+        (previous,) = await client.get_statuses([node])
+        with suppress(RpcUnavailable):  # The connection may close first; the boot id decides.
+            await client.call(node, DISCARD_METHOD)
+        await wait_for_boot(client, node, previous, lambda it: not it.details["is_diverged"])

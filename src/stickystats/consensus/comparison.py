@@ -1,0 +1,159 @@
+"""Compares the applied state of a group's replicas, so that a divergence is never silent.
+
+The leader names the last index of its log, and either the state or a short range of records. Each
+replica computes that digest when it has applied exactly that entry, and sends it to all. One whose
+digest differs from a majority's has *diverged*. Its log is still right, so it goes on voting and
+acknowledging, but it answers no read, does no work for the application, and does not lead.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Callable
+from hashlib import sha256
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+
+from stickystats.consensus.interface import Records
+from stickystats.consensus.machine import Machine
+from stickystats.consensus.messages import Digest, DigestRequest
+from stickystats.consensus.raft import Raft
+
+STATE_INTERVAL_MS = 2000  # Also the timeout of a round.
+RANGE_INTERVAL_MS = 200
+PASS_INTERVAL_MS = 12 * 3600_000
+RANGE_RECORD_COUNT = 32
+RANGE_BYTES = 1 << 18
+
+logger = logging.getLogger(__name__)
+
+
+class LogicalView(NamedTuple):
+    """The application's content, without what two correct replicas may encode differently."""
+
+    describe_state: Callable[[], object]
+    describe_record: Callable[[bytes, bytes], object]  # `None` for a record that is not compared.
+    # See `runtime.commitments`. `get_record_commitment` takes a key without `commitment_prefix`.
+    list_state_commitments: Callable[[], list[str]] = list
+    commitment_prefix: bytes = b""
+    get_record_commitment: Callable[[bytes], str | None] = lambda key: None
+
+
+class Comparison:
+    def __init__(self, raft: Raft, machine: Machine, records: Records) -> None:
+        self._raft = raft
+        self._machine = machine
+        self._records = records
+        self.view: LogicalView | None = None
+        self.diverged_names: set[str] = set()  # This replica's own name is never removed.
+        self.differing_names: set[str] = set()  # Peers that differ from this replica.
+        self.due_index = -1  # `send_digest` must run when exactly this index is applied.
+        self._request: DigestRequest | None = None
+        self._digests: dict[str, Digest] = {}  # The latest of each replica.
+        self._request_ms = self._state_request_ms = self._pass_end_ms = -inf
+        self._compared_index = -1  # Of the last state that every replica has compared.
+        self._next_key = b""
+
+    @property
+    def is_diverged(self) -> bool:
+        return self._raft.name in self.diverged_names
+
+    def request_round(self) -> None:
+        """Compare the state again although no entry is new, because a replica has connected."""
+        self._compared_index = -1
+
+    def start_round(self) -> None:
+        """Run on the leader in every flush, before it sends entries."""
+        raft, request = self._raft, self._request
+        if self.view is None or raft.now_ms < self._request_ms + RANGE_INTERVAL_MS:
+            return
+        is_complete = len(self._get_answers()) > len(raft.peer_names)
+        if request is None or request.term != raft.term:
+            compares_state = True
+        elif is_complete:
+            is_due = raft.now_ms >= self._state_request_ms + STATE_INTERVAL_MS
+            compares_state = is_due and self._compared_index != raft.log.last_index
+        elif raft.now_ms >= self._request_ms + STATE_INTERVAL_MS:
+            compares_state = True
+        else:
+            return
+        if compares_state:
+            self._state_request_ms, key_range = raft.now_ms, None
+        elif raft.now_ms >= self._pass_end_ms + PASS_INTERVAL_MS:
+            key_range = (self._next_key, self._find_range_end())
+        else:
+            return
+        self._request_ms = raft.now_ms
+        request = DigestRequest(raft.term, raft.log.last_index, key_range)
+        raft.outbox.extend((name, request) for name in raft.peer_names)
+        self.receive(raft.name, request)
+
+    def receive(self, sender: str, message: DigestRequest | Digest) -> None:
+        if isinstance(message, DigestRequest):
+            if self.view is not None and message.term == self._raft.term:
+                self._request, self.due_index = message, message.index
+                if self._machine.applied_index == message.index:
+                    self.send_digest()
+            return
+        previous = self._digests.get(sender)
+        if previous is not None and previous.nonce != message.nonce:
+            # It has restarted, perhaps with another database.
+            self.diverged_names.discard(sender)
+            self.differing_names.discard(sender)
+        if message.is_diverged:
+            self.diverged_names.add(sender)
+        self._digests[sender] = message
+        self._compare_answers()
+
+    def send_digest(self) -> None:
+        raft, request, self.due_index = self._raft, self._request, -1
+        assert request is not None
+        # After a quorum override, an applied entry of an earlier term can have the same index.
+        if self._machine.applied_term == request.term:
+            value = self._compute_digest(request.key_range)
+            digest = Digest(request, value, raft.boot.nonce, self.is_diverged)
+            raft.outbox.extend((name, digest) for name in raft.peer_names)
+            self.receive(raft.name, digest)
+
+    def _find_range_end(self) -> bytes | None:
+        size_bytes = 0
+        for count, (key, value) in enumerate(self._records.scan(b"", self._next_key)):
+            if count >= RANGE_RECORD_COUNT or size_bytes >= RANGE_BYTES:
+                return key
+            size_bytes += len(value)
+        return None
+
+    def _compute_digest(self, key_range: tuple[bytes, bytes | None] | None) -> bytes:
+        assert self.view is not None
+        encode, digest = msgspec.json.Encoder(order="deterministic").encode, sha256()
+        if key_range is None:
+            return sha256(encode(self.view.describe_state())).digest()
+        first_key, end_key = key_range
+        for key, value in self._records.scan(b"", first_key):
+            if end_key is not None and key >= end_key:
+                break
+            if (content := self.view.describe_record(key, value)) is not None:
+                digest.update(encode((key, content)))
+        return digest.digest()
+
+    def _get_answers(self) -> dict[str, bytes]:
+        return {name: it.value for name, it in self._digests.items() if it.request == self._request}
+
+    def _compare_answers(self) -> None:
+        raft, request, answers = self._raft, self._request, self._get_answers()
+        if request is None or raft.name not in answers:
+            return
+        self.differing_names |= {name for name in answers if answers[name] != answers[raft.name]}
+        ((common_value, count),) = Counter(answers.values()).most_common(1)
+        if 2 * count > len(raft.peer_names) + 1:
+            for name, value in answers.items():
+                if value != common_value and name not in self.diverged_names:
+                    logger.error("%s has diverged from its group at index %d", name, request.index)
+                    self.diverged_names.add(name)
+        if len(answers) > len(raft.peer_names):
+            if request.key_range is None:
+                self._compared_index = request.index
+            else:
+                self._next_key = request.key_range[1] or b""
+                self._pass_end_ms = -inf if self._next_key else raft.now_ms

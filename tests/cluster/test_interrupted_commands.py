@@ -1,0 +1,75 @@
+"""Commands that write files, with each sync and rename failing in turn."""
+
+import itertools
+import shutil
+
+import pytest
+
+from stickystats.cluster import credentials
+from stickystats.cluster.authority import add_authority
+from stickystats.cluster.groups import read_authority
+from stickystats.cluster.layout import init_cluster
+from stickystats.cluster.network import init_network
+from stickystats.cluster.node import check_node_files
+from stickystats.cluster.status import list_nodes
+from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.privacy.amounts import parse_cost
+from stickystats.runtime.config import load_group_config
+from stickystats.runtime.net.rpc import GroupClient
+from tests.support.file_faults import run_with_fault
+
+
+def create_cluster(directory):
+    init_cluster(directory, 1, SCHEMA_PATH, parse_cost("rho=1"), 2, 1)
+
+
+def check_group(directory, replica_count):
+    GroupClient(load_group_config(directory))
+    nodes = list_nodes(directory)
+    assert len(nodes) == replica_count
+    for node in nodes:
+        check_node_files(node.config)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("command", ["cluster init", "network init"])
+def test_interrupted_init_is_complete_or_can_be_repeated(tmp_path, command, is_killed):
+    directory = tmp_path / "new"
+    create, group_directory = {
+        "cluster init": (lambda: create_cluster(directory), directory / "site-01"),
+        "network init": (lambda: init_network(directory, 2), directory),
+    }[command]
+    for call_index in itertools.count():
+        if not run_with_fault(create, call_index, is_killed):
+            break
+        try:
+            create()
+        except FileExistsError:
+            assert call_index > 20  # Only the last syncs failed.
+        check_group(group_directory, 2)
+        assert (directory / "client.toml").exists()
+        shutil.rmtree(directory)
+    assert call_index > 20
+
+
+def test_interrupted_renewal_leaves_every_key_with_its_certificate(tmp_path):
+    create_cluster(tmp_path)
+    directory = tmp_path / "site-01"
+    for call_index in itertools.count():
+        if not run_with_fault(lambda: credentials.renew_certificates(directory), call_index):
+            break
+        check_group(directory, 2)
+    assert call_index > 10
+
+
+def test_key_of_another_authority_issues_no_certificate(tmp_path):
+    create_cluster(tmp_path)
+    directory = tmp_path / "site-01"
+    old_key = (directory / "authority.key").read_bytes()
+    add_authority(directory)
+    (directory / "authority.key").write_bytes(old_key)
+    with pytest.raises(ValueError, match="is not the key of the first authority"):
+        credentials.renew_certificates(directory)
+    check_group(directory, 2)
+    add_authority(directory)
+    read_authority(directory)

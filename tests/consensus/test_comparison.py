@@ -1,0 +1,98 @@
+import pytest
+
+from stickystats.consensus.comparison import LogicalView
+from stickystats.consensus.messages import Row
+from tests.support.raft_cluster import RaftCluster
+
+
+def start_group(replica_count=3, describe_record=lambda key, value: value, **options):
+    cluster = RaftCluster(replica_count, **options)
+    for name, node in cluster.nodes.items():
+        cluster.start(name)
+        view = LogicalView(node.replica.application.serialize, describe_record)
+        node.replica.comparison.view = view
+    return cluster
+
+
+def commit_commands(cluster, count=80):
+    for number in range(count):
+        cluster.commit(b"%d of %d" % (number, len(cluster.history)))
+
+
+def plant_state_difference(cluster, name):
+    comparison = cluster.nodes[name].replica.comparison
+    comparison.view = comparison.view._replace(describe_state=lambda: name)
+
+
+def list_diverged_names(cluster):
+    nodes = [node for node in cluster.nodes.values() if node.replica]
+    return [node.name for node in nodes if node.replica.comparison.is_diverged]
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+@pytest.mark.parametrize("broadcasts_commit", [False, True])
+def test_diverged_replica_neither_answers_nor_leads_but_still_counts(is_leader, broadcasts_commit):
+    cluster = start_group(broadcasts_commit=broadcasts_commit)
+    commit_commands(cluster)
+    name = next(it for it in cluster.nodes if (it == cluster.get_leader()) == is_leader)
+    plant_state_difference(cluster, name)
+    cluster.commit(b"next")
+    cluster.run_for(5000)
+    replica, reads = cluster.nodes[name].replica, []
+    assert list_diverged_names(cluster) == [name]
+    assert replica.get_state() == "recovering"
+    assert cluster.nodes[cluster.get_leader()].replica.is_replica_slow(name)
+    replica.request_read(lambda: reads.append(True))
+    cluster.crash(cluster.get_leader())
+    cluster.run_for(3000)
+    cluster.commit(b"with the acknowledgement of the diverged replica")
+    assert cluster.get_leader() not in (None, name)
+    assert not reads
+
+
+@pytest.mark.parametrize("is_encoding_only", [False, True])
+def test_one_old_record_is_compared_by_its_logical_content(is_encoding_only, monkeypatch):
+    monkeypatch.setattr("stickystats.consensus.comparison.PASS_INTERVAL_MS", 1000)
+    cluster = start_group(describe_record=lambda key, value: value.strip())
+    commit_commands(cluster)
+    cluster.run_for(5000)
+    files, key = cluster.nodes["b"].disk.files, b"command/00000070"
+    row = files.rows[key]
+    value = row.value + (b" " if is_encoding_only else b"!")
+    files.rows = files.rows | {key: Row(row.revision, key, value)}
+    cluster.run_for(5000)
+    assert list_diverged_names(cluster) == ([] if is_encoding_only else ["b"])
+
+
+def test_difference_without_a_majority_is_reported_and_stops_nobody():
+    cluster = start_group()
+    commit_commands(cluster, 1)
+    cluster.crash("c")
+    plant_state_difference(cluster, "a")
+    cluster.commit(b"next")
+    cluster.run_for(5000)
+    assert list_diverged_names(cluster) == []
+    assert cluster.nodes["a"].replica.comparison.differing_names == {"b"}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_lost_delayed_and_repeated_messages_stop_no_healthy_replica(seed):
+    cluster = start_group(5, seed=seed)
+    cluster.delay_ms, cluster.loss_rate, cluster.duplication_rate = (0.2, 150), 0.1, 0.1
+    commit_commands(cluster, 40)
+    assert not any(node.replica.comparison.differing_names for node in cluster.nodes.values())
+    plant_state_difference(cluster, "e")
+    commit_commands(cluster, 80)
+    assert list_diverged_names(cluster) == ["e"]
+
+
+def test_leader_with_a_hung_disk_is_replaced_at_any_distance():
+    cluster = start_group()
+    cluster.delay_ms = (15, 15)
+    commit_commands(cluster, 200)
+    name = cluster.get_leader()
+    cluster.nodes[name].sync_ms = (1e9, 1e9)
+    commit_commands(cluster, 1)
+    cluster.run_for(8000)
+    assert cluster.nodes[name].replica.is_disk_stalled()
+    assert cluster.get_leader() not in (None, name)

@@ -1,0 +1,134 @@
+"""What `backup create` refuses, and what `backup restore` writes."""
+
+import itertools
+import json
+import os
+import shutil
+from base64 import b64encode
+
+import pytest
+
+from stickystats.cluster import backup, encryption
+from stickystats.cluster.processes import ClusterError
+from stickystats.cluster.status import get_cluster_status, list_nodes
+from tests.support import ages
+from tests.support.file_faults import run_with_fault
+from tests.support.network import run_command, wait_until
+from tests.support.records import create_database
+from tests.support.recovery import start_ages_network
+
+PASSPHRASE = "correct horse battery staple"
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    options = {"site_count": 1, "replica_count": 1, "coordinator_count": 1}
+    network = start_ages_network(create_network, tmp_path, **options)
+    ages.request_new_counts(network)
+    return network
+
+
+def restore_group(path, directory, client_config_path=None):
+    backup.restore_backup(path, directory, PASSPHRASE, lambda _: None, client_config_path)
+
+
+def read_checkpoint(directory):
+    with create_database(list_nodes(directory)[0].config.data_directory) as database:
+        return database.open()
+
+
+def test_damaged_key_or_ledger_never_replaces_a_backup(network, tmp_path):
+    directory, path = network.directory / "site-01", tmp_path / "backup"
+    backup.create_backup(directory, path, PASSPHRASE)
+    content, keys_path = path.read_bytes(), directory / "site.keys"
+    keys_text = keys_path.read_text()
+    for name, has_checksum in [("noise_key", True), ("noise_key", False), ("exchange_key", False)]:
+        fields = json.loads(keys_text)
+        fields["keys"][name] = b64encode(bytes(range(32))).decode()
+        keys_path.write_text(json.dumps(fields if has_checksum else fields | {"checksum": None}))
+        with pytest.raises(ClusterError, match=r"keys.*No backup was written"):
+            backup.create_backup(directory, path, PASSPHRASE)
+    restart = run_command("cluster", "restart", directory, "--allow-downtime", check=False)
+    assert "no longer has the keys" in restart.stderr
+    wait_until(lambda: "keys_file" in str(get_cluster_status(directory)[0].details["problems"]))
+
+    keys_path.write_text(keys_text)
+    network.check_exceptions = False
+    for suffix in ("-wal", ""):
+        os.truncate(directory / "site-01-r1" / "data" / f"records.sqlite{suffix}", 0)
+    with pytest.raises(ClusterError):
+        backup.create_backup(directory, path, PASSPHRASE)
+    assert path.read_bytes() == content
+
+
+def test_backup_refuses_a_consistent_but_older_ledger(network, tmp_path, monkeypatch):
+    directory, path = network.directory / "coordinator", tmp_path / "backup"
+    backup.create_backup(directory, path, PASSPHRASE)
+    restore_group(path, tmp_path / "older")
+    older_path = tmp_path / "older" / "coordinator-r1" / "data" / "records.sqlite"
+    ages.request_new_counts(network)
+    monkeypatch.setattr(backup, "_copy_database", lambda _, target: shutil.copy(older_path, target))
+    with pytest.raises(ClusterError, match="lacks the committed entry"):
+        backup.create_backup(directory, path, PASSPHRASE)
+
+
+def test_replica_with_a_damaged_roster_key_does_not_start(network, tmp_path):
+    directory = network.directory / "site-01"
+    backup.create_backup(directory, tmp_path / "backup", PASSPHRASE)  # Writes a checkpoint.
+    network.stop_node("site-01-r1")
+    network.check_exceptions = False
+    keys = json.loads((directory / "site.keys").read_text())["keys"]
+    keys["exchange_key"] = b64encode(bytes(range(32))).decode()
+    (directory / "site.keys").write_text(json.dumps({"format": 1, "keys": keys}))
+    assert run_command("cluster", "up", directory, check=False).returncode == 1
+    assert "lacks the keys" in "".join(network.read_log("site-01-r1"))
+
+
+def test_restores_on_several_machines_write_equal_checkpoints(network, tmp_path):
+    path, link = tmp_path / "backup", tmp_path / "link"
+    link.symlink_to(path)
+    backup.create_backup(network.directory / "coordinator", link, PASSPHRASE)
+    assert link.is_symlink()
+    (tmp_path / "second" / "lost+found").mkdir(parents=True)  # As in a mount point.
+    restore_group(path, tmp_path / "first", network.client_config_path)
+    restore_group(path, tmp_path / "second")
+    assert read_checkpoint(tmp_path / "first") == read_checkpoint(tmp_path / "second")
+
+
+def test_restore_replaces_and_revokes_the_certificates_of_the_backup(network, tmp_path):
+    directory, copy, path = network.directory / "site-01", tmp_path / "copy", tmp_path / "backup"
+    backup.create_backup(directory, path, PASSPHRASE)
+    network.stop_node("site-01-r1")
+    directory.rename(copy)
+    restore_group(path, directory)
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    network.start_all()
+    run_command("site", "budget", directory, "--dataset", "people")
+    result = run_command(
+        "site", "budget", copy, "--dataset", "people", "--timeout", "3", check=False
+    )
+    assert result.returncode == 1
+    wait_until(lambda: "is revoked" in "".join(network.read_log("site-01-r1")))
+
+
+def test_each_failed_file_operation_leaves_a_usable_backup(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(encryption, "ARGON2_MEMORY_BYTES", 8192)
+    directory, path, target = network.directory / "site-01", tmp_path / "backup", tmp_path / "new"
+    backup.create_backup(directory, path, PASSPHRASE)
+    restore_group(path, target)
+    index = read_checkpoint(target).index
+    for function in (
+        lambda: backup.create_backup(directory, path, PASSPHRASE),
+        lambda: restore_group(path, target),
+    ):
+        for call_index in itertools.count():
+            shutil.rmtree(target)
+            errors = (OSError, ClusterError)
+            has_fault = run_with_fault(function, call_index // 2, call_index % 2, errors)
+            if not (target / "group.toml").exists() or (target / ".incomplete" / "moved").exists():
+                restore_group(path, target)
+            assert read_checkpoint(target).index >= index
+            assert (target / "site.keys").read_bytes() == (directory / "site.keys").read_bytes()
+            if not has_fault:
+                break
+        assert call_index > 40

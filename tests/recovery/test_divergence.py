@@ -1,0 +1,74 @@
+"""A divergence that is planted in stopped replicas' databases, on real processes."""
+
+from msgspec.structs import replace
+
+from stickystats.consensus.disk import get_first_revision
+from stickystats.consensus.messages import Row
+from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved
+from stickystats.protocol.messages import encode
+from stickystats.protocol.state_format import decode_state, encode_state
+from stickystats.site.state.model import SiteState
+from tests.faults.disks import inspect_disks
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.records import create_database
+from tests.support.recovery import run_load, start_ages_network
+
+
+def change_checkpoint(network, name, change):
+    """Stop the group of `name`, store the result of `change(checkpoint)`, and start it again."""
+    list(inspect_disks([network.nodes[name]]))  # Waits until every entry is in a checkpoint.
+    network.kill_node(*network.get_names(network.nodes[name].config.group))
+    with create_database(network.get_data_directory(name)) as database:
+        database.write_checkpoint(*change(database.open()))
+    network.start_node(*network.get_names(network.nodes[name].config.group))
+    wait_until(lambda: f"{name}: its state has diverged" in get_status_text(network))
+
+
+def get_status_text(network):
+    return run_command("cluster", "status", network.directory, check=False).stdout
+
+
+def test_site_replica_that_lost_a_charge_is_stopped_and_repaired(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    ages.request_new_counts(network)
+    name = network.get_leader("site-01")
+
+    def remove_charges(checkpoint):
+        state = decode_state(checkpoint.state, SiteState)
+        state.datasets["people"].charged = 0
+        return replace(checkpoint, state=encode_state(state)), []
+
+    change_checkpoint(network, name, remove_charges)
+    with run_load(network):
+        network.kill_node(name)
+        network.start_node(name)
+        assert network.get_states("site-01")[name] == "recovering"
+        run_command("cluster", "resync", network.directory, "--node", name)
+        network.start_all()
+    assert "diverged" not in get_status_text(network)
+    assert list((network.get_data_directory(name) / "damaged").glob("*records.sqlite"))
+    run_command("cluster", "reconcile", network.directory)
+
+
+def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
+    ages.request_new_counts(network)
+    name, release_id = "coordinator-r3", bytes(32)
+
+    def add_release(checkpoint):
+        revision = get_first_revision(checkpoint.index + 1) - 1
+        return checkpoint, [Row(revision, RELEASE_PREFIX + release_id, encode(Saved(0)))]
+
+    change_checkpoint(network, name, add_release)
+    assert network.get_release(release_id.hex(), node=name).status == 503
+    assert network.get_release(release_id.hex(), node="coordinator-r1").status == 404
+    arguments = ("cluster", "resync", network.directory, "--node")
+    assert run_command(*arguments, "coordinator-r1", check=False).returncode == 1
+    unconfirmed = run_command(*arguments, name, check=False)
+    assert unconfirmed.returncode == 1
+    assert f"the saved release {release_id.hex()}" in unconfirmed.stdout
+    assert not (network.get_data_directory(name) / "damaged").exists()
+    run_command(*arguments, name, "--yes")
+    network.start_all()
+    assert ages.request_new_counts(network, node=name) == {"site-01": ("s1", 10)}
