@@ -19,6 +19,14 @@ def commit_commands(cluster, count=80):
         cluster.commit(b"%d of %d" % (number, len(cluster.history)))
 
 
+def propose_commands(cluster):
+    """Unlike `commit_commands`, this allows a change of leader to lose some."""
+    for _ in range(200):
+        if leader := cluster.get_leader():
+            cluster.propose(leader, b"%d" % cluster.now_ms)
+        cluster.run_for(150)
+
+
 def plant_state_difference(cluster, name):
     comparison = cluster.nodes[name].replica.comparison
     comparison.view = comparison.view._replace(describe_state=lambda: name)
@@ -79,10 +87,10 @@ def test_difference_without_a_majority_is_reported_and_stops_nobody():
 def test_lost_delayed_and_repeated_messages_stop_no_healthy_replica(seed):
     cluster = start_group(5, seed=seed)
     cluster.delay_ms, cluster.loss_rate, cluster.duplication_rate = (0.2, 150), 0.1, 0.1
-    commit_commands(cluster, 40)
+    propose_commands(cluster)
     assert not any(node.replica.comparison.differing_names for node in cluster.nodes.values())
     plant_state_difference(cluster, "e")
-    commit_commands(cluster, 80)
+    propose_commands(cluster)
     assert list_diverged_names(cluster) == ["e"]
 
 

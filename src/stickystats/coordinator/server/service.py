@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from stickystats.consensus.comparison import LogicalView
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.api.backend import Backend, get_time_ms
 from stickystats.coordinator.api.cache import clear_idle_caches
@@ -30,7 +29,6 @@ from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
-from stickystats.coordinator.state.archive import describe_record
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,

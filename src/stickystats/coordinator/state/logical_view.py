@@ -5,11 +5,11 @@ replica, depending on where its checkpoint fell at an upgrade, with no effect on
 """
 
 from collections.abc import Callable
+from zlib import crc32
+
 from stickystats.consensus.comparison import LogicalView
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved, describe_record
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from zlib import crc32
-
 from stickystats.coordinator.state.model import Account, CoordinatorState
 
 

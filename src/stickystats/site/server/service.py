@@ -5,7 +5,6 @@ import logging
 from contextlib import ExitStack
 from functools import partial
 
-from stickystats.consensus.comparison import LogicalView
 from stickystats.consensus.interface import Group
 from stickystats.runtime.config import NodeConfig, parse_address
 from stickystats.runtime.genesis import read_genesis
@@ -29,8 +28,8 @@ from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.site.server.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
-from stickystats.site.state.logical_view import create_logical_view
 from stickystats.site.state.commands import decode_genesis
+from stickystats.site.state.logical_view import create_logical_view
 
 logger = logging.getLogger(__name__)
 

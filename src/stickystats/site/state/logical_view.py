@@ -1,9 +1,10 @@
 """What a site's replicas compare: see `consensus.comparison`."""
 
+from collections.abc import Callable
+
+from stickystats.consensus.comparison import LogicalView
 from stickystats.site.state.audit import AUDIT_PREFIX
 from stickystats.site.state.ledger import DRAW_PREFIX, VALUES_PREFIX, Ledger
-from collections.abc import Callable
-from stickystats.consensus.comparison import LogicalView
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import SiteState
 
