@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
-from stickystats.cli.messages import print_warning
+from stickystats.cli.messages import escape_controls, print_warning
 from stickystats.cli.options import ClusterDirectory, RemovedSitesOption
 from stickystats.client.client import CONFIG_VARIABLE
 from stickystats.client.columns import format_value
@@ -14,6 +14,11 @@ from stickystats.client.columns import format_value
 app = typer.Typer()
 
 RequiredNodeOption = Annotated[str, typer.Option(metavar="NAME", help="The replica.")]
+
+RESYNC_ADVICE = """\
+Carry them over first, and run this again. `stickystats cluster reconcile --repair` at each site
+returns releases and charges to the coordinator, and `stickystats site restore` returns charges to a
+site. Repeat any other change yourself, and replace each listed token."""
 
 OVERRIDE_RISK = """\
 This makes {name} vote as if its disk were complete. If it is not, entries that only the
@@ -79,6 +84,22 @@ def override_quorum(
         ):
             print_warning(format_value(problem))
     print(f"{node} is trusted. Once it has a leader, run `stickystats cluster reconcile --repair`.")
+
+
+@app.command("resync")
+def resync_replica(
+    directory: ClusterDirectory, node: RequiredNodeOption, is_confirmed: YesOption = False
+) -> None:
+    """Replace a diverged replica's state with the leader's. Its old files stay in damaged/."""
+    from stickystats.cluster import resync
+
+    def confirm_loss(commitments: list[str]) -> None:
+        print(f"Only {node} has:", *map(escape_controls, commitments), sep="\n  ")
+        print(RESYNC_ADVICE)
+        confirm_action("Continue without these?", is_confirmed)
+
+    resync.resync_replica(directory, node, confirm_loss)
+    print(f"{node} is copying the leader's state. Then run `stickystats cluster reconcile`.")
 
 
 @app.command("replace")
