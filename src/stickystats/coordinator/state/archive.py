@@ -25,6 +25,7 @@ ID_SIZE_BYTES = 32
 _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
 _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
 _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
+RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 
@@ -122,6 +123,22 @@ def _get_snapshot_index_key(*names: str) -> bytes:
 def _intern_sites(sites: tuple[str, ...]) -> tuple[str, ...]:
     """The ledger's caches recognize the network snapshots of one roster by this identity."""
     return sites
+
+
+def describe_record(key: bytes, value: bytes) -> object:
+    """Return what replicas compare of a record, or `None` if it is only an index."""
+    kind = key[:1]
+    if kind == _RELEASE:
+        release = _decode_release(value)
+        # Versions 0.4.0 and 0.5.0 replayed a refusal of 0.3.0 with its sites in another order.
+        return release.refusal.code if isinstance(release, RefusedRelease) else release
+    if kind == _CATALOGUE:
+        return _decode_catalogue_entry(value)
+    if kind == _NETWORK:
+        return _decode_network(value)
+    if kind == _IDEMPOTENCY and value:
+        return _decode_idempotency(value)
+    return value if kind in (_DOCUMENT, _DOCUMENT_PART, _ROSTER, _CHARGES) else None
 
 
 class Archive:

@@ -209,7 +209,8 @@ class Participant:
         self._ticket_count += 1
         ticket = (self._group.term, self._ticket_count)
         self._steward_callbacks[ticket] = callback
-        self._propose(commands.StewardAction(self._get_time_ms(), ticket, command, actor))
+        member = self.machine.administration.find_own_member(command)
+        self._propose(commands.StewardAction(self._get_time_ms(), ticket, command, actor, member))
 
     def query_history(
         self, query: messages.HistoryQuery, callback: Callable[[messages.HistoryPage], None]
