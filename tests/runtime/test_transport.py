@@ -20,7 +20,7 @@ from stickystats.runtime.config import (
     load_node_config,
     parse_address,
 )
-from stickystats.runtime.net import congestion, site_port
+from stickystats.runtime.net import congestion, framing, site_port
 from stickystats.runtime.net import connection as connection_module
 from stickystats.runtime.net.certificates import create_authority, get_serial, issue_certificate
 from stickystats.runtime.net.connection import (
@@ -137,8 +137,12 @@ def site_port_modes(request, monkeypatch):
     monkeypatch.setattr(site_port, "SITES_PER_RELAY", request.param)
 
 
+def ignore_frames(connection):
+    connection.on_frame = lambda frame: None
+
+
 async def dial(address, context, channel):
-    connection = Connection(lambda _: None, channel)
+    connection = Connection(ignore_frames, channel)
     await dial_connection(connection, address, context)
     return connection
 
@@ -551,3 +555,14 @@ async def test_warm_up_frame_and_restart_of_bbr_change_no_message(deployment, mo
     option = (socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
     with connection_module.create_socket(socket.AF_INET) as new_stream:
         assert tls.get_extra_info("socket").getsockopt(*option) == new_stream.getsockopt(*option)
+
+
+@run_in_loop
+async def test_site_dials_again_if_the_coordinator_is_silent(deployment):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.05)
+        patch.setattr(framing.FrameReceiver, "repeat_keepalive", lambda *_: None)
+        await deployment.start_coordinator()
+        _, listener = await deployment.start_node("site-01-r1")
+        for is_connected in (True, False, True):
+            await listener.expect_events((COORDINATOR, is_connected))

@@ -59,7 +59,10 @@ class Followers:
         self._progress_times_ms[name] = now_ms
 
     def record_failure(self, name: str, now_ms: float) -> None:
-        self._failure_times_ms[name] = now_ms
+        """Earlier backoffs start again, so that repeated failures end with the leader's turn."""
+        for other, time_ms in self._failure_times_ms.items():
+            if other == name or now_ms < time_ms + FAILURE_BACKOFF_MS:
+                self._failure_times_ms[other] = now_ms
 
     def detect_stall(self, name: str, due_ms: float, now_ms: float) -> bool:
         """`due_ms` is the time from which progress is expected."""

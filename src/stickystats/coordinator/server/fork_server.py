@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 MAX_COMMAND_BYTES = 64 << 10
 MAX_SOCKET_COUNT = 64
+MAX_UNANSWERED_CHECKS = 40
+EXIT_TIMEOUT_S = 5.0
 
 # The main function of a process. It gets the sockets that were passed to `start_process`.
 ProcessMain = Callable[[Sequence[socket.socket]], None]
@@ -32,6 +34,8 @@ class ForkServer:
     def __init__(self) -> None:
         self._socket, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._numbers = itertools.count()
+        self._unanswered_count = 0
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is ignored, `waitpid` fails.
         gc.freeze()  # A collection writes to each object that it visits, which unshares its page.
         with server_socket:
             self.pid = _fork_process(partial(_serve_commands, server_socket), self._socket)
@@ -55,14 +59,25 @@ class ForkServer:
         return partial(self._kill_process, number)
 
     def is_running(self) -> bool:
+        """Return False if the copy has exited, or has answered none of the last calls."""
+        self._unanswered_count += 1
+        self._kill_process(-1)  # Every command is acknowledged, and this one does nothing else.
         try:
-            return bool(self._socket.recv(1))
+            while self._socket.recv(1):
+                self._unanswered_count = 0
         except OSError as error:
-            return isinstance(error, BlockingIOError)
+            is_open = isinstance(error, BlockingIOError)
+            return is_open and self._unanswered_count < MAX_UNANSWERED_CHECKS
+        return False
 
     def close(self) -> None:
         """Return once every process has ended, and so has closed its listening sockets."""
-        self._socket.close()
+        with self._socket, suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
+            self._socket.settimeout(EXIT_TIMEOUT_S)
+            while self._socket.recv(1):
+                pass
+        os.kill(self.pid, signal.SIGKILL)  # If it hangs, each process ends when its channel closes.
         os.waitpid(self.pid, 0)
 
     def _kill_process(self, number: int) -> None:
@@ -93,6 +108,8 @@ def _serve_commands(connection: socket.socket) -> None:
         with suppress(ConnectionError):
             while (message := socket.recv_fds(connection, MAX_COMMAND_BYTES, MAX_SOCKET_COUNT))[0]:
                 number, main = pickle.loads(message[0])
+                with suppress(BlockingIOError):
+                    connection.send(b"\0", socket.MSG_DONTWAIT)
                 if main is None:
                     _kill_processes([pids.pop(number)] if number in pids else [])
                     continue

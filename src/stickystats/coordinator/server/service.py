@@ -163,7 +163,7 @@ class CoordinatorService:
             await self._backend.check_long_polls()
             self._pool.stop_idle_workers()
             if not self._fork_server.is_running():
-                logger.error("the fork server died; only a restart can replace it")
+                logger.error("the fork server died or hangs; only a restart can replace it")
                 return self._lifecycle.request_restart(False)
 
 

@@ -5,6 +5,8 @@ import struct
 from collections.abc import Callable
 
 FRAME_LENGTH = struct.Struct("<I")
+KEEPALIVE_INTERVAL_S = 5.0
+MAX_SILENT_CHECKS = 4
 
 
 class FrameReceiver(asyncio.Protocol):
@@ -15,6 +17,7 @@ class FrameReceiver(asyncio.Protocol):
     def __init__(self, on_frame: Callable[[bytes], None], max_frame_bytes: int) -> None:
         self.on_frame = on_frame
         self.is_closed = False
+        self._silent_check_count = 0
         # Called with the size of an input that completes no frame.
         self.on_partial_input: Callable[[int], None] = lambda size_bytes: None
         self._max_frame_bytes = max_frame_bytes
@@ -24,7 +27,28 @@ class FrameReceiver(asyncio.Protocol):
     def close(self, reason: str) -> None:
         raise NotImplementedError
 
+    async def close_if_silent(self, closed: asyncio.Event) -> None:
+        """Return once `closed` is set. The other end must send every `KEEPALIVE_INTERVAL_S`.
+
+        Counting checks instead of seconds keeps a pause of this process from closing anything.
+        """
+        while not closed.is_set():
+            try:
+                async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
+                    await closed.wait()
+            except TimeoutError:
+                self._silent_check_count += 1
+                if self._silent_check_count >= MAX_SILENT_CHECKS:
+                    self.close("the other end has stopped sending keepalives")
+
+    def repeat_keepalive(self, send_keepalive: Callable[[], object]) -> None:
+        if not self.is_closed:
+            send_keepalive()
+            loop = asyncio.get_running_loop()
+            loop.call_later(KEEPALIVE_INTERVAL_S, self.repeat_keepalive, send_keepalive)
+
     def data_received(self, data: bytes | memoryview) -> None:
+        self._silent_check_count = 0
         # `bytes` copies a view, which would retain its whole buffer, and returns bytes unchanged.
         if self._input_chunks:
             self._input_chunks.append(bytes(data))

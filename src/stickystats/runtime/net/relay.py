@@ -39,6 +39,7 @@ class Kind(IntEnum):
     CLOSE = 3  # The payload is the reason.
     TRUST = 4  # To the relay. The payload is a PEM authority.
     LISTEN = 5  # To the relay, after the first authorities.
+    KEEPALIVE = 6  # To the parent.
 
 
 _decode_events = msgspec.msgpack.Decoder(list[tuple[Kind, int, memoryview]]).decode
@@ -154,6 +155,7 @@ async def _run_relay(listener: socket.socket, certificate_file: Path, key_file: 
     context = create_tls_context(certificate_file, key_file, None, is_server=True)
     relay = _Relay(context)
     await relay.channel.connect(socket.socket(fileno=sys.stdin.fileno()))
+    relay.channel.repeat_keepalive(lambda: relay.channel.send_event(Kind.KEEPALIVE))
     server = await create_tls_server(lambda: _SiteProtocol(relay), listener, context)
 
     async def start_serving() -> None:

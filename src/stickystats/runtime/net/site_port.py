@@ -101,8 +101,8 @@ class SitePort:
                 for authority in self._authorities:
                     process.channel.send_event(Kind.TRUST, payload=authority)
                 process.channel.send_event(Kind.LISTEN)
-                await process.channel.closed.wait()
-                logger.warning("a relay process exited; starting another")
+                await process.channel.close_if_silent(process.channel.closed)
+                logger.warning("a relay process exited or hung; starting another")
             except OSError as error:
                 logger.error("a relay process failed to start", extra={"reason": error})
             finally:
@@ -149,7 +149,7 @@ class _RelayProcess:
             identity, certificate = msgspec.json.decode(payload, type=tuple[Identity, bytes])
             self.connections[number] = self._create_connection()
             self.connections[number].open(_RelayedTransport(self, number), identity, certificate)
-        elif (connection := self.connections.get(number)) is None:
+        elif kind == Kind.KEEPALIVE or (connection := self.connections.get(number)) is None:
             return
         elif kind == Kind.DATA:
             connection.data_received(payload)

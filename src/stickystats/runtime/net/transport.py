@@ -300,7 +300,8 @@ class Transport:
                 if channel == "peer" and not is_loopback(parse_address(address)[0]):
                     _schedule_warm_up(connection)
                 connected_at = loop.time()
-                await closed.wait()
+                # A proxy's kernel answers TCP keepalives although the tunnel's far side is lost.
+                await (connection.close_if_silent(closed) if channel == "peer" else closed.wait())
                 last_reason = ""
                 if loop.time() - connected_at > MAX_HANDSHAKE_RETRY_S:
                     retry_s = MIN_RETRY_S
@@ -393,6 +394,9 @@ class Transport:
             connection.on_close = remove_link
             logger.info("connected", extra=extra)
             self._send_revocations(peer, self.trust.revocations.lists)
+            if connection.channel == "peer" and self._site_port:
+                # The receiver discards padding, of any size.
+                connection.repeat_keepalive(partial(connection.send, congestion.WARM_UP_PREFIX))
             notify(True)
 
         def remove_link() -> None:

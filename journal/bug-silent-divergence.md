@@ -1,0 +1,18 @@
+# Nothing noticed that replicas had diverged
+
+**Found by** an independent tester (a model). Five triggers made replicas reach different states from one log,
+with a clean `cluster status`.
+
+**Cause.** Replicas compared only their logs.
+
+**Fix.** `consensus/comparison.py` compares digests of the logical state and of ranges of records, and
+`cluster resync` repairs a replica after listing what only it holds. The triggers have their own entries.
+
+**Test.** `tests/consensus/test_comparison.py` and `tests/recovery/test_divergence.py`.
+
+Options that were rejected without being built: a rolling hash of writes cannot see a divergence from before
+the upgrade. A digest of all records at one index needs a read transaction of hours, during which the WAL
+grows. A log entry per comparison keeps an idle group writing. Hashing the serialized state would stop healthy
+replicas, because earlier upgrades left harmless differences, such as `source_hosts` and the order of sites in
+a refusal. So each role lists what it compares, and a field outside that list is not checked. A diverged
+replica keeps voting, because its log is right and stopping it would cost the group its fault tolerance.
