@@ -35,13 +35,29 @@ def test_pooled_release_gets_the_filter_of_the_new_schema(log):
         assert log.admit_count(NOT_MALE, key=key, output="pooled").release_id == request.release_id
 
 
-def test_waiting_release_gets_the_filter_of_the_new_schema(log):
-    log.create_analyst("ada", "1.5")
+def admit_waiting_count(log, statistic):
+    log.create_analyst("ada", "1")
     log.admit_count({"rho": 1}, "ada")
-    old_id = log.admit_count(NOT_MALE, "ada").release_id
-    log.change_roster(NEW_SITES)
+    return log.admit_count(statistic, "ada").release_id
+
+
+def test_waiting_release_with_no_site_left_gets_the_filter_of_the_new_schema(log):
+    old_id = admit_waiting_count(log, NOT_MALE)
+    log.change_roster([SPARE_SITE])
     log.finish_roster_change()
     assert log.get_final_release(old_id).release_id == log.admit_count(NOT_MALE).release_id
+
+
+@pytest.mark.parametrize("statistic", [NOT_MALE, MARGIN])
+def test_waiting_release_gains_no_site(log, statistic):
+    old_id = admit_waiting_count(log, statistic)
+    log.change_roster(NEW_SITES)
+    log.change_roster(NEW_SITES[1:])
+    log.finish_roster_change()
+    request = log.get_final_release(old_id)
+    assert log.machine.archive.get_network(request.network_snapshot_id).record.sites == ("site-b",)
+    repeat = log.admit_count(statistic, snapshot=request.network_snapshot_id.hex())
+    assert repeat.release_id == request.release_id
 
 
 def test_requests_that_are_no_longer_equivalent_are_refused(log):
@@ -64,11 +80,9 @@ def test_redirect_does_not_answer_a_formerly_equivalent_request(log):
 
 
 def test_request_without_a_source_is_refused_under_another_schema(log):
-    log.create_analyst("ada", "1.5")
-    release_ids = [log.admit_names([name], "ada").release_id for name in ("reserved", "waiting")]
-    log.change_roster(NEW_SITES)
-    reserved, waiting = map(log.get_final_release, release_ids)
-    assert reserved.supersedes and waiting.refusal.code == "snapshot_retired"
+    release_id = log.admit_names(["count"]).release_id
+    log.change_roster([SPARE_SITE])
+    assert log.get_final_release(release_id).refusal.code == "snapshot_retired"
 
 
 def test_pooled_margin_is_resolved_for_the_new_roster(log):
@@ -100,11 +114,9 @@ def test_outdated_resolution_has_no_effect(log, change):
 
 
 def test_resolution_redirects_to_a_release_that_was_saved_meanwhile(log):
-    log.create_analyst("ada", "1.5")
-    log.admit_count({"rho": 1}, "ada")
-    old_id = log.admit_count(NOT_MALE, "ada").release_id
-    log.change_roster(NEW_SITES)
-    log.publish_release(log.admit_count(NOT_MALE).release_id)
+    old_id = admit_waiting_count(log, MARGIN)
+    log.change_roster(SITES[:2])
+    log.publish_release(log.admit_count(MARGIN).release_id)
     log.finish_roster_change()
     assert isinstance(log.get_final_release(old_id), Saved)
 

@@ -58,6 +58,11 @@ def compare_log(name: str, entries: list, checkpoint_count: int = 6) -> Iterator
         if name == COORDINATOR_GROUP:
             term = replayer.application.machine.state.incarnation_term + 1
             replayer.apply_command(encode(create_incarnation_entry(term, 0, b"")))
+        elif not any(b'"source_hosts"' in state for *_, state in entries):
+            # Checkpoints up to 0.3.0 lack this field, and their entries equal those of 0.4.0, which
+            # fill it. No entry's result depends on it, and new source reports supersede it.
+            for dataset in replayer.application.machine.state.datasets.values():
+                dataset.source_hosts = {}
         states.append(msgspec.json.decode(replayer.application.serialize()[1:]))
         for path, old, new in _compare_values("state", states[0], states[-1]):
             yield path, f"{old!r:.300} is {new!r:.300} after a replay from entry {start}"

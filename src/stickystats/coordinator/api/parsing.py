@@ -5,6 +5,7 @@ another schema or roster, a worker makes it. So the replica's event loop never d
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -19,7 +20,7 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, canonicalize_body
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused
-from stickystats.query.errors import InvalidRequest, quote_input
+from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
 
@@ -131,17 +132,33 @@ class BodyParser:
     async def _select_mechanism(
         self, network_id: bytes, parse_body: Callable[[PooledMechanism], Awaitable[ParsedBody]]
     ) -> ParsedBody:
-        """A pooled repeat keeps its `max_colluding`, so a steward's change does not redraw it."""
+        """A pooled repeat keeps its `max_colluding`, so a steward's change does not redraw it.
+
+        A margin has another cost under each threshold, and can be invalid under some. Other
+        requests can admit several of those releases, so the first one admitted is selected.
+        """
         current = self._backend.machine.admission.mechanisms.get_current(network_id)
-        parsed = await parse_body(current)
-        if not parsed.is_pooled:
-            return parsed
+        try:
+            result: ParsedBody | InvalidRequest = await parse_body(current)
+        except TooLarge:
+            raise
+        except InvalidRequest as error:
+            result = error
+        if isinstance(result, ParsedBody) and not result.is_pooled:
+            return result
+        candidates = {}
         for max_colluding in self._backend.machine.archive.list_pooled_thresholds(network_id):
             mechanism = replace(current, max_colluding=max_colluding)
-            candidate = parsed if mechanism == current else await parse_body(mechanism)
-            if self._backend.machine.admission.is_admitted(candidate.get_release_id(network_id)):
-                return candidate
-        return parsed
+            with suppress(InvalidRequest):
+                candidate = result if mechanism == current else await parse_body(mechanism)
+                if isinstance(candidate, ParsedBody):
+                    candidates[candidate.get_release_id(network_id)] = candidate
+        machine = self._backend.machine
+        if admitted_ids := list(filter(machine.admission.is_admitted, candidates)):
+            return candidates[min(admitted_ids, key=machine.archive.get_admission_order)]
+        if isinstance(result, InvalidRequest):
+            raise result
+        return result
 
     async def _canonicalize_body(
         self, caller: Caller, body: bytes, schema: bytes, pooling: Pooling

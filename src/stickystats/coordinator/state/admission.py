@@ -67,7 +67,7 @@ class Admission:
         self.queue = OpenRequests(state, archive, observer)
         self.ledger = Ledger(state, archive)
         self.policies = SitePolicies(registry, archive, self.ledger)
-        self.mechanisms = PooledMechanisms(registry, archive)
+        self.mechanisms = PooledMechanisms(state, registry, archive)
         self.supersession = Supersession(
             *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
             lambda request: self._reserve_request(request, self.ledger.get_demand(request)),

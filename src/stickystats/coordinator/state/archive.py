@@ -28,6 +28,7 @@ _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
+_ADMISSION_ORDER = b"A"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -299,6 +300,13 @@ class Archive:
     def add_pooled_threshold(self, network_id: bytes, max_colluding: int) -> None:
         if max_colluding not in (thresholds := self.list_pooled_thresholds(network_id)):
             self._records.put(_POOLED_THRESHOLDS + network_id, encode([*thresholds, max_colluding]))
+
+    def get_admission_order(self, release_id: bytes) -> int:
+        """Return 0 for a pooled release from when its network snapshot had only one threshold."""
+        return int.from_bytes(self._records.get(_ADMISSION_ORDER + release_id) or b"")
+
+    def put_admission_order(self, release_id: bytes, order: int) -> None:
+        self._records.put(_ADMISSION_ORDER + release_id, order.to_bytes(8))
 
     def get_idempotency(self, idempotency_id: bytes) -> IdempotencyRecord | None:
         if not (encoded := self._records.get(_IDEMPOTENCY + idempotency_id)):

@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from stickystats.coordinator.state.archive import Archive
-from stickystats.coordinator.state.model import Refused, Request, describe_sites
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
 from stickystats.coordinator.state.registry import Registry
 from stickystats.protocol.policy import count_possible_colluders
 from stickystats.protocol.roster import Roster
@@ -11,7 +11,8 @@ from stickystats.query.pooled import PooledMechanism, read_mechanism, replace_me
 
 
 class PooledMechanisms:
-    def __init__(self, registry: Registry, archive: Archive) -> None:
+    def __init__(self, state: CoordinatorState, registry: Registry, archive: Archive) -> None:
+        self._state = state
         self._registry = registry
         self._archive = archive
         self._get_settings = lru_cache(maxsize=16)(self._combine_settings)
@@ -35,6 +36,10 @@ class PooledMechanisms:
         """Lets a repeat find the release after a steward's change."""
         if mechanism := read_mechanism(request.definitions[0]):
             self._archive.add_pooled_threshold(request.network_snapshot_id, mechanism.max_colluding)
+            thresholds = self._archive.list_pooled_thresholds(request.network_snapshot_id)
+            if len(thresholds) > 1 and self._state.rules_version:
+                order = self._state.last_request_sequence + 1
+                self._archive.put_admission_order(request.release_id, order)
 
     def rebind_definitions(
         self, definitions: tuple[bytes, ...], network_snapshot_id: bytes

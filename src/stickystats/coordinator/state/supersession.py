@@ -4,10 +4,10 @@ An attempt *keeps its votes* if some of its sites stay. It continues with only t
 definitions, costs and draws. The archive records the context in which it was canonicalized, so
 that a repeat on its new network snapshot finds it.
 
-Every other request *starts afresh* under the active roster: one that has not started or has no site
-left, and a pooled one, whose masks and noise depend on the roster. If its canonical form can differ
-there, it stays *unresolved* until the leader has canonicalized its sources again, outside `apply`,
-and has logged the result in a `ResolveRequest`.
+Every other request *starts afresh*. One that has not started keeps the sites that stay. One with no
+site left gets the active roster, and so does a pooled one, whose masks and noise depend on the
+roster. If its canonical form can differ there, it stays *unresolved* until the leader has
+canonicalized its sources again, outside `apply`, and has logged the result in a `ResolveRequest`.
 """
 
 from collections.abc import Callable
@@ -107,7 +107,8 @@ class Supersession:
         dataset = self._state.datasets[name]
         members = set(self._archive.get_roster(dataset.roster_id).site_names)
         for request in filter(self.needs_dropped_site, requests):
-            network = self._archive.get_network(request.network_snapshot_id)
+            old_id = request.target_network_id or request.network_snapshot_id
+            network = self._archive.get_network(old_id)
             snapshots = network.snapshots_by_site
             is_pooled = read_mechanism(request.definitions[0]) is not None
             continuing_sites = set() if is_pooled else members
@@ -115,8 +116,9 @@ class Supersession:
                 ending_sites = [site for site in snapshots if site not in continuing_sites]
                 add_unsettled_attempt(self._state, self._archive, request, ending_sites)
             roster_id = dataset.roster_id
-            keeps_votes = bool(request.attempt) and not continuing_sites.isdisjoint(snapshots)
-            if keeps_votes:
+            keeps_sites = not continuing_sites.isdisjoint(snapshots)
+            keeps_votes = bool(request.attempt) and keeps_sites
+            if keeps_votes or (keeps_sites and self._state.rules_version):
                 roster_id = successor_roster_ids.get(network.record.roster_id, roster_id)
             network_id = self._registry.create_network(name, roster_id, snapshots)
             assert network_id is not None
