@@ -53,6 +53,12 @@ def publish_snapshot(
         bool,
         typer.Option("--retire-previous", help="Retire and erase every other snapshot, for good."),
     ] = False,
+    makes_current: Annotated[
+        bool,
+        typer.Option(
+            "--make-current", help="Return to an earlier snapshot, even if its rows were lost."
+        ),
+    ] = False,
     is_unwatched: Annotated[
         bool, typer.Option("--unwatched", help="Never check the source files for changes.")
     ] = False,
@@ -76,6 +82,7 @@ def publish_snapshot(
             options,
             retire_previous=retire_previous,
             is_unwatched=is_unwatched,
+            makes_current=makes_current,
             confirm_refresh=confirm_refresh,
             timeout_s=timeout_s,
             on_load_progress=progress.update_load,
@@ -93,6 +100,11 @@ def publish_snapshot(
     _warn_of_pending_erasures(publication.replicas_not_erased)
     verb = "Rebound" if publication.is_rebinding else "Published"
     print(f"{verb} snapshot {snapshot} of {dataset}: {publication.report.row_count:,} rows.")
+    if publication.current_snapshot != snapshot:
+        print(
+            "It serves pinned requests only, and the current snapshot is unchanged: "
+            f"{publication.current_snapshot or 'none'}. --make-current would replace that."
+        )
 
 
 @app.command("validate")

@@ -39,6 +39,7 @@ from stickystats.runtime.files import (
 )
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
+from stickystats.site.server.backup_marker import write_backup_marker
 from stickystats.site.server.keys_file import load_keys
 from stickystats.site.state.administration import OutdatedKeys
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
@@ -135,6 +136,8 @@ def restore_backup(
                     commands.append(ConfirmOperatorToken(read_token_hash(client_config_path)))
                 encoded = msgspec.msgpack.encode(commands)
                 write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, encoded)
+            else:
+                write_backup_marker(work_directory, restored.data_directory)
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description

@@ -45,6 +45,7 @@ class Publication:
     # The reason for each replica that has yet to fetch the store, or to erase retired stores.
     replicas_without_store: dict[str, str]
     replicas_not_erased: dict[str, str]
+    current_snapshot: str  # Another one, if the publication only replaced lost rows.
 
 
 def _refuse_refresh(reason: str) -> None:
@@ -61,6 +62,7 @@ def publish_snapshot(
     *,
     retire_previous: bool = False,
     is_unwatched: bool = False,
+    makes_current: bool = False,
     confirm_refresh: Callable[[str], None] = _refuse_refresh,
     timeout_s: float = DEFAULT_TIMEOUT_S,
     on_load_progress: ProgressCallback | None = None,
@@ -71,6 +73,8 @@ def publish_snapshot(
     If the rows are far fewer or older than the current snapshot's, `confirm_refresh` is called with
     that reason before anything changes, and cancels the publication by raising.
     Unless `is_unwatched`, some replica must be able to read `sources`.
+    An earlier snapshot whose rows were lost only gets them back, unless `makes_current` or
+    `retire_previous` is set.
     """
     from stickystats.store.ingest.load import (
         load_snapshot,  # Imports Arrow, which nothing else needs.
@@ -92,13 +96,19 @@ def publish_snapshot(
             _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
             key = StoreKey(dataset, snapshot, report.fingerprint)
             client.call_leader(methods.CheckPublish(key))
+            on_progress = on_upload_progress or (lambda *_: None)
+            upload_store = partial(
+                client.upload_store, store_directory, key, status.erasure_count, on_progress
+            )
+            if not (makes_current or retire_previous) and _is_repair(client, status, key):
+                client.submit_command(commands.RepairSnapshot(dataset, snapshot, key.fingerprint))
+                current = status.current_snapshot or ""
+                return Publication(report, True, [], 0, upload_store(), {}, current)
             source_files = () if is_unwatched else tuple(report.source_files)
             check_sources(client, dataset, source_files, timeout_s)  # Before any rows are uploaded.
             if doubts := _list_refresh_doubts(client, status, key, as_of, report.row_count):
                 confirm_refresh(f"snapshot {snapshot} {', and '.join(doubts)}")
-            upload_failures = client.upload_store(
-                store_directory, key, status.erasure_count, on_upload_progress or (lambda *_: None)
-            )
+            upload_failures = upload_store()
         source_reports = check_sources(client, dataset, source_files, timeout_s)
         command = commands.PublishSnapshot(
             dataset,
@@ -124,6 +134,7 @@ def publish_snapshot(
         len(set(client.hosts.values())),
         upload_failures,
         erase_failures,
+        snapshot,
     )
 
 
@@ -205,6 +216,14 @@ def read_ledger(
 ) -> Iterator[LedgerEntry]:
     with StewardClient(site_directory, timeout_s) as client:
         yield from client.read_ledger()
+
+
+def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> bool:
+    """Return whether `key` is of an earlier snapshot whose rows may have been lost."""
+    bound = status.snapshots.get(key.snapshot)
+    if bound is None or key.snapshot == status.current_snapshot:
+        return False
+    return bound.is_repair_expected or _read_row_count(client, key) is None
 
 
 def _list_refresh_doubts(

@@ -84,6 +84,9 @@ class Reporter:
         position = acknowledgement.position
         if position is not None and machine.audit.is_missing(position):
             return  # `event_number` then counts events of the lost chain.
+        restored_sequence = machine.state.restored_sequence
+        if restored_sequence and acknowledgement.event_number <= restored_sequence:
+            return  # It still does, until the coordinator has logged the restore.
         waiters, self._event_waiters = self._event_waiters, []
         for event_number, callback in waiters:
             if event_number <= acknowledgement.event_number:

@@ -15,6 +15,7 @@ from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
+from stickystats.site.server.backup_marker import read_backup_marker
 from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
@@ -81,6 +82,7 @@ def _start_services(
     stores = StoreDirectory(config.data_directory)
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
+    host.application.backup_chain_hash = read_backup_marker(config.data_directory)
     replica = SiteReplica(host)
     host.comparison.view = create_logical_view(lambda: replica.machine)
     stores.discard_idle_uploads(idle_timeout_s=0)

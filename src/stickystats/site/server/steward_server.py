@@ -20,7 +20,7 @@ from stickystats.site.state.administration import OBSOLETE_PUBLICATION
 from stickystats.site.state.commands import PublishSnapshot, ReplaceKeys, StewardCommand
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
 from stickystats.site.state.offers import Approval, list_approvals
-from stickystats.site.state.policy import get_period_spending
+from stickystats.site.state.spending import get_period_spending
 
 LONG_POLL_TIMEOUT_S = 1.0
 

@@ -14,7 +14,7 @@ from stickystats.protocol.roster import Roster
 from stickystats.query.pooled import read_mechanism
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.model import Dataset
-from stickystats.site.state.spending import get_period_spending as get_period_spending
+from stickystats.site.state.spending import get_period_spending
 
 DRIFT_REFUSAL = Refusal(
     "data_drift",

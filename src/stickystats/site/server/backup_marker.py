@@ -1,0 +1,30 @@
+"""Tells a site's first leader that its ledger came from a backup.
+
+The marker is the head of the backup's audit chain. The leader's `RecordRestore` moves that head, so
+the marker takes effect once, on whichever replica leads, and never in a group that has moved on.
+"""
+
+from contextlib import closing
+from pathlib import Path
+
+from stickystats.protocol.state_format import decode_state
+from stickystats.runtime.files import write_private_file
+from stickystats.runtime.records.database import RecordDatabase
+from stickystats.site.state.model import SiteState
+
+MARKER_NAME = "restored-backup.v1"
+
+
+def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
+    """`backup_directory` holds the database that is restored into `data_directory`."""
+    with closing(RecordDatabase(backup_directory, backup_directory, lambda _: None)) as database:
+        checkpoint = database.open()
+    state = SiteState() if checkpoint is None else decode_state(checkpoint.state, SiteState)
+    write_private_file(data_directory / MARKER_NAME, state.chain_hash)
+
+
+def read_backup_marker(data_directory: Path) -> bytes:
+    try:
+        return (data_directory / MARKER_NAME).read_bytes()
+    except FileNotFoundError:
+        return b""

@@ -1,0 +1,130 @@
+"""Restores of a site's backup on real processes, by the runbook's steps."""
+
+import json
+import shutil
+
+import pytest
+
+from stickystats.cluster.backup import create_backup, restore_backup
+from stickystats.cluster.status import list_nodes
+from stickystats.runtime.net.rpc import RpcError
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.recovery import start_ages_network
+
+PASSPHRASE = "correct horse battery staple"
+SITE = "site-01"
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    return start_ages_network(create_network, tmp_path, coordinator_count=1, replica_count=1)
+
+
+def back_up_group(network, group):
+    create_backup(network.directory / group, network.directory.parent / group, PASSPHRASE)
+
+
+def restore_groups(network, *groups, keeps_stores=False):
+    for group in groups:
+        (name,), directory = network.get_names(group), network.directory / group
+        stores, saved_stores = network.get_data_directory(name) / "stores", directory.with_name("s")
+        network.reboot_node(name)
+        if keeps_stores:
+            stores.rename(saved_stores)
+        shutil.rmtree(directory)
+        config_path = network.directory / "client.toml" if group == "coordinator" else None
+        backup_path = network.directory.parent / group
+        restore_backup(backup_path, directory, PASSPHRASE, lambda _: None, config_path)
+        if keeps_stores:
+            saved_stores.rename(stores)
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    network.start_all()
+
+
+def run_site_command(network, name, *options, check=True):
+    options = ("--yes",) if name == "restore" else ("--dataset", "people", *options)
+    return run_command("site", name, network.directory / SITE, *options, check=check)
+
+
+def test_saved_release_is_published_once_the_restored_site_has_its_rows(network):
+    run_site_command(network, "budget", "--set", "epsilon=5")
+    back_up_group(network, SITE)
+    run_site_command(network, "budget", "--set", "epsilon=1000")
+    network.pause_node("site-02-r1")
+    response = network.request_release([{"kind": "count", "epsilon": "100"}], wait_s=0)
+    wait_until(lambda: network.get_budget(SITE)["reserved"] == "100")
+    network.kill_node("site-01-r1")
+    network.resume_node("site-02-r1")
+    wait_until(lambda: network.get_budget("site-02")["charged"] == "100")
+
+    restore_groups(network, SITE)
+    run_site_command(network, "restore")
+    release_id = response.json()["id"]
+    assert network.get_release(release_id, wait_s=1).status == 202
+    ages.publish_rows(network, SITE, "s1", 10)
+    assert ages.get_counts(network.get_release(release_id))[SITE] == ("s1", 10)
+    budget = ages.get_settled_budgets(network)[SITE]
+    assert (budget["total"], budget["charged"]) == ("100", "100")
+
+
+def test_replacing_the_rows_of_earlier_snapshots_keeps_the_current_one(network):
+    back_up_group(network, SITE)
+    ages.publish_rows(network, SITE, "s2", 12)
+    document = network.request_release([ages.create_new_count()]).json()
+    ages.publish_rows(network, SITE, "s3", 13)
+    restore_groups(network, SITE)
+    run_site_command(network, "restore")
+    audit = run_command("site", "audit", network.directory / SITE, "--kind", "release", "--json")
+    record = json.loads(audit.stdout)
+    assert (record["release"], record["analyst"]) == (document["id"], "admin")
+
+    def are_snapshots_named():
+        status = run_command("cluster", "status", network.directory / SITE).stdout
+        return all(f"no intact store of people s{index}" in status for index in (1, 2, 3))
+
+    wait_until(are_snapshots_named)
+    for snapshot, row_count in (("s3", 13), ("s2", 12), ("s1", 10), ("s1", 10)):
+        ages.publish_rows(network, SITE, snapshot, row_count)
+    assert ages.request_new_counts(network)[SITE] == ("s3", 13)
+    assert ages.request_new_counts(network, snapshot=document["snapshot"])[SITE] == ("s2", 12)
+    options = ("--snapshot", "s1", network.directory.parent / f"{SITE}-s1.csv")
+    assert "unchanged: s3" in run_site_command(network, "publish", *options).stdout
+    run_site_command(network, "publish", *options, "--make-current")
+    assert ages.request_new_counts(network)[SITE] == ("s1", 10)
+
+
+def test_store_that_outlived_its_publication_is_used_and_erased(network):
+    back_up_group(network, SITE)
+    ages.publish_rows(network, SITE, "s2", 12)
+    (network.directory.parent / f"{SITE}-s2.csv").unlink()
+    restore_groups(network, SITE, keeps_stores=True)
+    assert "site unwatch" in run_site_command(network, "restore").stdout
+    ages.assert_refused(network.request_release([ages.create_new_count()]), "data_drift", [SITE])
+    run_site_command(network, "unwatch", "--yes")
+    assert ages.request_new_counts(network)[SITE] == ("s2", 12)
+    ages.publish_rows(network, SITE, "s3", 13)
+    run_site_command(network, "retire", "--snapshot", "s2")
+    assert len(ages.list_stores(network, "site-01-r1")) == 2
+
+
+def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
+    run_site_command(network, "budget", "--set", "epsilon=8")
+    for group in (SITE, "coordinator"):
+        back_up_group(network, group)
+    assert network.request_release([{"kind": "count", "epsilon": "5"}]).status == 200
+    assert (
+        "no lost time"
+        in run_site_command(network, "account", "--spent", "epsilon=5", check=False).stderr
+    )
+    restore_groups(network, SITE, "coordinator")
+
+    assert "site account" in run_site_command(network, "restore").stdout
+    statistics = [{"kind": "count", "epsilon": "4"}]
+    ages.publish_rows(network, SITE, "s1", 10)
+    ages.assert_refused(network.request_release(statistics), "site_policy", [SITE])
+    with pytest.raises(RpcError, match="site account"):
+        ages.publish_rows(network, SITE, "s2", 12)
+    run_site_command(network, "account", "--spent", "epsilon=5")
+    ages.assert_refused(network.request_release(statistics), "budget_exceeded", [SITE])
+    assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200
