@@ -3,9 +3,8 @@
     python -m tests.faults.lost_releases DIR RECORD
 
 Back up the coordinator during `tests.faults.run --cluster DIR`, once the two sites have joined.
-After the run, start those two again, restore the backup, and run this. The run must retire no
-snapshot, and change no roster and no t, after the backup. Restore it with `--config`. The exit
-status is 1 if a promise is violated.
+After the run, start those two again, restore the backup, and run this. Restore it with `--config`.
+The exit status is 1 if a promise is violated.
 """
 
 import argparse
@@ -98,6 +97,8 @@ def check_recovery(network: Network, history: History) -> Iterator[str]:
             list(repair_executor.map(repair, directories))
         print(f"repaired after {time.monotonic() - start_s:.0f} s", flush=True)
         yield from check_budgets(network, history, "after the repair")
+        if lost_count := sum(executor.map(partial(is_lost, client, history), releases)):
+            yield f"{lost_count} releases do not read back by their id after the repair"
         yield from filter(None, executor.map(partial(request_again, client, history), releases))
         print(f"requested every release after {time.monotonic() - start_s:.0f} s", flush=True)
     yield from check_budgets(network, history, "after the requests")

@@ -22,6 +22,7 @@ def network(create_network, tmp_path):
 def test_coordinator_override_needs_confirmation_and_lasts_one_boot(network):
     arguments = ("cluster", "override-quorum", network.directory, "--node", "coordinator-r2")
     assert run_command(*arguments, "--yes", check=False).returncode == 1
+    token = network.create_client().create_analyst("ada").token
     network.kill_node("coordinator-r1")
     network.reboot_node("coordinator-r2")
     network.start_node("coordinator-r2")
@@ -32,6 +33,7 @@ def test_coordinator_override_needs_confirmation_and_lasts_one_boot(network):
     assert network.get_states("coordinator")["coordinator-r2"] == "recovering"
 
     run_command(*arguments, "--yes")
+    assert "suspended" in network.call_api("GET", "/v1/me", token=token).json()["detail"]
     assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
 
     network.kill_node("coordinator-r3")

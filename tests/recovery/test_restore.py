@@ -5,7 +5,7 @@ from stickystats.protocol.messages import Policy
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
-from stickystats.steward.restore import RestorePlan
+from stickystats.steward.restore import RestorePlan, repair_coordinator
 from tests.support import ages, organisations
 from tests.support.api import set_policy
 from tests.support.network import run_command, wait_until
@@ -171,7 +171,9 @@ def test_restore_reports_a_charge_that_the_coordinator_lacks(network):
     document = network.request_release([statistic]).body
     site_disks = save_group(network, "site-01")
     roll_back_group(network, coordinator_disks)
-    run_command("cluster", "reconcile", network.directory / "site-02", "--repair")
+    # Only its charges: a whole repair would recover the release, with the charge of site-01.
+    with StewardClient(network.directory / "site-02") as client, compare_ledgers(client) as result:
+        repair_coordinator(client, result)
     ages.request_new_counts(network)
     expected_budget = network.get_budget("site-01")
     roll_back_group(network, site_disks)

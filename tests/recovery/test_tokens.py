@@ -1,7 +1,11 @@
 """Tokens after the restore of a coordinator's backup."""
 
+import pytest
+
+from stickystats.cluster.joining import JoinError, init_site
 from tests.support.api import check_problem
-from tests.support.network import run_command
+from tests.support.network import run_command, wait_until
+from tests.support.organisations import get_operator
 from tests.support.recovery import restore_coordinator_on_exit
 
 
@@ -28,3 +32,16 @@ def test_restore_suspends_tokens_until_they_are_confirmed_or_replaced(create_net
         if network.call_api("GET", "/v1/me", token=token).status == 200
     ]
     assert active_names == ["kept", "replacement"]
+
+
+def test_restore_admits_only_the_confirmed_sites(create_network, tmp_path):
+    network = create_network(site_count=2, replica_count=1, coordinator_count=1)
+    invitation = get_operator(network).invite_site("site-03", tmp_path / "invitation.json")
+    with restore_coordinator_on_exit(network, tmp_path, "--removed-site", "site-02"):
+        pass
+    operator, expected = get_operator(network), {"site-01": "connected", "site-02": "removed"}
+    wait_until(
+        lambda: {site.name: site.state for site in operator.get_overview().sites} == expected
+    )
+    with pytest.raises(JoinError):
+        init_site(tmp_path / "site-03", invitation, 1, timeout_s=1)

@@ -3,8 +3,10 @@
 from decimal import Decimal
 
 from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.document import expand_document
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
@@ -131,6 +133,7 @@ class DatasetRun:
         holders = self.list_reservation_holders()
         require(not holders, f"P7: reservations remain at {holders}")
         self.analysts.check_releases_were_requested()
+        self._check_releases_were_recovered()
         state = self._world.get_coordinator_state()
         for name in state.datasets[self.name].accounts:
             self._audit_site(name, state.datasets[self.name])
@@ -139,6 +142,20 @@ class DatasetRun:
             charged = convert_amount(account.charged if account else 0)
             expected = self.model.quota_charges[name]
             require(charged == expected, f"P4: {name} was charged {charged}, expected {expected}")
+
+    def _check_releases_were_recovered(self):
+        machine = self._world.coordinator.get_leader().application.machine
+        for release_id, (attempt, document, _) in self.model.lost_releases.items():
+            release = machine.get_release(release_id)
+            # These rest on one site's word, so they need a restore or an override.
+            needs_operator = len(attempt.snapshots) == 1 or isinstance(release, Redirect)
+            if needs_operator and machine.state.rollback is None:
+                continue
+            require(isinstance(release, Saved), f"P2: a lost release is {release} after the repair")
+            is_equal = expand_document(machine.archive.get_document(release)) == expand_document(
+                document
+            )
+            require(is_equal, "P2: a recovered release has other bytes")
 
     def _get_draw_ids(self, draws):
         lineage = LINEAGES[self.name]

@@ -9,6 +9,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
+from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
@@ -213,6 +214,8 @@ class CoordinatorGroup(Group):
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.SettleAttempts):
             self._record_settlement(machine.archive, entry)
+        elif isinstance(getattr(entry, "command", None), commands.RecoverReleases):
+            self._record_recovery(machine, entry.command)
         elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
             report = entry.command
             self._record_draws(report.dataset, report.site, report.snapshot, report.definitions)
@@ -225,6 +228,16 @@ class CoordinatorGroup(Group):
 
     def _get_model(self, entry):
         return self.world.models[self.world.attempt_datasets[entry.attempt]]
+
+    def _record_recovery(self, machine, command):
+        for release in command.releases:
+            network_id = release.network_snapshot_id
+            model = self.world.models[machine.archive.get_network(network_id).record.dataset]
+            release_id = get_release_id(
+                network_id, list(map(get_statistic_id, release.definitions))
+            )
+            if release_id not in model.releases and release_id not in machine.state.requests:
+                model.check_recovery(release_id, release.document, release.analyst)
 
     def _record_settlement(self, archive, entry):
         for number, is_charged in entry.outcomes.items():

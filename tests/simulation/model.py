@@ -132,6 +132,7 @@ class Model:
         self.rosters = {}
         self.attempts = {}
         self.releases = {}  # Release id -> (attempt, stored document, network snapshot id).
+        self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
         self.refused_ids = set()
         self.has_pooled_requests = False
         self.site_quota_charges = defaultdict(Decimal)  # By analyst and site.
@@ -177,6 +178,9 @@ class Model:
         return {name: copy.copy(getattr(self, name)) for name in names}, draws
 
     def roll_back_log_state(self, attributes, draws):
+        self.lost_releases |= {
+            key: item for key, item in self.releases.items() if key not in attributes["releases"]
+        }
         vars(self).update(attributes)
         for name, site in self.sites.items():
             site.recorded_draws = draws[name]
@@ -355,6 +359,22 @@ class Model:
     def check_publish(self, number, stored_document):
         if (attempt := self._close_attempt(number)) is None:
             return
+        self._record_release(attempt, stored_document, analyst := attempt.call.analyst)
+        charged, quota = self.quota_charges[analyst], self.quotas.get(analyst)
+        is_within_quota = quota is None or charged <= quota
+        require(is_within_quota, f"P4: {analyst} spent {charged} of the quota {quota}")
+
+    def check_recovery(self, release_id, stored_document, analyst):
+        attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
+        attempts = [item for item in attempts if item.is_unanimous()]
+        require(attempts, "P1: a release was recovered that no attempt had saved")
+        attempt = copy.copy(attempts[-1])
+        # The sites' answers to the recovery stand for commit replies, which may have been lost.
+        attempt.outcomes = dict.fromkeys(attempt.snapshots, True)
+        self._record_release(attempt, stored_document, analyst)
+        self._counters["release recovered"] += 1
+
+    def _record_release(self, attempt, stored_document, analyst):
         call, document = attempt.call, json.loads(expand_document(stored_document))
         require(call.release_id not in self.releases, "P2: a release was published twice")
         self._check_document(attempt, document)
@@ -365,17 +385,14 @@ class Model:
         )
         self._counters["release published"] += 1
         for site, snapshot in attempt.snapshots.items():
-            self.site_quota_charges[call.analyst, site] += sum(
+            self.site_quota_charges[analyst, site] += sum(
                 QUERIES[definition].get_cost(self.unit)
                 for definition in set(call.definitions)
                 if (snapshot, definition) not in self.sites[site].recorded_draws
             )
-            self.quota_charges[call.analyst] = max(
-                self.quota_charges[call.analyst], self.site_quota_charges[call.analyst, site]
+            self.quota_charges[analyst] = max(
+                self.quota_charges[analyst], self.site_quota_charges[analyst, site]
             )
-        charged, quota = self.quota_charges[call.analyst], self.quotas.get(call.analyst)
-        is_within_quota = quota is None or charged <= quota
-        require(is_within_quota, f"P4: {call.analyst} spent {charged} of the quota {quota}")
         self._record_charges(attempt, attempt.snapshots)
 
     def _check_document(self, attempt, document):

@@ -80,6 +80,11 @@ class Restore:
                 return None
             self._answers.append(answer)
 
+    def recover_history(self):
+        request = ReadHistory("recovery", self._world.random.getrandbits(62))
+        while not (yield from self._query_history(request)).is_last:
+            yield QUERY_TIMEOUT_MS
+
     def _get_answer(self, task):
         if self._call_count == len(self._answers):
             raise UnansweredCall(task)

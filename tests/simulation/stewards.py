@@ -215,7 +215,8 @@ class Steward:
                     self._world.start_work(self.change_max_colluding(), self._group)
 
     def repair_coordinator(self):
-        return Restore(self._world, self).run(repair_coordinator)
+        yield from Restore(self._world, self).recover_history()
+        return (yield from Restore(self._world, self).run(repair_coordinator))
 
     def _get_missing_position(self):
         leader = self._group.get_leader()

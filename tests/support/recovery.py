@@ -33,7 +33,7 @@ def roll_back_group(network, disks):
 
 
 @contextmanager
-def restore_coordinator_on_exit(network, tmp_path):
+def restore_coordinator_on_exit(network, tmp_path, *restore_options):
     """Back up a coordinator of one replica. Exit destroys it, and restores that backup."""
     directory = network.directory / "coordinator"
     (tmp_path / "passphrase").write_text("correct horse battery staple")
@@ -42,9 +42,12 @@ def restore_coordinator_on_exit(network, tmp_path):
     yield
     network.reboot_node(network.get_leader("coordinator"))
     shutil.rmtree(directory)
-    run_command("backup", "restore", backup, directory, *options, "--yes")
+    run_command("backup", "restore", backup, directory, *options, *restore_options, "--yes")
     network.nodes = {node.name: node for node in list_nodes(network.directory)}
-    network.start_all()
+    if restore_options:  # `start_all` would wait for a removed site.
+        run_command("cluster", "up", directory)
+    else:
+        network.start_all()
 
 
 def wait_until_stopped(network, site):

@@ -59,6 +59,7 @@ class AttemptEvent(Message, frozen=True):
 
     sequence: Number
     release_id: Digest
+    attempt: Number
     is_commit: bool
 
 

@@ -10,9 +10,15 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
-from stickystats.coordinator.commit.recovery_run import RecoveryError, RecoveryRun, Task
-from stickystats.coordinator.state.archive import Network, RefusedRelease
+from stickystats.coordinator.commit.recovery_run import (
+    CONNECTION_TIMEOUT_MS,
+    RecoveryError,
+    RecoveryRun,
+    Task,
+)
+from stickystats.coordinator.state.archive import Network, Redirect, Saved
 from stickystats.coordinator.state.commands import RecoveredRelease, RecoverReleases
+from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.protocol import recovery
 from stickystats.query.errors import InvalidRequest
@@ -50,6 +56,7 @@ class ReleaseRecovery:
         self._network_ids = network_ids
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
+        self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
 
     def recover_releases(self) -> Task[None]:
         votes: dict[bytes, int] = {}  # The sequence of the latest one, by release id.
@@ -64,6 +71,7 @@ class ReleaseRecovery:
             if start is None or len(window) >= WINDOW_RELEASE_COUNT or size_bytes >= WINDOW_BYTES:
                 yield from self._recover_window(window)
                 window = []
+        yield from self._recover_open_requests()
         for cause, count in self._failure_counts.items():
             self._run.add_problem(f"{count:,} committed releases are not recovered: {cause}")
 
@@ -76,14 +84,38 @@ class ReleaseRecovery:
             vote_sequence = votes.pop(event.release_id, None)
             if not event.is_commit:
                 votes[event.release_id] = event.sequence
-            elif vote_sequence is not None and self._is_lost(event.release_id):
+            elif vote_sequence is not None and self._is_commit_lost(event):
                 commits[vote_sequence] = event
+            elif vote_sequence is not None and self._is_open(event):
+                self._open_commits[vote_sequence] = event
         while len(votes) > MAX_OPEN_VOTES:
             del votes[next(iter(votes))]
         return commits
 
     def _is_lost(self, release_id: bytes) -> bool:
-        return isinstance(self._machine.get_release(release_id), RefusedRelease | None)
+        return not isinstance(self._machine.get_release(release_id), Saved | Request)
+
+    def _is_open(self, commit: recovery.AttemptEvent) -> bool:
+        return commit.release_id in self._machine.state.requests
+
+    def _is_commit_lost(self, commit: recovery.AttemptEvent) -> bool:
+        """A redirect from before the rollback is final, since nobody has seen that release."""
+        if not isinstance(self._machine.get_release(commit.release_id), Redirect):
+            return self._is_lost(commit.release_id)
+        state = self._machine.state
+        is_recent = state.rollback is not None and commit.attempt >= state.rollback.first_attempt
+        return is_recent and may_report_history(state, self._site)
+
+    def _recover_open_requests(self) -> Task[None]:
+        """A published release can be open again, and then be refused."""
+        commits = self._open_commits
+        yield from self._run.wait_until(
+            lambda: not any(map(self._is_open, commits.values())), CONNECTION_TIMEOUT_MS
+        )
+        if open_count := sum(map(self._is_open, commits.values())):
+            self._failure_counts["they are pending, so wait until they have ended"] += open_count
+        lost = {key: commit for key, commit in commits.items() if self._is_commit_lost(commit)}
+        yield from self._recover_window((yield from self._read_requests(lost)))
 
     def _read_requests(self, commits: dict[int, recovery.AttemptEvent]) -> Task[list[_LostRelease]]:
         releases, sequences = [], tuple(commits)

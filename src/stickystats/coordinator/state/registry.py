@@ -439,7 +439,7 @@ class Registry:
         for member in roster.members:
             if (site := self._state.sites[member.name]).member in active.members:
                 site.member = member
-        is_idle = all(request.dataset != name for request in self._state.requests.values())
+        is_idle = not self._list_open_roster_ids(name)
         dataset.proposed_roster_id = roster_id
         dataset.transitional_roster_ids = (
             {}

@@ -13,7 +13,8 @@ from stickystats.query.identity import hash_fields
 
 def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
-    state.rollback = Rollback()
+    open_attempts = [request.attempt for request in state.requests.values() if request.attempt]
+    state.rollback = Rollback(first_attempt=min(open_attempts, default=state.last_attempt + 1))
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}

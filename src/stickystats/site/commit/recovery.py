@@ -64,7 +64,9 @@ class HistoryReader:
             event = decode_audit_event(encoded)
             if event.kind in ("prepare", "commit") and event.release_id:
                 is_commit = event.kind == "commit"
-                events.append(recovery.AttemptEvent(sequence, event.release_id, is_commit))
+                events.append(
+                    recovery.AttemptEvent(sequence, event.release_id, event.attempt, is_commit)
+                )
         return recovery.CommitPage(tuple(events), None)
 
     def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
