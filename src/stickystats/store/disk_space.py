@@ -4,16 +4,23 @@ import errno
 import os
 import shutil
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 # Stores leave this much, or 5% of a smaller disk, for the log: a failed append stops a replica.
 RESERVED_SPACE_BYTES = 256 << 20
 
-_allocation_lock = threading.Lock()
+_lock = threading.Lock()
+_pending_sizes_bytes: list[int] = []  # Of this process's writes in progress.
 
 
 def get_reserved_bytes(directory: Path) -> int:
     return min(RESERVED_SPACE_BYTES, shutil.disk_usage(directory).total // 20)
+
+
+def get_usable_bytes(directory: Path) -> int:
+    return max(0, shutil.disk_usage(directory).free - get_reserved_bytes(directory))
 
 
 def check_free_space(directory: Path, size_bytes: int) -> None:
@@ -27,11 +34,22 @@ def check_free_space(directory: Path, size_bytes: int) -> None:
         )
 
 
+@contextmanager
+def claim_space(directory: Path, size_bytes: int) -> Iterator[None]:
+    """As `check_free_space`, for a block that writes beside those of other threads."""
+    with _lock:
+        check_free_space(directory, size_bytes + sum(_pending_sizes_bytes))
+        _pending_sizes_bytes.append(size_bytes)
+    try:
+        yield
+    finally:
+        with _lock:
+            _pending_sizes_bytes.remove(size_bytes)
+
+
 def extend_file(descriptor: int, directory: Path, size_bytes: int) -> None:
     """Allocate a file in `directory` up to `size_bytes`, outside the reserved space."""
-    with _allocation_lock:
-        start = os.fstat(descriptor).st_size
-        if size_bytes > start:
-            check_free_space(directory, size_bytes - start)
+    if size_bytes > (start := os.fstat(descriptor).st_size):
+        with claim_space(directory, size_bytes - start):
             if hasattr(os, "posix_fallocate"):
                 os.posix_fallocate(descriptor, start, size_bytes - start)

@@ -23,6 +23,8 @@ PARQUET_SUFFIXES = (".parquet", ".pq")
 DATA_SUFFIXES = (*PARQUET_SUFFIXES, ".csv", ".tsv", ".csv.gz", ".tsv.gz")
 
 _COPY_SUFFIXES = (*BACKUP_SUFFIXES, ".tmp")
+# A replica must not open its own: closing any descriptor releases its POSIX locks on the file.
+_LOCKED_SUFFIXES = ("node.lock", ".sqlite", ".sqlite-shm")
 # These formats keep deleted and superseded rows in their Parquet files.
 _TABLE_FORMAT_MARKERS = {
     "Delta": "_delta_log",
@@ -171,7 +173,7 @@ def _has_data_suffix(path: Path) -> bool:
 
 def _is_data_file(path: Path) -> bool:
     return _has_data_suffix(path) or (
-        not path.name.lower().endswith(_COPY_SUFFIXES)
+        not path.name.lower().endswith(_COPY_SUFFIXES + _LOCKED_SUFFIXES)
         and stat.S_ISREG(_get_mode(path))
         and is_parquet_file(path)
     )

@@ -94,8 +94,9 @@ class Attempt:
     needs_full_network: bool = False  # A site may have lost its record of it in a rollback.
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
+    delaying_sites: tuple[str, ...] = ()  # Those that postponed the last finished prepare.
     # The answers to the latest round.
-    is_postponed: bool = False
+    postponing_sites: tuple[str, ...] = ()
     vote_signatures: bytes = b""
     charged_sites: set[str] = field(default_factory=set)
     in_doubt_sites: set[str] = field(default_factory=set)
@@ -111,8 +112,9 @@ class Attempt:
 
     def count_votes(self) -> Event:
         """Return the outcome of a prepare that every site has answered."""
-        if self.is_postponed:
-            self.is_postponed, self.refusals = False, {}  # The next round repeats them.
+        self.delaying_sites, self.postponing_sites = self.postponing_sites, ()
+        if self.delaying_sites:
+            self.refusals = {}  # The next round repeats them.
             return "postponed"
         return "refused" if self.refusals else "accepted"
 

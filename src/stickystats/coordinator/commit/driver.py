@@ -187,7 +187,8 @@ class Driver:
         attempt, call_round = self._active.get(request.attempt), self._find_round(request)
         if attempt is None or attempt.phase == "waiting":
             return None
-        return [] if call_round is None else sorted(link.name for link in call_round.unanswered)
+        links = () if call_round is None else call_round.unanswered
+        return sorted({link.name for link in links}.union(attempt.delaying_sites))
 
     def get_round_age_ms(self, request: Request) -> float:
         call_round = self._find_round(request)
@@ -356,7 +357,7 @@ class Driver:
             refusal = votes.refusals[attempt.request.attempt]
             attempt.refusals[site] = Refusal(refusal.code, refusal.detail[:MAX_DETAIL_LENGTH])
         for attempt in self._find_attempts(call_id, votes.postponed):
-            attempt.is_postponed = True
+            attempt.postponing_sites += (site,)
         for attempt in self._find_attempts(call_id, votes.void_predecessors):
             attempt.are_predecessors_void = True
 

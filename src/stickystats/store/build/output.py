@@ -3,6 +3,7 @@
 import sys
 import tempfile
 import threading
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -25,6 +26,8 @@ class StoreOutput:
     def __init__(self, file: BinaryIO, work_directory: Path, options: LoadOptions) -> None:
         self.set_chunk_count(0)
         self.size_bytes = 0  # Reserved so far.
+        self.has_spilled = False  # A temporary array was backed by a file.
+        self._checksums: list[tuple[int, int, int]] = []  # Start, stop and CRC-32 of each write.
         self._file = file
         self._file_lock = threading.Lock()
         self._work_directory = work_directory
@@ -46,10 +49,16 @@ class StoreOutput:
         return offset
 
     def write_array(self, offset: int, array: Array) -> None:
+        array = np.ascontiguousarray(array)
+        self._checksums.append((offset, offset + array.nbytes, zlib.crc32(array.data)))
         with self._file_lock:
             extend_file(self._file.fileno(), self._work_directory, offset + array.nbytes)
             self._file.seek(offset)
-            self._file.write(np.ascontiguousarray(array).data)
+            self._file.write(array.data)
+
+    def has_written(self, content: Content) -> bool:
+        """Return whether `content` has every array as it was written."""
+        return all(zlib.crc32(content[start:stop]) == crc for start, stop, crc in self._checksums)
 
     def append_array(self, array: Array) -> int:
         offset = self.reserve_bytes(array.nbytes)

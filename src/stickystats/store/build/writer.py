@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import accumulate, chain, groupby, pairwise
-from pathlib import Path
 from typing import Protocol
 
 import numpy as np
@@ -14,8 +13,8 @@ from stickystats.store.build import ordering
 from stickystats.store.build.indexing import BlockCodes, write_index
 from stickystats.store.build.output import Array, StoreOutput, pack_bitmap
 from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.layout import ROWS_NAME, CodesColumn, Layout, count_chunks, encode_layout
-from stickystats.store.options import LoadOptions, Progress, ProgressCallback
+from stickystats.store.layout import CodesColumn, Layout, count_chunks, encode_layout
+from stickystats.store.options import Progress, ProgressCallback
 from stickystats.store.scan._scan import CHUNK_ROWS
 
 
@@ -38,17 +37,6 @@ class Table(Protocol):
     def runs(self) -> Sequence[Run]: ...
     @property
     def vocabularies(self) -> Mapping[str, list[str]]: ...
-
-
-def write_store(
-    table: Table,
-    store_directory: Path,
-    work_directory: Path,
-    options: LoadOptions,
-    on_progress: ProgressCallback,
-) -> None:
-    with (store_directory / ROWS_NAME).open("wb") as file:
-        write_rows(table, StoreOutput(file, work_directory, options), on_progress)
 
 
 def write_rows(table: Table, output: StoreOutput, on_progress: ProgressCallback) -> int:

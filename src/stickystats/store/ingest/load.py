@@ -9,11 +9,11 @@ import msgspec
 
 from stickystats.protocol.source_file import SourceFile
 from stickystats.query.schema import Schema
-from stickystats.store.build.writer import write_store
+from stickystats.store.build.creation import create_store
 from stickystats.store.ingest.fingerprint import compute_fingerprint
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.ingest.table import NormalizedTable, build_table
-from stickystats.store.manifest import Manifest, write_manifest
+from stickystats.store.manifest import Manifest
 from stickystats.store.options import (
     LoadError,
     LoadOptions,
@@ -70,8 +70,11 @@ def load_snapshot(
         table, report = _read_sources(schema, sources, work_directory, options, on_progress)
         store_directory = work_directory / "store"
         store_directory.mkdir(mode=0o700)
-        write_store(table, store_directory, work_directory, options, on_progress)
-        manifest = write_manifest(store_directory, schema, table.row_count, report.fingerprint)
+        manifest = create_store(
+            table, report.fingerprint, store_directory, work_directory, options, on_progress
+        )
+        for run in table.runs:
+            run.verify_mapping()
         store_directory.rename(output_directory)
     return manifest, report
 

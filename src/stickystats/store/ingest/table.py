@@ -5,6 +5,7 @@ read. A run's rows are grouped by key partition, so that the key check and the f
 work on one partition at a time.
 """
 
+import zlib
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from stickystats.query.schema import Schema
+from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import codes, keys
 from stickystats.store.ingest.arrays import ColumnTypeError, compute_polynomial_hashes
 from stickystats.store.ingest.codes import CodesNormalizer
@@ -43,6 +45,12 @@ class Run:
     batch: pa.RecordBatch  # KEY_COLUMN, RECORD_COLUMN, ordinals, lists of run-local code ids.
     partition_offsets: list[int]
     code_ids: dict[str, npt.NDArray[np.uint32]]  # Run-local id -> id in the table's vocabulary.
+    mapping: pa.Buffer  # Of the temporary file that backs `batch`.
+    checksum: int  # The CRC-32 of what was written to that file.
+
+    def verify_mapping(self) -> None:
+        if zlib.crc32(self.mapping) != self.checksum:
+            raise OSError("a temporary file differs from what was written; check the disk")
 
     def get_ordinals(self, column_name: str) -> npt.NDArray[np.unsignedinteger]:
         ordinals: npt.NDArray[np.unsignedinteger] = self.batch[column_name].to_numpy()
@@ -307,9 +315,13 @@ def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
 def _write_run(source: Source, batch: pa.RecordBatch, path: Path) -> Run:
     partitions = get_partitions(batch[KEY_COLUMN])
     batch = batch.take(np.argsort(partitions, kind="stable"))
-    with pa.OSFile(str(path), "wb") as file, pa.ipc.new_file(file, batch.schema) as writer:
+    with pa.ipc.new_file(stream := pa.BufferOutputStream(), batch.schema) as writer:
         writer.write_batch(batch)
+    content = stream.getvalue()
+    with claim_space(path.parent, content.size):
+        path.write_bytes(content)
     with pa.memory_map(str(path)) as file:
-        batch = pa.ipc.open_file(file).get_batch(0)
+        mapping = file.read_buffer()
+    batch = pa.ipc.open_file(mapping).get_batch(0)
     offsets = [0, *np.cumsum(np.bincount(partitions, minlength=PARTITION_COUNT)).tolist()]
-    return Run(source, batch, offsets, {})
+    return Run(source, batch, offsets, {}, mapping, zlib.crc32(content))

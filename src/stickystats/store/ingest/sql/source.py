@@ -13,6 +13,7 @@ import duckdb
 import pyarrow as pa
 
 from stickystats.query.schema import Column, Schema
+from stickystats.store.disk_space import get_usable_bytes
 from stickystats.store.ingest.arrays import is_text_type
 from stickystats.store.ingest.csv_header import HeaderHints
 from stickystats.store.ingest.files import open_file
@@ -87,6 +88,8 @@ class SqlSource(Source):
                 "threads": options.threads,
                 "memory_limit": f"{options.memory_limit_bytes // 2}B",
                 "temp_directory": str(work_directory / "query"),
+                # The other half is for the rows that the query returns.
+                "max_temp_directory_size": f"{get_usable_bytes(work_directory) // 2}B",
                 "autoinstall_known_extensions": False,
             }
         )

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from stickystats.query.schema import Schema
+from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
 from stickystats.store.ingest.source import Source, SourceBatch, get_required_names
@@ -94,7 +95,9 @@ class Stager:
                     else pa.nulls(batch.table.num_rows, data_type)
                 )
             path = f"{prefix}-{batch_index}.parquet"
-            pq.write_table(pa.table(arrays), path, compression="none", write_statistics=False)
+            table = pa.table(arrays)
+            with claim_space(Path(path).parent, 2 * table.nbytes):  # An upper estimate.
+                pq.write_table(table, path, compression="none", write_statistics=False)
             return path
 
         batches = (
