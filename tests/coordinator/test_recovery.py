@@ -5,6 +5,7 @@ import pytest
 
 from stickystats.coordinator.commit import release_recovery
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.archive import Redirect
 from stickystats.protocol import messages, recovery
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_statistic_id
@@ -148,6 +149,18 @@ def test_recovery_names_the_site_that_it_needs(coordinator):
     assert problem.startswith("2 committed releases") and problem.endswith("site-c")
     coordinator.settle_messages()
     assert_recovered(coordinator, documents)
+
+
+def test_published_release_that_a_repeated_drop_has_superseded_is_recovered(coordinator):
+    release_id = coordinator.admit_request(PROBE_QUERIES[0]).release_id
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        coordinator.change_roster("site-a", "site-b")
+        document = coordinator.read_document(release_id)
+    assert coordinator.recover_history(silent_site="site-c")
+    assert isinstance(coordinator.machine.get_release(release_id), Redirect)
+    coordinator.settle_messages()
+    assert document
+    assert_recovered(coordinator, {release_id: document})
 
 
 def test_release_that_one_site_has_not_committed_stays_unpublished(coordinator):

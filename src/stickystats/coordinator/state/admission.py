@@ -200,7 +200,8 @@ class Admission:
 
     def save_recovered_release(self, request: Request, document: bytes) -> None:
         """Save a release that every site had committed, and that a rollback lost here."""
-        if not self.is_admitted(request.release_id):
+        is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
+        if not is_saved and request.release_id not in self._state.requests:
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())

@@ -1,0 +1,247 @@
+"""A backup at a random point of a network's life, random later changes, and the runbook's restore.
+
+Set STICKYSTATS_RESTORE_SEEDS, such as "10 11 12", to run other seeds for every target.
+"""
+
+import json
+import os
+import shutil
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from stickystats.cluster import joining, processes, site_keys
+from stickystats.cluster.backup import create_backup, restore_backup
+from stickystats.cluster.network import CLIENT_CONFIG_NAME, init_network
+from stickystats.cluster.status import list_nodes
+from stickystats.coordinator.state.commands import UpdateSite
+from stickystats.query.schema import parse_schema
+from tests.support import ages
+from tests.support.network import Network, run_command, wait_until
+from tests.support.organisations import approve_all, get_operator
+from tests.support.pooled import set_max_colluding
+
+DATASET = "people"
+SITES = ("site-01", "site-02", "site-03")
+RESTORED_SITE = SITES[0]
+PASSPHRASE = "correct horse battery staple"
+CHANGE_COUNT = 6
+# Target, seed, and the number of steps before the backup, or `None` for a random one.
+CASES = [("coordinator", 1, 0), ("coordinator", 2, None), ("site", 3, None), ("both", 4, None)]
+if seeds := os.environ.get("STICKYSTATS_RESTORE_SEEDS"):
+    targets = ("coordinator", "site", "both")
+    CASES = [(target, int(seed), None) for target in targets for seed in seeds.split()]
+
+
+class Scenario:
+    """Changes a network, and keeps what its users were told."""
+
+    def __init__(self, network, seed):
+        self.network, self.random, self.operator = network, Random(seed), get_operator(network)
+        self.values = ["v0", "v1"]  # Of the category column, in the latest schema.
+        self.members = []
+        self.snapshots = {site: {} for site in SITES}  # Source and true count, unless retired.
+        self.releases = []  # Request and response.
+        self.invitations = []
+        self.tokens = {}  # Whether each is valid.
+        self._name_count = 0
+
+    def list_steps(self):
+        changes = [self.rotate_snapshot, self.withdraw_consent, self.extend_schema]
+        changes += [self.change_roster, self.replace_keys, self.change_max_colluding]
+        changes += [self.replace_token, self.change_roster]
+        setup = [self.join_sites, self.replace_token, self.create_dataset]
+        return setup + self.random.sample(changes, CHANGE_COUNT)
+
+    def join_sites(self):
+        joined = [site.name for site in self.operator.get_overview().sites]
+        for site in (site for site in SITES if site not in joined):
+            path = self.network.directory.parent / self._create_name("invitation-")
+            self.invitations.append(self.operator.invite_site(site, path))
+            joining.init_site(self.network.directory / site, self.invitations[-1], 1)
+        self._start_nodes()
+
+    def create_dataset(self):
+        self.operator.create_dataset(self._create_schema(), "rho")
+        self._set_roster(SITES)
+
+    def replace_token(self):
+        with self.network.create_client() as client:
+            token = (client.replace_token if self.tokens else client.create_analyst)("ada").token
+        self.tokens = dict.fromkeys(self.tokens, False) | {token: True}
+
+    def rotate_snapshot(self):
+        self._publish_rows(self.random.choice(self.members))
+
+    def withdraw_consent(self):
+        self._publish_rows(self.random.choice(self.members), retire_previous=True)
+
+    def extend_schema(self):
+        for _ in range(self.random.randint(1, 2)):
+            self.values.append(f"v{len(self.values)}")
+            self.operator.extend_schema(self._create_schema())
+        self._approve_offers()
+        self.rotate_snapshot()
+
+    def change_roster(self):
+        self._set_roster(self.random.sample(SITES, self.random.randint(1, len(SITES))))
+
+    def replace_keys(self):
+        directory = self.network.directory / self.random.choice(self.members)
+        site_keys.replace_site_keys(directory)
+        processes.stop_cluster(directory)
+        self._start_nodes()
+        self._register_keys(directory)
+        self._set_roster(self.members)
+
+    def change_max_colluding(self):
+        for site in self.members:
+            set_max_colluding(self.network.directory / site, DATASET, self.random.randrange(len(self.members)))
+
+    def request_releases(self):
+        """Request a count whose noise is below one row, with each kind of output."""
+        for output in ("sites", "pooled") if self.members else ():
+            rho = str(1000 + len(self.releases))
+            statistic = {"kind": "count", "where": "arm != 'v0'", "rho": rho}
+            if output == "pooled":
+                statistic["rho"] = f"0.00{rho}"
+            body = {"dataset": DATASET, "statistics": [statistic], "output": output}
+            response = self.network.call_api("POST", "/v1/releases?wait=60", body)
+            if output == "pooled" and response.json().get("code") == "site_policy":
+                continue
+            assert response.status == 200, response.body
+            self.releases.append((body, response))
+            if output == "sites":
+                latest = {site: list(self.snapshots[site].items())[-1] for site in self.members}
+                expected = {site: (name, count) for site, (name, (_, count)) in latest.items()}
+                assert ages.get_counts(response) == expected
+
+    def create_backup(self, group):
+        create_backup(self.network.directory / group, self._get_backup_path(group), PASSPHRASE)
+
+    def restore_backup(self, group):
+        directory, config_path = self.network.directory / group, self.network.client_config_path
+        keys = {path: path.read_bytes() for path in directory.glob("site.keys")}
+        processes.stop_cluster(directory)
+        processes.remove_witnesses(directory)
+        shutil.rmtree(directory)
+        restore_backup(self._get_backup_path(group), directory, PASSPHRASE, print, config_path)
+        for path, content in keys.items():
+            path.write_bytes(content)
+
+    def repair_coordinator(self):
+        processes.start_cluster(self.network.directory / "coordinator")
+        for index, invitation in enumerate(self.invitations[:1]):
+            with pytest.raises(joining.JoinError):
+                directory = self.network.directory.parent / f"impostor-{index}"
+                joining.init_site(directory, invitation, 1, timeout_s=1)
+        self.join_sites()
+        arguments = ("cluster", "reconcile", self.network.directory, "--repair")
+        if "repair again" in run_command(*arguments).stdout:
+            assert "repair again" not in run_command(*arguments).stdout
+        assert all(self._call_with_token(token) == 401 for token in self.tokens)
+        self.network.call_api("POST", "/v1/analysts/ada/token/confirm")
+        self.tokens = {token: False for token, is_valid in self.tokens.items() if not is_valid}
+
+    def repair_site(self):
+        self._start_nodes()
+        directory = self.network.directory / RESTORED_SITE
+        output = run_command("site", "restore", directory, "--yes").stdout
+        if "site account" in output + run_command("cluster", "status", directory).stdout:
+            run_command("site", "account", directory, "--dataset", DATASET, "--spent", "rho=0")
+        for name, (source, _) in self.snapshots[RESTORED_SITE].items():
+            self.network.publish(RESTORED_SITE, name, source)
+
+    def check_promises(self, budgets):
+        for body, original in self.releases:
+            assert self.network.get_release(original.json()["id"]).body == original.body
+            pinned = body | {"snapshot": original.json()["snapshot"]}
+            assert self.network.call_api("POST", "/v1/releases", pinned).body == original.body
+        assert self.get_budgets() == budgets
+        for token, is_valid in self.tokens.items():
+            assert self._call_with_token(token) == (200 if is_valid else 401)
+        roster_id = self.releases[-1][1].json()["roster"]
+        self.request_releases()
+        assert self.releases[-1][1].json()["roster"] == roster_id
+        run_command("cluster", "reconcile", self.network.directory)
+        assert not self.network.get_logged_exceptions()
+
+    def get_budgets(self):
+        return {site: self.network.get_budget(site) for site in SITES}
+
+    def _call_with_token(self, token):
+        return self.network.call_api("GET", "/v1/me", token=token).status
+
+    def _get_backup_path(self, group):
+        return self.network.directory.parent / f"{group}.backup"
+
+    def _create_name(self, prefix):
+        self._name_count += 1
+        return f"{prefix}{self._name_count}"
+
+    def _create_schema(self):
+        column = f'columns.arm = {{ type = "category", values = {json.dumps(self.values)} }}'
+        return parse_schema(f'dataset = "{DATASET}"\nkey = "id"\n{column}')
+
+    def _start_nodes(self):
+        self.network.nodes = {node.name: node for node in list_nodes(self.network.directory)}
+        self.network.start_all()
+
+    def _register_keys(self, directory):
+        path = self.network.directory.parent / self._create_name("keys-")
+        keys = site_keys.export_public_keys(directory, path)
+        self.operator.submit_command(UpdateSite(keys.member, keys.authority.encode()))
+
+    def _approve_offers(self):
+        for site in self.members:
+            approve_all(self.network.directory / site, "rho=1000000")
+
+    def _set_roster(self, sites):
+        dropped, self.members = sorted(set(self.members) - set(sites)), sorted(sites)
+        self.operator.change_roster(DATASET, self.members, dropped)
+        self._approve_offers()
+        for site in (site for site in sites if not self.snapshots[site]):
+            self._publish_rows(site)
+        wait_until(lambda: not self.operator.get_dataset(DATASET).proposed_roster)
+        self.change_max_colluding()
+
+    def _publish_rows(self, site, retire_previous=False):
+        name, values = self._create_name("s"), self.random.choices(self.values, k=200)
+        source = self.network.directory.parent / f"{name}.csv"
+        source.write_text("id,arm\n" + "".join(f"{i},{value}\n" for i, value in enumerate(values)))
+        self.network.publish(site, name, source, retire_previous=retire_previous)
+        if retire_previous:
+            self.snapshots[site].clear()
+        self.snapshots[site][name] = (source, len(values) - values.count("v0"))
+
+
+@pytest.mark.parametrize(("target", "seed", "backup_index"), CASES)
+def test_restore_keeps_every_promise(tmp_path, target, seed, backup_index):
+    directory = tmp_path / "cluster"
+    init_network(directory / "coordinator", replica_count=1)
+    shutil.copy(directory / "coordinator" / CLIENT_CONFIG_NAME, directory)
+    with closing(Network(directory, len(SITES), DATASET)) as network:
+        network.start_all()
+        scenario = Scenario(network, seed)
+        steps, backup_indexes = scenario.list_steps(), {}
+        if target != "site":
+            random_index = scenario.random.randrange(len(steps))
+            backup_indexes["coordinator"] = random_index if backup_index is None else backup_index
+        if target != "coordinator":
+            backup_indexes[RESTORED_SITE] = scenario.random.randrange(1, len(steps))
+        print("backups:", backup_indexes, "steps:", [step.__name__ for step in steps])
+        for index, step in enumerate(steps):
+            for group in (group for group in backup_indexes if backup_indexes[group] == index):
+                scenario.create_backup(group)
+            step()
+            scenario.request_releases()
+        budgets = scenario.get_budgets()
+        # One after the other. If both lose the same entries at once, nobody has them.
+        if target != "site":
+            scenario.restore_backup("coordinator")
+            scenario.repair_coordinator()
+        if target != "coordinator":
+            scenario.restore_backup(RESTORED_SITE)
+            scenario.repair_site()
+        scenario.check_promises(budgets)
