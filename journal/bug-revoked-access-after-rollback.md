@@ -8,6 +8,7 @@
   token and site, and revoke unused invitations. An override shows in the log as a jump of the term, so
   the next leader's first entry does this, and no token is accepted before it. The command's prompt is
   the operator's confirmation of the sites, less each `--removed-site`. It is applied through the log.
+  A disk from before an earlier override causes no jump, so that entry also records the override.
 - **Fix, for old disks on every replica.** Nothing at the coordinator can tell this from a reboot. So each
   revocation has an id, which the sites log and report if the coordinator ever omits it
   (`coordinator/state/revocations.py`). This also covers an operator who forgets a removal.

@@ -98,6 +98,12 @@ def test_override_suspends_tokens_and_revokes_invitations_once(coordinator):
     assert is_token_active(coordinator, administrator)
 
 
+def test_override_that_raises_no_term_suspends_tokens_through_its_command(coordinator):
+    coordinator.apply_command(commands.ConfirmSites((), override_id=b"random"))
+    assert not is_token_active(coordinator, b"ada")
+    assert coordinator.machine.state.rollback_id
+
+
 def test_removed_site_joins_again_with_replaced_keys(coordinator):
     previous = fixtures.get_site_member("site-b")
     member = get_member("site-b", replace_roster_keys(fixtures.get_site_keys("site-b")))

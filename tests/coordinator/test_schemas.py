@@ -112,6 +112,15 @@ def test_values_that_two_stewards_approved_in_different_orders_are_merged(coordi
     assert get_current_schema(coordinator) == create_schema("acb")
 
 
+@pytest.mark.xfail(strict=True, reason="no schema can have both definitions of the column")
+def test_dataset_serves_after_two_stewards_approved_conflicting_columns(coordinator):
+    lose_published_schemas(coordinator, create_schema("ab", WEIGHT_COLUMN))
+    extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN.replace("255", "300")))
+    coordinator.approve_offers("site-b")
+    coordinator.recover_history()
+    assert get_current_schema(coordinator) is not None
+
+
 def test_site_refuses_a_request_whose_schema_lacks_its_values(coordinator, monkeypatch):
     """The coordinator has only the view of version 0.5.0, without digests."""
     get_view = Dataset.get_view

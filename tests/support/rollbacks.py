@@ -44,7 +44,7 @@ class RestorableCoordinator(HonestCoordinator):
         state = decode_state(encoded, CoordinatorState)
         if is_restore:
             record_rollback(state)
-            confirm_sites(state, ())
+            confirm_sites(state, commands.ConfirmSites(()))
         self.flush()
         self.records = records
         self._start_application(encode_state(state))

@@ -196,9 +196,10 @@ class OperatorClient:
             raise ValueError(f"site {site!r} has neither joined nor been invited")
         self.submit_command(commands.RemoveSite(site, is_forced))
 
-    def confirm_sites(self, removed_sites: Sequence[str] = ()) -> None:
+    def confirm_sites(self, removed_sites: Sequence[str] = (), is_override: bool = False) -> None:
         check_removed_sites(removed_sites, [site.name for site in self.get_overview().sites])
-        self.submit_command(commands.ConfirmSites(tuple(removed_sites)))
+        override_id = secrets.token_bytes(16) if is_override else b""
+        self.submit_command(commands.ConfirmSites(tuple(removed_sites), override_id))
 
     def recover_history(self) -> list[str]:
         """Recover from every site what a rollback lost. Return what could not be recovered."""

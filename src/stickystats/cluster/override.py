@@ -22,7 +22,7 @@ def resume_coordinator(
     """Readmit sites and the operator's token, and recover lost entries. Yield each problem."""
     client = OperatorClient(directory)
     try:
-        client.confirm_sites(removed_sites)
+        client.confirm_sites(removed_sites, is_override=True)
         yield from client.recover_history()
         if token_hash is None:
             yield f"every token is suspended; {RESET_ADVICE}"

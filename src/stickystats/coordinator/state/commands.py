@@ -197,6 +197,8 @@ class ConfirmSites(Message, frozen=True, tag=47):
     """Let the sites connect after a rollback, once `removed_sites` are removed."""
 
     removed_sites: tuple[str, ...]
+    # Random, from `override-quorum`. A disk from before an earlier override raises no term.
+    override_id: bytes = b""
 
 
 class RecoverDataset(Message, frozen=True, tag=42):

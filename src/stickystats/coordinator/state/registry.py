@@ -149,7 +149,7 @@ class Registry:
                     self._state.rollback.recovered_sites.append(command.site)
                 return
             case commands.ConfirmSites():
-                confirm_sites(self._state, command.removed_sites)
+                confirm_sites(self._state, command)
             case commands.RecoverDataset():
                 self._recover_dataset(command)
             case commands.RecoverSchema():

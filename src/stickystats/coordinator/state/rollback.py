@@ -1,9 +1,7 @@
 """What a restore of a backup, or an override of the quorum, changes in the replicated state."""
 
-from collections.abc import Iterable
-
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
-from stickystats.coordinator.state.commands import RemoveSite, StartIncarnation
+from stickystats.coordinator.state.commands import ConfirmSites, RemoveSite, StartIncarnation
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.revocations import track_revocations
 from stickystats.coordinator.state.schemas import find_snapshot_version
@@ -25,8 +23,11 @@ def are_sites_suspended(state: CoordinatorState) -> bool:
     return state.rollback is not None and state.rollback.are_sites_suspended
 
 
-def confirm_sites(state: CoordinatorState, removed_sites: Iterable[str]) -> None:
-    for command in map(RemoveSite, removed_sites):
+def confirm_sites(state: CoordinatorState, confirmation: ConfirmSites) -> None:
+    if confirmation.override_id and not are_sites_suspended(state):
+        record_rollback(state)
+        _assign_rollback_id(state, confirmation.override_id)
+    for command in map(RemoveSite, confirmation.removed_sites):
         with track_revocations(state, command):
             remove_site(state, command, ())
     if state.rollback is not None:
@@ -47,7 +48,11 @@ def detect_rollback(state: CoordinatorState, entry: StartIncarnation) -> None:
     if is_override_unrecorded(state, entry.term):
         record_rollback(state)
     if entry.highest_attempt > state.last_attempt or (state.rollback and state.rollback.needs_id):
-        state.rollback_id = hash_fields("rollback", state.rollback_id, entry.nonce)
+        _assign_rollback_id(state, entry.nonce)
+
+
+def _assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
+    state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     if state.rollback is not None:
         state.rollback.needs_id = False
 
