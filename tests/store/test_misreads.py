@@ -185,3 +185,13 @@ def test_summary_row_is_no_patient(tmp_path, footer):
 def test_key_with_an_exponent_is_a_spelling(tmp_path, keys):
     with pytest.raises(LoadError, match="differ only in spelling"):
         validate_csv(tmp_path, "id,x\n" + format_rows("{},1", keys), create_schema(DOSE))
+
+
+def test_date_order_applies_to_the_token_of_a_typed_date(tmp_path):
+    values, tokens = pa.array([datetime.date(1900, 1, 2)]), ("x=02/01/1900",)
+    assert load_column(tmp_path, WIDE_DATE, values, null_tokens=tokens, date_order="dmy") == [None]
+
+
+@pytest.mark.parametrize("title", ["Report 2024,2024-01-01", "Rows:,1", "id,Dose in mg"])
+def test_title_as_wide_as_the_header_is_skipped(tmp_path, title):
+    assert load_rows(write_csv(tmp_path, f"{title}\nid,x\n7,2\n"), DOSE) == [2000]

@@ -196,6 +196,7 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("lower(v) = 'female'", ["Female", "MALE"]),
         (f"lower(v) = '{GUID}'", [GUID.upper(), GUID[::-1]]),
         ("v BETWEEN 'E10' AND 'E14'", ["E11.9", "250.00"]),
+        ("v IN ('Female', 'female')", ["Female", "male"]),
         ("v = 'positive'", ["positive", "7.0"]),
         ("replace(v, ',', '.')::DOUBLE > 10", ["10,2", "9,5"]),
         ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE", "2,5 IE"]),
@@ -216,3 +217,24 @@ def test_type_change_needs_a_parser(load_query):
     assert load_query(sql.format("DOUBLE USING parse_number(x)"), files) == [64]
     with pytest.raises(LoadError, match="cannot check how the definition of column 'x'"):
         load_query(sql.format("INT"), files)
+
+
+def test_decimal_parts_of_different_scales_keep_their_fractions(load_query):
+    files = {
+        f"{key}.parquet": {"id": [key], "x": pa.array([Decimal(text)], pa.decimal128(38, scale))}
+        for key, (text, scale) in enumerate([("1.2", 10), ("2", 0)])
+    }
+    assert load_query("FROM export", files) == [12, 20]
+
+
+def test_distinct_list_keeps_codes_that_are_equal_as_numbers(load_query):
+    sql, files = (
+        "SELECT id, list(DISTINCT v) AS x FROM t GROUP BY id",
+        {"t.csv": "id,v\n1,250.1\n1,250.10\n"},
+    )
+    assert load_query(sql, files, 'type = "codes", pattern = "[0-9.]+"') == [["250.1", "250.10"]]
+
+
+def test_only_row_is_not_the_header(load_query):
+    sql = "SELECT id, (SELECT count(*) FROM t) AS x FROM person"
+    assert load_query(sql, {"person.csv": PERSON, "t.csv": "pid,ward\n1,x\n"}) == [10, 10]

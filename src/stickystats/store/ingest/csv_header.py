@@ -100,7 +100,11 @@ def _score_records(
             is_title = (
                 not _is_filled(fields) or 2 * width_counts[len(fields)] < width_counts.total()
             )
-            if (is_title and match_count == 1) or any(_compare_with_rows(fields, others)):
+            is_row = any(_compare_with_rows(fields, others)) or (
+                any(map(is_number_or_date, fields))
+                and any(len(it) == len(fields) and _is_filled(it) for _, it in records[:index])
+            )
+            if (is_title and match_count == 1) or is_row:
                 match_count = 0
         if any(map(str.strip, fields)):
             yield index, (match_count, width_counts[len(fields)] * _is_filled(fields), len(fields))
@@ -130,7 +134,11 @@ def _check_titles(
                 len(fields) == len(header)
                 and _is_filled(fields)
                 and any(map(is_number_or_date, fields))
-                and (not rows or has_digit(fields[0]) or _get_shape(fields[0]) in first_shapes)
+                and (
+                    not rows
+                    or re.fullmatch(r"\S*\d\S*", fields[0])
+                    or _get_shape(fields[0]) in first_shapes
+                )
             )
         ):
             raise LoadError(

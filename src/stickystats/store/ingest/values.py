@@ -43,8 +43,8 @@ class Conventions(msgspec.Struct, frozen=True):
         return (order,) if order else spelling.DATE_ORDERS
 
     def convert_to_typed(self) -> "Conventions":
-        """Return the conventions of typed values, to which no option and no inference applies."""
-        return Conventions(self.null_tokens, ".")
+        """Return the conventions of typed values. `date_order` then affects only the tokens."""
+        return Conventions(self.null_tokens, ".", self.date_order)
 
 
 class ValueParser:

@@ -33,6 +33,8 @@ from stickystats.store.ingest.values import Conventions, ValueParser
 from stickystats.store.options import LoadOptions
 
 MIN_BINARY_IDENTIFIER_BYTES = 8
+MAX_DECIMAL_DIGITS = 38  # Of DuckDB.
+MAX_COMMON_SCALE = 18  # Leaves the 20 digits of a 64-bit integer.
 
 
 class ColumnCleaner:
@@ -153,9 +155,18 @@ class ColumnCleaner:
             return array
         if self.common_type == pa.string():
             return self._format_values(array)
-        # The float32 6.95 must stay 6.95, and not widen to 6.949999809265137.
-        is_exact = pa.types.is_integer(array.type) or array.type == pa.float64()
-        return (array if is_exact else convert_to_text(array)).cast(self.common_type)
+        if pa.types.is_timestamp(self.common_type):
+            return array.cast(self.common_type, safe=False)
+        if array.type == pa.float32():
+            array = convert_to_text(array)  # 6.95 must not widen to 6.949999809265137.
+        elif pa.types.is_decimal(array.type) and self.common_type == pa.float64():
+            array = format_decimals(array)
+            if pc.match_substring_regex(array, r"[1-9](\.?\d){15}").true_count:
+                raise ColumnTypeError(
+                    "a decimal has over 15 digits, and another file has floating-point numbers; "
+                    "export one type"
+                )
+        return array.cast(self.common_type)
 
     def _format_values(self, array: pa.Array) -> pa.Array:
         """Return text with one reading, whatever the conventions of the view's other files."""
@@ -182,21 +193,24 @@ def create_parser(column: Column, conventions: Conventions) -> CodeParser | Valu
 def find_common_type(data_types: list[pa.DataType]) -> pa.DataType | None:
     """Return None if DuckDB unifies `data_types` without changing a value."""
     data_types = [it for it in data_types if it not in (pa.null(), pa.list_(pa.null()))]
-    if len(set(map(_get_type_family, data_types))) <= 1:
+    scales = [it.scale for it in data_types if pa.types.is_decimal(it)]
+    has_wide_decimal = any(getattr(it, "precision", 0) > MAX_DECIMAL_DIGITS for it in data_types)
+    if len(set(map(_get_type_family, data_types))) <= 1 and not has_wide_decimal:
         return None
-    return pa.float64() if all(map(is_numeric_type, data_types)) else pa.string()
+    if all(pa.types.is_date(it) or pa.types.is_timestamp(it) for it in data_types):
+        return pa.timestamp("us")
+    if not all(map(is_numeric_type, data_types)):
+        return pa.string()
+    if any(map(pa.types.is_floating, data_types)):
+        return pa.float64()
+    # DuckDB would round to a lower scale or to a double. Arrow's cast fails instead of rounding.
+    return pa.decimal128(MAX_DECIMAL_DIGITS, min(max(scales), MAX_COMMON_SCALE))
 
 
 def _get_type_family(data_type: pa.DataType) -> Hashable:
     if is_list_type(data_type):
         return "list", _get_type_family(data_type.value_type)
-    if pa.types.is_integer(data_type) or pa.types.is_decimal(data_type):
-        return "exact number"
-    return (
-        "date"
-        if pa.types.is_date(data_type) or pa.types.is_timestamp(data_type)
-        else str(data_type)
-    )
+    return "integer" if pa.types.is_integer(data_type) else str(data_type)
 
 
 def _get_staged_type(source: Source, header: str) -> pa.DataType:

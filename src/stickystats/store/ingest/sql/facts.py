@@ -79,7 +79,7 @@ class InputFacts:
     def find_two_spellings(
         self, columns: Sequence[InputColumn], literals: Collection[str], rules: Collection[str]
     ) -> tuple[str, str] | None:
-        """Return two texts that `rules` fold to one. With `literals`, one is among them."""
+        """Return two texts that `rules` fold to one. With `literals`, only one is among them."""
         selections = [f"SELECT value FROM ({self._select_values(it)})" for it in columns]
         row = self._cursor.execute(
             f"""
@@ -87,7 +87,7 @@ class InputFacts:
             FROM ({" UNION ".join(selections)} UNION SELECT unnest($literals::VARCHAR[]))
             GROUP BY _fold_spellings(value, $rules)
             HAVING count(*) > 1
-                AND ({not literals} OR bool_or(list_contains($literals::VARCHAR[], value)))
+                AND ({not literals} OR count(DISTINCT value IN $literals::VARCHAR[]) = 2)
             ORDER BY 1 LIMIT 1
             """,
             {"literals": list(literals), "rules": " ".join(rules)},

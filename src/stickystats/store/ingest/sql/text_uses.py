@@ -33,9 +33,7 @@ _ORDERING_FUNCTION = re.compile(
 _SELECTING_FUNCTION = re.compile(r"arg_?(min|max)\w*|(min|max)_by")  # Orders by argument 2.
 _ORDERING_NODE = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN|NOT_BETWEEN)\w*|(A|DE)SCENDING")
 _PREDICATE_NODE = re.compile("COMPARE_|CONJUNCTION_")
-_EQUALITY_FUNCTION = re.compile(
-    r"(list|array)_(contains|has\w*|position|indexof|intersect|distinct|unique)"
-)
+_EQUALITY_FUNCTION = re.compile(r"(list|array)_(contains|has\w*|position|indexof|intersect|unique)")
 _SUBSTRING_FUNCTION = re.compile(
     r"!?~~\*?|left|right|substr(ing)?|array_slice|(starts|ends)_with|prefix|suffix|\^@|try_strptime"
 )
@@ -249,7 +247,8 @@ class PlanTracer:
         elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
             self._uses.append(TextUse("order", origins))
         elif node.get("distinct") or node.get("aggregate_type") == "DISTINCT":
-            self._uses += [TextUse("equality", it) for it in operands]
+            if function not in ("list", "array_agg", "string_agg"):  # These keep each spelling.
+                self._uses += [TextUse("equality", it) for it in operands]
         elif _SUBSTRING_FUNCTION.fullmatch(function):
             self._uses.append(TextUse("substring", operands[0]))
         elif kind == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(
