@@ -24,4 +24,4 @@ have given that release to a request with an explicit, different cost.
 
 **Cost.** Each `Admit` entry also holds the body. A request that was admitted before the upgrade has none, so
 it is refused if its schema version changes, and keeps its cost otherwise. While a sweep moves a backlog, a
-new request with a margin gets 503. On a network snapshot with a kept attempt, a request may be parsed twice.
+new request with a margin waits. On a network snapshot with a kept attempt, a request may be parsed twice.

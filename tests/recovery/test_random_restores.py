@@ -97,7 +97,9 @@ class Scenario:
 
     def change_max_colluding(self):
         for site in self.members:
-            set_max_colluding(self.network.directory / site, DATASET, self.random.randrange(len(self.members)))
+            set_max_colluding(
+                self.network.directory / site, DATASET, self.random.randrange(len(self.members))
+            )
 
     def request_releases(self):
         """Request a count whose noise is below one row, with each kind of output."""

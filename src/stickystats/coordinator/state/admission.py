@@ -388,7 +388,7 @@ class Admission:
         self._registry.check_roster_is_active(request.network_snapshot_id)
         if request.has_margin and self._state.datasets[request.dataset].supersession_sweep:
             # It may repeat a request that the sweep has yet to move here, with its earlier costs.
-            raise Refused("unavailable", "pending releases are moving to a new roster")
+            raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
         is_full = self.queue.waiting_count >= LEGACY_MAX_WAITING_REQUESTS

@@ -1,5 +1,7 @@
 """`POST /v1/releases` and `GET /v1/releases/ID`."""
 
+import asyncio
+
 import zstandard
 
 from stickystats.coordinator.api.authentication import Authenticator, Caller
@@ -30,6 +32,8 @@ from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
 
 MAX_SCHEMA_RETRIES = 3
+SUPERSESSION_TIMEOUT_S = 5.0
+SUPERSESSION_POLL_INTERVAL_S = 0.05
 CACHE_BYTES = 16 << 20
 
 
@@ -158,7 +162,16 @@ class ReleaseHandlers:
             return outcome.release_id
         if outcome.refusal.code != STALE_SCHEMA:
             raise convert_refusal(outcome.refusal)
+        await self._wait_for_supersession(command.dataset)
         return None
+
+    async def _wait_for_supersession(self, dataset: str) -> None:
+        backend = self._backend
+        deadline_s = backend.loop.time() + SUPERSESSION_TIMEOUT_S
+        while backend.machine.registry.get_dataset(dataset).is_superseding:
+            if backend.loop.time() >= deadline_s:
+                return
+            await asyncio.sleep(SUPERSESSION_POLL_INTERVAL_S)
 
     def _check_capacity(self, command: Admit) -> Refusal | None:
         """Admission checks this again, but its rejection costs a log entry."""
