@@ -227,7 +227,7 @@ class Analysts:
                 current = site.snapshot.get_possible_values(
                     submission.started_ms, "acknowledged_ms"
                 )
-                is_current = snapshot in current or site.is_rolled_back
+                is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 
     def _check_refusal(self, submission):
@@ -235,10 +235,12 @@ class Analysts:
         model, refusal, command = self._model, submission.refusal, submission.command
         self._world.counters[f"refusal: {refusal.code}"] += 1
         sites = [model.sites[name] for name in refusal.sites]
-        if any(site.is_rolled_back for site in sites) or submission.is_coordinator_behind:
+        if submission.is_coordinator_behind:
             return
         # The request may share the attempt, and so the refusal, of any equal request.
         equals = [s for s in self._submissions if s.command.definitions == command.definitions]
+        if any(self._may_restore_refuse(site, refusal.code, equals[0]) for site in sites):
+            return
         is_pooled = bool(submission.queries[0].statistic.pooled)
         match refusal.code:
             case "budget_exceeded":
@@ -278,6 +280,15 @@ class Analysts:
             case _:
                 has_cause = False
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
+
+    def _may_restore_refuse(self, site, code, submission):
+        settings_by_code = {
+            "budget_exceeded": [site.total],
+            "site_policy": [site.policy, site.pooled],
+            "data_drift": [site.snapshot],
+        }
+        settings = settings_by_code.get(code, ())
+        return any(site.may_be_merged(setting, submission.started_ms) for setting in settings)
 
     def _may_refuse_pooled_output(self, sites, submission):
         start_ms = submission.started_ms

@@ -48,7 +48,7 @@ class SiteGroup(Group):
     def roll_back_models(self, _):
         self.world.counters["site rolled back"] += 1
         for model in self.world.models.values():
-            model.sites[self.name].is_rolled_back = True
+            model.sites[self.name].record_rollback()
 
     def create_application(self, node, handle):
         world = self.world

@@ -31,6 +31,7 @@ class Change:
     submitted_ms: float
     applied_ms: float = inf  # When the site confirmed it.
     acknowledged_ms: float = inf  # When the coordinator confirmed it.
+    may_be_lost: bool = False  # The site was rolled back before the coordinator confirmed it.
 
 
 class Setting:
@@ -42,6 +43,11 @@ class Setting:
     @property
     def latest(self):
         return self.changes[-1].value
+
+    def record_rollback(self):
+        for change in self.changes:
+            if change.acknowledged_ms == inf:
+                change.applied_ms, change.may_be_lost = inf, True
 
     def get_possible_values(self, start_ms, confirmation="applied_ms"):
         """Return every value that may have been in effect at some time since `start_ms`."""
@@ -71,9 +77,28 @@ class SiteModel:
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
         self.opened_draws = set()  # Of settled attempts that every site had committed.
-        # After a rollback any earlier setting may return, and any vote may be forgotten.
+        # From a rollback until its restore, any earlier setting may return.
         self.is_rolled_back = False
+        self.restored_ms = inf
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
+
+    def record_rollback(self):
+        self.is_rolled_back, self.restored_ms = True, inf
+        settings = (self.total, self.policy, self.pooled, self.snapshot, *self.is_retired.values())
+        for setting in settings:
+            setting.record_rollback()
+
+    def is_complete(self, start_ms):
+        """Return whether the ledger has had every confirmed change since `start_ms`."""
+        return not self.is_rolled_back or self.restored_ms < start_ms
+
+    def may_be_merged(self, setting, start_ms):
+        """A restore keeps the safer of two values, until the steward next changes `setting`."""
+        is_changed_again = any(
+            self.restored_ms < change.submitted_ms and change.acknowledged_ms < start_ms
+            for change in setting.changes
+        )
+        return self.is_rolled_back and len(setting.changes) > 1 and not is_changed_again
 
     def get_cost(self, draws):
         return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
@@ -88,8 +113,8 @@ class AttemptModel:
     votes: dict = field(default_factory=lambda: defaultdict(set))  # Vote -> sites.
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
     in_doubt_sites: set = field(default_factory=set)
-    is_yes_vote_lost: bool = False  # The first no came from a rolled-back site that had voted yes.
-    abort_recipients: set = field(default_factory=set)
+    is_commit_sent: bool = False
+    retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
 
     @property
     def mechanism(self):
@@ -218,9 +243,9 @@ class Model:
             require(
                 attempt.is_unanimous(), f"P6: commit of attempt {call.attempt} without every yes"
             )
+            attempt.is_commit_sent = True
         else:
             require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
-            attempt.abort_recipients.add(site)
 
     def _record_prepare(self, call):
         if (attempt := self.attempts.get(call.attempt)) is not None:
@@ -249,11 +274,11 @@ class Model:
         self._counters[f"reply: {type(reply).__name__}"] += 1
         if isinstance(reply, Vote):
             is_yes = reply.refusal is None
-            if is_yes and not self.sites[site].is_rolled_back:
+            if is_yes and self.sites[site].is_complete(attempt.started_ms):
                 self._check_yes_vote(site, attempt)
-            if not is_yes and not attempt.votes[False] and self.sites[site].is_rolled_back:
-                attempt.is_yes_vote_lost = site in attempt.votes[True]
             attempt.votes[is_yes].add(site)
+            if not is_yes and reply.refusal.code == "snapshot_retired":
+                attempt.retired_sites.add(site)
         elif isinstance(reply, Committed):
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
@@ -269,7 +294,10 @@ class Model:
         context = f"{name} voted yes on attempt {attempt.call.attempt}"
         is_aborted = attempt.call.attempt in self.superseded_numbers | self.conflicted_numbers
         require(is_aborted or name not in attempt.votes[False], f"P4: {context} after its no")
-        require(False in site.is_drifted.get_possible_values(start_ms), f"P5: {context} in drift")
+        # The steward changes the source of the latest snapshot, which a rollback can have lost.
+        if not any(change.may_be_lost for change in site.snapshot.changes):
+            is_drifted = site.is_drifted.get_possible_values(start_ms)
+            require(False in is_drifted, f"P5: {context} in drift")
         is_retired = site.is_retired[attempt.snapshots[name]].get_possible_values(start_ms)
         require(False in is_retired, f"P8: {context}, whose snapshot is retired")
         queries = [QUERIES[definition] for definition in attempt.call.definitions]
@@ -434,26 +462,27 @@ class Model:
         self._record_charges(attempt, charged_sites)
 
     def _check_refusal_charges(self, attempt, charged_sites):
-        """Only a site that lost its yes vote in a rollback can make a refusal cost anything."""
+        """A rollback can lose a yes vote for good only before the coordinator has logged it."""
         number = attempt.call.attempt
         rollbacks = [self.sites[site].is_rolled_back for site in attempt.snapshots]
         attempts = filter(None, map(self.attempts.get, (number, *attempt.call.supersedes)))
         saved_attempts = [other for other in attempts if other.is_unanimous()]
-        # With no other site to ask, a rolled-back site must assume that its values were read.
-        is_free = not charged_sites or (saved_attempts and any(rollbacks)) or all(rollbacks)
-        require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
-        # The rolled-back site can be dropped between its no and the refusal. A site that aborted
-        # the predecessor has no vote to inherit, so only such a site may refuse the successor.
-        are_votes_lost = all(
-            other.is_yes_vote_lost and attempt.votes[False] <= other.abort_recipients
-            for other in saved_attempts
-        )
-        require(
-            any(rollbacks) or are_votes_lost, f"P2: attempt {number} was refused after every yes"
-        )
         if list(attempt.outcomes.values()).count(True) == len(attempt.snapshots):
             is_paid = attempt.in_doubt_sites <= set(charged_sites)
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
+        if any(map(self._are_lost_rows_withdrawn, saved_attempts)):
+            return
+        # With no other site to ask, a rolled-back site must assume that its values were read.
+        is_free = not charged_sites or all(rollbacks)
+        require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
+        for other in saved_attempts:
+            has_rollback = any(self.sites[site].is_rolled_back for site in other.snapshots)
+            is_vote_lost = has_rollback and not other.is_commit_sent
+            require(is_vote_lost, f"P2: attempt {number} was refused after every yes")
+
+    def _are_lost_rows_withdrawn(self, attempt):
+        """Return whether a site lost its draws in a rollback, and may not compute them again."""
+        return any(self.sites[site].is_rolled_back for site in attempt.retired_sites)
 
     def check_settlement(self, site, number, roster, draws, is_charged):
         """A dropped site pays if its values could be opened, and is refunded if another site of

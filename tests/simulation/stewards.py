@@ -63,6 +63,9 @@ class Steward:
 
         result = yield from self.call_leader(submit)
         self._world.counters[f"steward: {type(command).__name__}"] += result is True
+        if isinstance(command, commands.Resume) and result is True:
+            for model in self._world.models.values():
+                model.sites[self._group.name].restored_ms = self._scheduler.now_ms
         return result
 
     def submit_command(self, command, *settings):
@@ -72,14 +75,16 @@ class Steward:
             setting.changes.append(change)
         result = yield from self.apply_command(command)
         for (setting, _), change in zip(settings, changes, strict=True):
-            if result is True:
+            change.may_be_lost |= result is not True and self._model.is_rolled_back
+            if result is True and not change.may_be_lost:
                 change.applied_ms = self._scheduler.now_ms
             elif isinstance(result, ValueError) and not self._model.is_rolled_back:
                 setting.changes.remove(change)
         if result is True and changes:
             yield from self.call_leader(self._wait_for_event)
             for change in changes:
-                change.acknowledged_ms = self._scheduler.now_ms
+                if not change.may_be_lost:
+                    change.acknowledged_ms = self._scheduler.now_ms
         return result is True
 
     def _wait_for_event(self, site, resolve):
@@ -210,6 +215,9 @@ class Steward:
             for command in self._get_pending_commands() or ():
                 if roster := getattr(command, "roster", None):
                     self._approved_sites.update(roster.site_names)
+                if isinstance(command, commands.PublishSnapshot):
+                    change = Change(command.snapshot, self._scheduler.now_ms)
+                    self._model.snapshot.changes.append(change)
                 yield from self.submit_command(command)
                 if isinstance(command, commands.CreateDataset) and self._world.profile.pooled_rate:
                     self._world.start_work(self.change_max_colluding(), self._group)

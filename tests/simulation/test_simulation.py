@@ -33,7 +33,7 @@ EXPECTED_COVERAGE = {
     *(f"roster change: {change}" for change in ("add", "drop", "replace", "return")),
     *(
         f"steward: {name}"
-        for name in ("ApproveSchemas", "RetireSnapshot", "RestoreCharges", "Resume")
+        for name in ("ApproveSchemas", "RetireSnapshot", "RestoreReleases", "Resume")
     ),
     "assembly failed",
     "batch of several releases",
