@@ -136,3 +136,15 @@ def test_named_pipe_in_a_directory_is_never_opened(tmp_path):
     os.mkfifo(tmp_path / "b.csv")
     with pytest.raises(LoadError, match="not a regular file"):
         list_data_files([tmp_path])
+
+
+@pytest.mark.parametrize("listing", ["content", "complete"])
+def test_files_of_a_site_are_never_opened(tmp_path, monkeypatch, listing):
+    path = write_part(tmp_path, "a.parquet")
+    names = ["group.toml", "site.keys", "r1/node.lock", "r1/data/log/1", "../disk/records.sqlite"]
+    for name in names:
+        (tmp_path / "site" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "site" / name).write_bytes(b"\0")
+    monkeypatch.setattr(type(path), "open", lambda it, *_, **__: pytest.fail(f"opened {it}"))
+    assert list_data_files([tmp_path]) == [path]
+    assert not has_new_file(SourceFile(str(tmp_path), 0, b"", True, listing), {path})

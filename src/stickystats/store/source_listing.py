@@ -25,6 +25,8 @@ DATA_SUFFIXES = (*PARQUET_SUFFIXES, ".csv", ".tsv", ".csv.gz", ".tsv.gz")
 _COPY_SUFFIXES = (*BACKUP_SUFFIXES, ".tmp")
 # A replica must not open its own: closing any descriptor releases its POSIX locks on the file.
 _LOCKED_SUFFIXES = ("node.lock", ".sqlite", ".sqlite-shm")
+# A group's directory, a replica's, or a data directory has one of these.
+_CLUSTER_MARKERS = frozenset(("group.toml", "node.toml", "records.sqlite"))
 # These formats keep deleted and superseded rows in their Parquet files.
 _TABLE_FORMAT_MARKERS = {
     "Delta": "_delta_log",
@@ -186,7 +188,12 @@ def _list_files_below(root: Path) -> list[Path]:
 def _walk_directories(
     root: Path, on_error: Callable[[OSError], None] = _raise_error
 ) -> Iterator[tuple[Path, list[Path]]]:
-    """Yield each directory once, with its files. A link to an ancestor of `root` is a cycle too."""
+    """Yield each directory once, with its files. A link to an ancestor of `root` is a cycle too.
+
+    Below a cluster's directory, only files with a data suffix are listed. Opening and closing
+    another would release this process's POSIX locks on it.
+    """
+    cluster_directories: set[Path] = set()
     visited = set(Path(os.path.realpath(root)).parents)
     pending = deque([root])
     while pending:
@@ -201,10 +208,14 @@ def _walk_directories(
         except OSError as error:
             on_error(error)
             continue
+        names = (entry.name for entry in entries)
+        if directory.parent in cluster_directories or not _CLUSTER_MARKERS.isdisjoint(names):
+            cluster_directories.add(directory)
         for entry in entries:
             try:
                 if not stat.S_ISDIR(_get_mode(entry)):
-                    files.append(entry)
+                    if directory not in cluster_directories or _has_data_suffix(entry):
+                        files.append(entry)
                 elif entry.is_symlink():
                     pending.append(entry)  # Last, so that a new alias does not rename known files.
                 else:
