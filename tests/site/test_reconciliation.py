@@ -28,7 +28,7 @@ def create_client(*view_pages):
 
     def call_leader(request):
         if isinstance(request, GetLocalState):
-            return LocalState(None, {}, {}, {}, {}, {})
+            return LocalState(None, {}, {}, {}, {}, [], [])
         if request.section == "view":
             return next(views)
         if request.section == "catalogue" and request.cursor == 0:

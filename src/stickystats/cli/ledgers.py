@@ -44,6 +44,7 @@ def restore_ledger(
 
 
 def _print_problems(problems: list[str]) -> None:
+    print("Repeat any change that the coordinator had not confirmed before a rollback.")
     for problem in problems:
         print(f"Next: {format_value(problem)}.")
 

@@ -138,7 +138,8 @@ class StewardClient:
                     )
         raise CoordinatorTimeout(
             f"{self.site_name} has saved {description}, but the coordinator has not confirmed it "
-            f"within {self._timeout_s:g} s; the site keeps reporting it, so no retry is needed"
+            f"within {self._timeout_s:g} s; the site keeps reporting it, so no retry is needed "
+            "unless the site is restored from a backup or from old disks before then"
         )
 
     def upload_store(
