@@ -1,0 +1,17 @@
+# The period cap depended on one reading of the clock
+
+**Found by** independent testers (models). One release under a clock 400 days ahead let a site spend 0.181
+under a cap of 0.1. Separately, an idle site refused the first request of a new period.
+
+**Cause.** Spending was deleted once it was 366 days older than the entry's day. The check before a scan took
+the day from the last applied entry, and its refusal was final.
+
+**Fix.** The ledger keeps the latest 732 days that have spending, whatever the clock says, and the check uses
+the request's own time. Spending that is dated in the future used to count until that date had left the
+period. It now counts for one period from the day on which the clock came back. Moving it to that day would
+be simpler, but a clock that is wrongly behind would then move all spending out of the period. So it counts
+from its own date too.
+
+**Tests.** `tests/site/test_spending.py`.
+
+**Cost.** What was spent under a clock ahead counts in a second period, when that date arrives.

@@ -1,0 +1,29 @@
+# `site restore` reverted a later publication or policy
+
+**Found by** an independent tester (a model). A steward published s2, or forbade a column, on a site that
+had been rolled back and not yet restored. The restore made s1 current again, even if it was retired, and
+allowed the column, with no audit event.
+
+**Cause.** `Resume` took the coordinator's current snapshot and policy whole, as if its copy were always newer.
+
+**Fix.** Each policy setting takes the stricter of the two values, as the budget already did. Snapshots have
+no such order, so each publication gets an 8-byte id, and the view lists them. If the coordinator's list
+lacks the site's last id, that publication is the later one and stays current. If it lacks the site's last
+`--retire-previous`, the lost snapshots are retired too, since they hold the withdrawn rows. A retired
+snapshot is never current. Every change has its own audit event. Old `Resume` entries replay by the old rule.
+
+Rejected: comparing times, since the clocks of two leaders differ; and asking whether the coordinator knows
+the current id, which is wrong when a steward returns to an earlier id.
+
+**What cannot be fixed.** A change that was made while the coordinator was down, and then lost with all of
+the site's disks, exists nowhere: both sides are byte for byte as if it had never been made. The command's
+warning and `site restore` now say that such a change must be repeated.
+
+**Tests.** `test_restore_keeps_a_later_publication`, `test_restore_never_leaves_a_retired_snapshot_current`
+and `test_restore_keeps_the_stricter_of_each_setting_and_audits_it` in `tests/site/test_site_restore.py`. The
+simulator now checks the current snapshot, the votes and the refusals of a site that was rolled back.
+
+**Found on the way,** by reading: just after `Resume`, an acknowledgement of the lost chain could confirm a
+steward's change that the coordinator had not logged. `Reporter` now waits for the restore's own event.
+
+**Cost.** A policy that was loosened in the lost time must be loosened again. 10 bytes per publication in an event.
