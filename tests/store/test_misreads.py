@@ -195,3 +195,9 @@ def test_date_order_applies_to_the_token_of_a_typed_date(tmp_path):
 @pytest.mark.parametrize("title", ["Report 2024,2024-01-01", "Rows:,1", "id,Dose in mg"])
 def test_title_as_wide_as_the_header_is_skipped(tmp_path, title):
     assert load_rows(write_csv(tmp_path, f"{title}\nid,x\n7,2\n"), DOSE) == [2000]
+
+
+@pytest.mark.parametrize("row", ["100,,,", "north,100,2,E11", ",100,2"])
+def test_row_of_another_layout_is_no_title(tmp_path, row):
+    with pytest.raises(LoadError, match="line 1: this line above the header looks like a row"):
+        validate_csv(tmp_path, f"{row}\nid,x\n", create_schema(DOSE))

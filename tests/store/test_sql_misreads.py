@@ -238,3 +238,9 @@ def test_distinct_list_keeps_codes_that_are_equal_as_numbers(load_query):
 def test_only_row_is_not_the_header(load_query):
     sql = "SELECT id, (SELECT count(*) FROM t) AS x FROM person"
     assert load_query(sql, {"person.csv": PERSON, "t.csv": "pid,ward\n1,x\n"}) == [10, 10]
+
+
+def test_typed_number_proves_no_separator(load_query):
+    files = {"a.csv": "id,x,bmi\n1,7,20\n", "b.parquet": {"id": [2], "x": ["1.200"], "bmi": [25.3]}}
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_query("SELECT id, x FROM export WHERE parse_number(bmi) > 0", files)

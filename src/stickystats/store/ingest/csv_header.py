@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from stickystats.store.ingest.spelling import fold_name, has_digit, is_number_or_date
+from stickystats.store.ingest.spelling import fold_name, has_digit, is_number_or_date, parse_number
 from stickystats.store.options import LoadError, LoadOptions
 
 DELIMITERS = (",", ";", "\t", "|")
@@ -130,22 +130,27 @@ def _check_titles(
             len(fields) in header_widths
             or is_similar[0]
             or sum(is_similar) >= 2
-            or (
-                len(fields) == len(header)
-                and _is_filled(fields)
-                and any(map(is_number_or_date, fields))
-                and (
-                    not rows
-                    or re.fullmatch(r"\S*\d\S*", fields[0])
-                    or _get_shape(fields[0]) in first_shapes
-                )
-            )
+            or not _is_title(fields, first_shapes if len(fields) == len(header) else set())
         ):
             raise LoadError(
                 f"{source_name}, line {line}: this line above the header looks like a row; move "
                 f"the header from line {header_line} to the top, or if the file has several "
                 "exports, save each as a separate file"
             )
+
+
+def _is_title(fields: list[str], first_shapes: Collection[str]) -> bool:
+    """A title has no number and no date, unless it is a date alone, a label's value, or prose."""
+    if not any(map(is_number_or_date, fields)):
+        return True
+    first, *others = fields
+    if is_number_or_date(first):
+        return not any(map(str.strip, others)) and not parse_number(first.strip())
+    if _is_filled(fields) and _get_shape(first) in first_shapes:
+        return False
+    is_prose = all(field.startswith(" ") for field in others if field)
+    is_label = bool(first.strip()) and not re.fullmatch(r"\S*\d\S*", first.strip())
+    return is_label and (first.endswith(":") or is_prose or not any(map(str.strip, others[1:])))
 
 
 def _is_filled(fields: Sequence[str]) -> bool:

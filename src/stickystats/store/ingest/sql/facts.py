@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from stickystats.store.ingest import spelling
-from stickystats.store.ingest.arrays import is_list_type, is_text_type
+from stickystats.store.ingest.arrays import is_list_type, is_numeric_type, is_text_type
 from stickystats.store.ingest.keys import fold_keys
 from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.sql.origins import InputColumn
@@ -62,8 +62,16 @@ class InputFacts:
         return self._examples[column]
 
     def iterate_texts(self, column: InputColumn, pattern: str) -> Iterator[tuple[Source, pa.Array]]:
-        """Yield batches of each file's distinct values that contain a match of `pattern`."""
-        sources = self._views[column.view].sources
+        """Yield batches of each file's distinct values that contain a match of `pattern`.
+
+        Typed values that staging formatted are left out, because the file did not spell them.
+        """
+        view = self._views[column.view]
+        typed_sources = [
+            it.source
+            for it in view.cleaners[column.name]
+            if is_numeric_type(it.data_type) and not column.steps
+        ]
         result = self._cursor.execute(
             f"SELECT DISTINCT * FROM ({self._select_values(column)}) "
             "WHERE regexp_matches(value, ?)",
@@ -74,7 +82,8 @@ class InputFacts:
             for part_index, text in rows:
                 texts_by_part[part_index].append(text)
             for part_index, texts in texts_by_part.items():
-                yield sources[part_index], pa.array(texts)
+                if view.sources[part_index] not in typed_sources:
+                    yield view.sources[part_index], pa.array(texts)
 
     def find_two_spellings(
         self, columns: Sequence[InputColumn], literals: Collection[str], rules: Collection[str]
