@@ -4,9 +4,13 @@ import json
 
 import pytest
 
+from stickystats.coordinator.commit.attempts import Attempt
+from stickystats.coordinator.commit.backlog import Backlog
+from stickystats.coordinator.commit.calls import CallBuilder
 from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.model import MAX_SOURCES
 from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
 
 NOT_MALE = {"where": "sex <> 'male'", "rho": 1}
@@ -159,3 +163,26 @@ def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log)
     for request in map(log.get_final_release, release_ids):
         network = log.machine.archive.get_network(request.network_snapshot_id)
         assert (network.record.sites, len(request.supersedes)) == (("site-b",), 2)
+
+
+def test_unresolved_request_that_gets_too_many_sources_is_refused(log):
+    snapshot = log.dataset.network_snapshot_id.hex()
+    old_id = log.admit_count(NOT_MALE, output="pooled").release_id
+    log.change_roster(NEW_SITES)
+    for count in range(MAX_SOURCES + 1):
+        rewording = NOT_MALE | {"where": NOT_MALE["where"] + " " * count}
+        log.admit_count(rewording, output="pooled", snapshot=snapshot)
+    log.finish_roster_change()
+    assert log.get_final_release(old_id).refusal.code == "snapshot_retired"
+
+
+def test_sites_learn_the_schema_version_of_definitions_that_an_attempt_keeps(log):
+    """After a rollback, site-a has lost the attempt's snapshot, and has one with more values."""
+    old_id = log.admit_count(NOT_MALE).release_id
+    log.update_view("site-a", snapshots={}, current_snapshot=None)
+    log.rotate_snapshot("site-a", "s1", schema_version=2)
+    log.change_roster(SITES[:2])
+    request, backlog = log.get_final_release(old_id), Backlog()
+    backlog.add(request)
+    call = CallBuilder(log.machine, backlog).create_prepare([Attempt(request, False)], ())
+    assert call.requests[0].schema_version == 1

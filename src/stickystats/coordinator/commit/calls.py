@@ -40,7 +40,8 @@ class CallBuilder:
                 request.analyst,
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
-                self._archive.get_network(request.network_snapshot_id).record.schema_version,
+                request.inherited_schema_version
+                or self._archive.get_network(request.network_snapshot_id).record.schema_version,
                 vote_signatures=b"".join(request.vote_signatures.values()),
             )
             for request in (attempt.request for attempt in batch)

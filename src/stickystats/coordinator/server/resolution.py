@@ -46,6 +46,8 @@ def _resolve_sources(
     command: ResolveRequest, sources: tuple[bytes, ...], schema: bytes, pooling: Pooling
 ) -> ResolveRequest:
     """`sex <> 'male'` and `sex = 'female'` can share a request, and differ under `schema`."""
+    if not sources:
+        return command
     try:
         first, *others = (canonicalize_body(source, schema, pooling) for source in sources)
         costs = tuple(get_definition_cost(item, pooling.unit) for item in first.definitions)

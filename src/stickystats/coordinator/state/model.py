@@ -180,6 +180,7 @@ class Request(msgspec.Struct):
     # Every `Admit.source` that it answers, with its first sender. Empty if any one is unknown.
     sources: dict[bytes, str] = {}
     has_margin: bool = False  # In any source.
+    inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
     vote_time_ms: int = 0
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.

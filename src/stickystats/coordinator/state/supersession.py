@@ -135,6 +135,8 @@ class Supersession:
         amounts = [old.costs[get_statistic_id(definition)] for definition in old.definitions]
         request = _create_successor(old, network_id, definitions, amounts)
         if contexts:
+            record = self._archive.get_network(old.network_snapshot_id).record
+            request.inherited_schema_version = old.inherited_schema_version or record.schema_version
             self._archive.add_inherited_contexts(network_id, contexts)
             self._archive.add_inherited_contexts(request.release_id, contexts)
         self._replace_request(old, request, keeps_votes, ())
