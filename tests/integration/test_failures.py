@@ -10,7 +10,7 @@ import pytest
 
 from stickystats.client.errors import ReleasePending
 from stickystats.coordinator.server.service import SUBMIT_METHOD
-from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.coordinator.state.commands import Call, ProposeRoster
 from stickystats.protocol.messages import encode
 from stickystats.runtime.config import load_group_config
 from stickystats.runtime.net.rpc import GroupClient
@@ -124,7 +124,7 @@ def test_superseded_release_redirects(network):
     async def propose_roster():
         async with GroupClient(load_group_config(network.directory / "coordinator")) as group:
             await group.call_leader(
-                SUBMIT_METHOD, encode(ProposeRoster("patients", ("site-01",))), 30
+                SUBMIT_METHOD, encode((ProposeRoster("patients", ("site-01",)), Call(b"id"))), 30
             )
 
     with ThreadPoolExecutor() as executor, StewardClient(network.directory / "site-01") as steward:

@@ -1,6 +1,7 @@
 """Calls to the coordinators, with retries."""
 
 import http.client
+import itertools
 import os
 import random
 import ssl
@@ -54,7 +55,9 @@ class ConnectionPool:
         once, so that an expired deadline still yields a response from a healthy cluster. Set
         `is_hedged` only if a second copy of the request is harmless, whenever it takes effect.
         """
-        request = Request(method, path, body, {**self._headers, **(headers or {})})
+        call_id = os.urandom(16).hex()
+        call_ids = None if method == "GET" else map(f"{call_id}.{{}}".format, itertools.count())
+        request = Request(method, path, body, {**self._headers, **(headers or {})}, call_ids)
         timeout_s, backoff_s = INITIAL_RESPONSE_TIMEOUT_S, MIN_BACKOFF_S
         while True:
             failures: list[tuple[str, Exception]] = []
@@ -70,7 +73,7 @@ class ConnectionPool:
                     failures.append((endpoint.url, response))
                     continue
                 if response.status not in RETRYABLE_STATUSES:
-                    response = failover.finish(response)
+                    failover.finish()
                     self._preferred_index = self._endpoints.index(
                         failover.faster_endpoint or endpoint
                     )

@@ -7,7 +7,7 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -29,6 +29,12 @@ class Request(NamedTuple):
     path: str
     body: bytes | None
     headers: Mapping[str, str]
+    call_ids: Iterator[str] | None = None  # The `Call-Id` of each copy, which applies at most once.
+
+    def create_copy(self) -> "Request":
+        if self.call_ids is None:
+            return self
+        return self._replace(headers={**self.headers, "Call-Id": next(self.call_ids)})
 
 
 _PROBE = Request("GET", "/readyz", None, {})

@@ -57,20 +57,9 @@ class Failover:
         self._running_endpoints.remove(result[0])
         return result
 
-    def finish(self, response: Response) -> Response:
-        """Return the final response, given the first one that needs no retry.
-
-        A refusal frees its idempotency key, so another copy of that POST may still be admitted
-        and charged. If it is, the caller gets that copy's response.
-        """
-        if response.status >= 400 and self._request.method == "POST" and self._running_endpoints:
-            with self._condition:
-                self._condition.wait_for(lambda: self._results)
-            _, other = self._results[0]
-            if isinstance(other, Response) and other.status < 400:
-                response = other
+    def finish(self) -> None:
+        """Discard the response of a copy that is still running."""
         self._is_finished = True
-        return response
 
     def _wait_for_faster_endpoint(self, timeout_s: float) -> Endpoint | None:
         """Return an untried endpoint that beats the running one, or None once that responds."""
@@ -115,16 +104,16 @@ class Failover:
     def _start_request(self, endpoint: Endpoint, timeout_s: float) -> None:
         self.untried_endpoints.remove(endpoint)
         self._running_endpoints.append(endpoint)
-        arguments = (endpoint, self._wait_s + timeout_s)
+        arguments = (endpoint, self._request.create_copy(), self._wait_s + timeout_s)
         if self._is_hedged:
             threading.Thread(target=self._send_request, args=arguments, daemon=True).start()
         else:
             self._send_request(*arguments)
 
-    def _send_request(self, endpoint: Endpoint, timeout_s: float) -> None:
+    def _send_request(self, endpoint: Endpoint, request: Request, timeout_s: float) -> None:
         result: Response | Exception
         try:
-            result = endpoint.send_request(self._request, timeout_s, self._accept_headers)
+            result = endpoint.send_request(request, timeout_s, self._accept_headers)
         except Exception as error:
             result = error
         with self._condition:

@@ -10,7 +10,7 @@ import sqlite3
 import tarfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -38,6 +38,7 @@ from stickystats.runtime.files import (
     write_private_file,
 )
 from stickystats.runtime.net.revocations import LIST_SUFFIX
+from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
 from stickystats.site.server.backup_marker import write_backup_marker
 from stickystats.site.server.keys_file import load_keys
@@ -46,6 +47,7 @@ from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
+RESTART_TIMEOUT_S = 10.0
 LOG_RESERVE_BYTES = 16 << 20  # For the running replica, on the same disk.
 
 
@@ -163,6 +165,16 @@ def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:
 
 
 async def _write_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
+    """As `_request_checkpoint`, but wait for a replica that restarts, or for an election."""
+    deadline_s = time.monotonic() + RESTART_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        with suppress(ClusterError, RpcUnavailable):
+            return await _request_checkpoint(nodes)
+        await asyncio.sleep(POLL_INTERVAL_S)
+    return await _request_checkpoint(nodes)
+
+
+async def _request_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
     """Return a local replica whose checkpoint has all that is committed, and that entry's index."""
     async with StatusClient() as client:
         statuses = await client.get_statuses(nodes)

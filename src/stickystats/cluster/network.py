@@ -211,7 +211,8 @@ class OperatorClient:
             time.sleep(POLL_INTERVAL_S)
 
     def submit_command(self, command: commands.Command) -> None:
-        self._call_leader(commands.SUBMIT_METHOD, encode(command))
+        call = commands.Call(secrets.token_bytes(commands.CALL_ID_BYTES))
+        self._call_leader(commands.SUBMIT_METHOD, encode((command, call)))
 
     def _call_leader(self, method: str, payload: bytes) -> bytes:
         async def call_coordinator() -> bytes:

@@ -7,7 +7,7 @@ from typing import Any
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.state.commands import Command
+from stickystats.coordinator.state.commands import Call, Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
 from stickystats.runtime.host import Host
@@ -70,11 +70,13 @@ class Backend:
         if not await reader:
             raise Problem("unavailable", f"{self.name} cannot reach a quorum of coordinators")
 
-    async def submit_command(self, command: Command) -> Outcome:
+    async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:
         """Replicate `command`, and return its outcome once it is applied on this replica."""
         future: asyncio.Future[Outcome | None] = self.loop.create_future()
         self.host.wake()
-        cancel = self.host.application.submit(command, lambda value: resolve_future(future, value))
+        cancel = self.host.application.submit(
+            command, lambda value: resolve_future(future, value), call
+        )
         timer = self.loop.call_later(SUBMISSION_TIMEOUT_S, resolve_future, future, None)
         try:
             outcome = await future
@@ -89,9 +91,9 @@ class Backend:
             )
         return outcome
 
-    async def apply_command(self, command: Command) -> None:
+    async def apply_command(self, command: Command, call: Call | None) -> None:
         """As `submit_command`, but raise `Problem` if the command is refused."""
-        outcome = await self.submit_command(command)
+        outcome = await self.submit_command(command, call)
         if outcome.refusal is not None:
             raise convert_refusal(outcome.refusal)
 

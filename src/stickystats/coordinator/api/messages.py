@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from stickystats.coordinator.server.canonicalization import CanonicalRequest
+from stickystats.coordinator.state.commands import Call
 from stickystats.query.identity import get_release_id
 from stickystats.query.pooled import read_mechanism
 from stickystats.query.request import Pooling
@@ -55,6 +56,7 @@ class ApiRequest(msgspec.Struct):
     # The replica uses it if it is valid for the current state, and otherwise replaces it.
     parsed_body: ParsedBody | None = None
     is_body_cached: bool = False
+    call: Call | None = None
 
 
 class ApiResponse(msgspec.Struct):

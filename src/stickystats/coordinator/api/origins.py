@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 REPLICA_ORIGINS: web.AppKey[Callable[[], Sequence[str]]] = web.AppKey("replica_origins")
 
 _PREFLIGHT_HEADERS = {
-    "Access-Control-Allow-Headers": "Authorization, Content-Type",
+    "Access-Control-Allow-Headers": "Authorization, Call-Id, Content-Type",
     "Access-Control-Allow-Methods": "GET, POST, PUT, PATCH, DELETE",
     "Access-Control-Max-Age": "600",
 }

@@ -8,7 +8,9 @@ import msgspec
 
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.state.commands import CALL_ID_BYTES, Call
 from stickystats.query.errors import quote_input
+from stickystats.query.identity import hash_fields
 
 T = TypeVar("T")
 
@@ -16,6 +18,7 @@ DEFAULT_WAIT_S = 30.0
 MAX_WAIT_S = 300.0
 MAX_IDEMPOTENCY_KEY_LENGTH = 255
 
+CALL_ID_PATTERN = re.compile(r"([0-9a-fA-F]{32})\.([0-9]{1,9})")
 _WAIT_PATTERN = re.compile(r"[0-9]{1,9}(\.[0-9]{1,20})?")
 _ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 
@@ -51,6 +54,17 @@ def get_idempotency_key(request: ApiRequest) -> str | None:
         return key
     detail = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
     raise Problem("invalid_request", detail)
+
+
+def parse_call(header: str, request: ApiRequest) -> Call:
+    """Copies of a call are equal, so an id that is used for another request names another call."""
+    if (match := CALL_ID_PATTERN.fullmatch(header)) is None:
+        detail = "Call-Id must be 32 hexadecimal digits, a point and the number of the copy"
+        raise Problem("invalid_request", detail)
+    target = msgspec.msgpack.encode(
+        (match[1], request.token_hash, request.route, request.match_info)
+    )
+    return Call(hash_fields("call", target, request.body)[:CALL_ID_BYTES], int(match[2]))
 
 
 def read_json(request: ApiRequest, body_type: type[T]) -> T:

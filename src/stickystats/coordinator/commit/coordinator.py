@@ -88,13 +88,16 @@ class Coordinator:
         self.on_registry_change: Callable[[], object] = lambda: None
 
     def submit(
-        self, command: commands.Command, callback: Callable[[Outcome], None]
+        self,
+        command: commands.Command,
+        callback: Callable[[Outcome], None],
+        call: commands.Call | None = None,
     ) -> Callable[[], object]:
         """Replicate `command` from any replica, exactly once, across leader changes.
 
         Return a function that stops waiting; the command may still take effect after it.
         """
-        return self._submissions.submit_command(command, callback)
+        return self._submissions.submit_command(command, callback, call)
 
     def watch_release(self, release_id: bytes, callback: Callable[[], None]) -> Callable[[], None]:
         """Call `callback` once, when the open request may have ended: read it again then.

@@ -30,11 +30,16 @@ class Submissions:
         self.deadline_ms = math.inf
 
     def submit_command(
-        self, command: commands.Command, callback: Callable[[Outcome], None]
+        self,
+        command: commands.Command,
+        callback: Callable[[Outcome], None],
+        call: commands.Call | None = None,
     ) -> Callable[[], object]:
         sequence = self._sequence = self._sequence + 1
         floor = next(iter(self._pending), sequence)
-        entry = commands.Submission(self._origin, sequence, floor, self._get_time_ms(), command)
+        entry = commands.Submission(
+            self._origin, sequence, floor, self._get_time_ms(), command, call=call
+        )
         self._pending[sequence] = _PendingSubmission(encode(entry), callback)
         self.deadline_ms = -math.inf
         return lambda: self._pending.pop(sequence, None)

@@ -32,6 +32,7 @@ from stickystats.coordinator.server.restored_token import confirm_restored_token
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,
+    Call,
     Command,
     ResolveRequest,
     decode_genesis,
@@ -54,7 +55,7 @@ logger = logging.getLogger(__name__)
 MAINTENANCE_INTERVAL_S = 0.5
 ORIGIN_SIZE_BYTES = 16
 
-_decode_command = msgspec.msgpack.Decoder(Command).decode
+_decode_command = msgspec.msgpack.Decoder(tuple[Command, Call]).decode
 
 
 class CoordinatorService:
@@ -132,12 +133,12 @@ class CoordinatorService:
         return coordinator
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
-        command = _decode_command(payload)
+        command, call = _decode_command(payload)
         if isinstance(command, ResolveRequest | Admit):
             raise RpcError("a release is requested through the HTTP API, which validates it")
         try:
             await self._backend.wait_for_read_barrier()
-            outcome = await self._backend.submit_command(command)
+            outcome = await self._backend.submit_command(command, call)
         except Problem as problem:
             raise NotLeader(problem.detail) from None
         if outcome.refusal is not None:

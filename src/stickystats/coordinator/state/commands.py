@@ -8,8 +8,9 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent, UsedNetwork
 from stickystats.protocol.roster import Member, Roster
 
-# An RPC on the group port whose payload is an encoded `Command`. Any replica accepts it.
+# An RPC on the group port whose payload is a `Command` and its `Call`. Any replica accepts it.
 SUBMIT_METHOD = "submit_command"
+CALL_ID_BYTES = 16
 
 # By dataset: an amount in the unit of its budgets, `DEFAULT_QUOTA`, or `None` for no limit.
 Quota = dict[str, str | None]
@@ -268,6 +269,13 @@ Command = (
 )
 
 
+class Call(Message, frozen=True):
+    """Names one call of a client, which may send several copies of it. See `calls`."""
+
+    call_id: bytes
+    copy_number: int = 0
+
+
 class Genesis(Message, frozen=True, tag=1):
     commands: tuple[Command, ...]
     rules_version: int = 0  # See `CoordinatorState`.
@@ -282,6 +290,7 @@ class Submission(Message, frozen=True, tag=2):
     time_ms: int
     command: Command
     attempt_gap: int = 0  # Only in logs of version 0.3.0 or earlier.
+    call: Call | None = None
 
 
 class RecordSiteEvent(Message, frozen=True, tag=3):

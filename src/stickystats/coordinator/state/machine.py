@@ -8,6 +8,7 @@ from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
+from stickystats.coordinator.state.calls import apply_call
 from stickystats.coordinator.state.earlier import index_legacy_releases
 from stickystats.coordinator.state.model import (
     CoordinatorState,
@@ -38,6 +39,7 @@ class CoordinatorMachine:
         self.state = (
             CoordinatorState() if encoded is None else decode_state(encoded, CoordinatorState)
         )
+        self._records = records
         self.archive = Archive(records)
         self.registry = Registry(self.state, self.archive)
         self.admission = Admission(self.state, self.archive, self.registry, observer)
@@ -168,7 +170,13 @@ class CoordinatorMachine:
             }
         if entry.sequence >= session.floor and entry.sequence not in session.outcomes:
             self.state.time_ms = entry.time_ms
-            session.outcomes[entry.sequence] = self._apply_command(entry.command)
+            session.outcomes[entry.sequence] = (
+                self._apply_command(entry.command)
+                if entry.call is None
+                else apply_call(
+                    self.state, self._records, entry.call, entry.command, self._apply_command
+                )
+            )
 
     def _apply_command(self, command: commands.Command) -> Outcome:
         try:

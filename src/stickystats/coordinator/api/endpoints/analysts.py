@@ -126,7 +126,7 @@ class AnalystHandlers:
             has_default_quota=not fields.is_administrator,
             token_expires_ms=_get_expiry_ms(fields),
         )
-        await self._backend.apply_command(command)
+        await self._backend.apply_command(command, request.call)
         return create_json_response({"name": fields.name, "token": token})
 
     async def get_analyst(self, request: ApiRequest) -> ApiResponse:
@@ -146,27 +146,29 @@ class AnalystHandlers:
         name = request.match_info["name"]
         analyst = self._backend.machine.registry.analysts.get_analyst(name)
         quota = _parse_quota(read_json(request, dict[str, Any]), analyst.is_administrator)
-        return await self._change_analyst(command_type(name, quota))
+        return await self._change_analyst(request, command_type(name, quota))
 
     async def replace_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         name, token = request.match_info["name"], create_token()
         fields = read_json(request, _NewToken) if request.body else _NewToken()
-        await self._backend.apply_command(SetToken(name, hash_token(token), _get_expiry_ms(fields)))
+        await self._backend.apply_command(
+            SetToken(name, hash_token(token), _get_expiry_ms(fields)), request.call
+        )
         return create_json_response({"name": name, "token": token})
 
     async def revoke_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
-        return await self._change_analyst(SetToken(request.match_info["name"], None))
+        return await self._change_analyst(request, SetToken(request.match_info["name"], None))
 
     async def confirm_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
-        return await self._change_analyst(ConfirmToken(request.match_info["name"]))
+        return await self._change_analyst(request, ConfirmToken(request.match_info["name"]))
 
     async def _change_analyst(
-        self, command: SetQuota | UpdateQuota | SetToken | ConfirmToken
+        self, request: ApiRequest, command: SetQuota | UpdateQuota | SetToken | ConfirmToken
     ) -> ApiResponse:
-        await self._backend.apply_command(command)
+        await self._backend.apply_command(command, request.call)
         return create_json_response(self._describe_analyst(command.name))
 
     def _describe_analyst(self, name: str) -> dict[str, Any]:

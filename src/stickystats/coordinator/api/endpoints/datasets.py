@@ -78,13 +78,13 @@ class DatasetHandlers:
         self._backend.machine.registry.get_dataset(name)
         fields = read_json(request, _DefaultQuota)
         total = parse_quota_total(name, fields.total)
-        await self._backend.apply_command(SetDefaultQuota(name, total))
+        await self._backend.apply_command(SetDefaultQuota(name, total), request.call)
         return create_json_response(self._describe_default_quota(name))
 
     async def reset_default_quota(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         name = request.match_info["name"]
-        await self._backend.apply_command(SetDefaultQuota(name, DEFAULT_QUOTA))
+        await self._backend.apply_command(SetDefaultQuota(name, DEFAULT_QUOTA), request.call)
         return create_json_response(self._describe_default_quota(name))
 
     async def get_roster(self, request: ApiRequest) -> ApiResponse:

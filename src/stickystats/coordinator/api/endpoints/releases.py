@@ -25,7 +25,7 @@ from stickystats.coordinator.api.responses import Problem, convert_refusal, crea
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
-from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.commands import Admit, Call
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
@@ -130,7 +130,7 @@ class ReleaseHandlers:
                 return None
         except (Refused, InvalidRequest):
             return None
-        return await self._submit_command(caller, command, parsed)
+        return await self._submit_command(caller, command, parsed, request.call)
 
     async def _admit_request(self, caller: Caller, request: ApiRequest, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
@@ -140,7 +140,9 @@ class ReleaseHandlers:
                 if request.is_body_cached:
                     self._discount_repeat(caller, release_id)
                 return release_id
-            if (release_id := await self._submit_command(caller, command, parsed)) is not None:
+            if (
+                release_id := await self._submit_command(caller, command, parsed, request.call)
+            ) is not None:
                 return release_id
         raise Problem("unavailable", "the dataset's schema changed during the request")
 
@@ -149,7 +151,7 @@ class ReleaseHandlers:
             self._authenticator.discount_repeat(caller)
 
     async def _submit_command(
-        self, caller: Caller, command: Admit, parsed: ParsedBody
+        self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
@@ -157,7 +159,7 @@ class ReleaseHandlers:
         if rejection is not None and not self._is_saved_or_open(command, parsed):
             raise convert_refusal(rejection)
         with self._shedder.count_arrival(caller.name):
-            outcome = await self._backend.submit_command(command)
+            outcome = await self._backend.submit_command(command, call)
         if outcome.refusal is None:
             return outcome.release_id
         if outcome.refusal.code != STALE_SCHEMA:

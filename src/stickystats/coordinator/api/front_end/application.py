@@ -18,6 +18,7 @@ from stickystats.coordinator.api.messages import (
     CheckAccess,
     ResponseSample,
 )
+from stickystats.coordinator.api.requests import parse_call
 from stickystats.coordinator.api.responses import Problem, create_problem_response
 from stickystats.coordinator.server.canonicalization import MAX_INLINE_BODY_BYTES
 from stickystats.coordinator.state.tokens import hash_token
@@ -66,6 +67,8 @@ class RequestForwarder:
         )
         key = request.headers.get("Idempotency-Key")
         call = ApiRequest(route, token_hash, dict(request.match_info), query, key, body)
+        if (call_id := request.headers.get("Call-Id")) is not None:
+            call.call = parse_call(call_id, call)
         if body and route in _RELEASE_REQUEST_ROUTES:
             self.bodies.attach_parsed_body(call)
         response = await self._replica.call_api(call)

@@ -74,6 +74,12 @@ _IDEMPOTENCY_KEY = _create_parameter(
     "Binds retries to the snapshot that the key's first use resolved.",
     "header",
 )
+_CALL_ID = _create_parameter(
+    "Call-Id",
+    STRING | {"pattern": f"^{requests.CALL_ID_PATTERN.pattern}$"},
+    "A random id of this call, and the number of this copy. The call applies at most once.",
+    "header",
+)
 _DELTA = _create_parameter(
     "delta",
     NUMBER | {"exclusiveMinimum": 0, "exclusiveMaximum": 1, "default": DEFAULT_DELTA},
@@ -182,6 +188,8 @@ def _describe_response(status: int) -> Schema:
 
 def _describe_operation(operation: _Operation) -> Schema:
     statuses = {*operation.statuses, *_STATUSES_BY_ROLE[operation.role]}
+    is_read = operation.route.startswith("GET")
+    parameters = operation.parameters if is_read else [*operation.parameters, _CALL_ID]
     path_parameters = [
         {"name": name, "in": "path", "required": True, "schema": ID if name == "id" else STRING}
         for name in re.findall(r"\{(\w+)\}", operation.route)
@@ -191,9 +199,9 @@ def _describe_operation(operation: _Operation) -> Schema:
         "summary": operation.summary,
         "tags": [operation.role],
         "security": [] if operation.role == "anyone" else [{"token": []}],
-        "parameters": [*path_parameters, *operation.parameters],
+        "parameters": [*path_parameters, *parameters],
     }
-    if operation.parameters:
+    if parameters:
         statuses.add(400)
     if operation.body is not None:
         statuses.update((400, 413))

@@ -1,0 +1,55 @@
+"""Applies a client's call at most once, although its copies reach several replicas at any time."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from stickystats.consensus.interface import Records
+from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.commands import Call, Command, CreateAnalyst, SetToken
+from stickystats.coordinator.state.model import CoordinatorState, Outcome
+from stickystats.protocol.messages import Message, Refusal, encode
+
+CALL_PREFIX = b"W"
+# The same call is sent again after these, and must then be decided again.
+_RETRYABLE_CODES = (STALE_SCHEMA, "rate_limited", "unavailable")
+
+
+class _AppliedCall(Message, frozen=True):
+    copy_number: int
+    release_id: bytes
+    refusal: Refusal | None
+    token_hash: bytes | None
+
+
+def apply_call(
+    state: CoordinatorState,
+    records: Records,
+    call: Call,
+    command: Command,
+    apply_command: Callable[[Command], Outcome],
+) -> Outcome:
+    """Return the outcome of the first copy of `call` that was applied."""
+    token_command = _get_token_command(command)
+    token_hash = token_command.token_hash if token_command else None
+    if (record := records.get(CALL_PREFIX + call.call_id)) is not None:
+        applied = msgspec.msgpack.decode(record, type=_AppliedCall)
+        if token_command is None or applied.refusal or applied.token_hash == token_hash:
+            return Outcome(applied.release_id, applied.refusal)
+        # Each copy has generated another token, and the caller can receive only the last copy's.
+        is_replaced = state.analysts[token_command.name].token_hash != applied.token_hash
+        if call.copy_number <= applied.copy_number or is_replaced:
+            detail = "this call has already issued a token; replace the token again"
+            return Outcome(refusal=Refusal("invalid_request", detail))
+        command = token_command
+    outcome = apply_command(command)
+    if outcome.refusal is None or outcome.refusal.code not in _RETRYABLE_CODES:
+        applied = _AppliedCall(call.copy_number, outcome.release_id, outcome.refusal, token_hash)
+        records.put(CALL_PREFIX + call.call_id, encode(applied))
+    return outcome
+
+
+def _get_token_command(command: Command) -> SetToken | None:
+    if isinstance(command, CreateAnalyst):
+        return SetToken(command.name, command.token_hash, command.token_expires_ms)
+    return command if isinstance(command, SetToken) else None
