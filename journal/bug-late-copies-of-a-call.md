@@ -8,8 +8,8 @@ refused was admitted when its first copy arrived.
 
 **Fix.** The client and the operator's commands name each call, and the log entry carries that id
 (`coordinator/state/calls.py`). A later copy gets the recorded outcome. A token is generated per copy, so the highest
-copy replaces an earlier copy's token, which also lets a creation survive a restart. The client no longer waits for
-a hedged copy after a refusal. The cost is one record per logged call.
+copy replaces an earlier copy's token, which also lets a creation survive a restart. The cost is
+one record per logged call.
 
 **Test.** `tests/integration/test_call_copies.py`.
 

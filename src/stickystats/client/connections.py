@@ -73,7 +73,7 @@ class ConnectionPool:
                     failures.append((endpoint.url, response))
                     continue
                 if response.status not in RETRYABLE_STATUSES:
-                    failover.finish()
+                    response = failover.finish(response)
                     self._preferred_index = self._endpoints.index(
                         failover.faster_endpoint or endpoint
                     )

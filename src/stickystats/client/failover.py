@@ -57,9 +57,20 @@ class Failover:
         self._running_endpoints.remove(result[0])
         return result
 
-    def finish(self) -> None:
-        """Discard the response of a copy that is still running."""
+    def finish(self, response: Response) -> Response:
+        """Return the final response, given the first one that needs no retry.
+
+        An error that is not in the log, such as an invalid request, binds no other copy of that
+        POST. If one is admitted, the caller gets that copy's response.
+        """
+        if response.status >= 400 and self._request.method == "POST" and self._running_endpoints:
+            with self._condition:
+                self._condition.wait_for(lambda: self._results)
+            _, other = self._results[0]
+            if isinstance(other, Response) and other.status < 400:
+                response = other
         self._is_finished = True
+        return response
 
     def _wait_for_faster_endpoint(self, timeout_s: float) -> Endpoint | None:
         """Return an untried endpoint that beats the running one, or None once that responds."""
