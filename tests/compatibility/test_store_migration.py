@@ -1,16 +1,21 @@
 import contextlib
+import itertools
 import shutil
 import tarfile
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
+from stickystats.store.build import migration
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
+from stickystats.store.build.output import StoreOutput
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
@@ -29,6 +34,7 @@ from tests.compatibility.stored_rows import (
 )
 from tests.store.test_scan import check_kernels, create_axis, list_requests
 from tests.support.ages import corrupt_store
+from tests.support.io_faults import run_with_io_fault
 from tests.support.loading import create_statistics
 from tests.support.oracle import Oracle
 from tests.support.stores import verify_store
@@ -145,3 +151,65 @@ def test_replica_keeps_an_old_store_until_there_is_space(stores_directory, monke
     store_sync._check_store(key, is_full_read=False, is_current=True)
     assert not store_sync.migration_statuses
     assert MIGRATED_ROWS_NAME in stores.list_files(key)
+
+
+def count_codes(directory):
+    store = open_store(directory)
+    histogram = {"kind": "histogram", "by": [create_axis("medium", 251)]}
+    fields = [histogram | {"where": f"has_code(codes, '{code}')"} for code in CODES[:8]]
+    return [
+        item.tolist() for item in store.evaluate(create_statistics(store.manifest.schema, *fields))
+    ]
+
+
+@pytest.mark.parametrize(("encoding", "is_killed"), [("default", False), ("bitmaps", True)])
+def test_migration_can_be_repeated_after_any_failed_call(stores_directory, encoding, is_killed):
+    results = []
+    for call_index in itertools.count():
+        directory = shutil.copytree(stores_directory / encoding, stores_directory / str(call_index))
+        errors = (DamagedStore, MigrationPending)
+        has_fault = run_with_io_fault(
+            partial(migrate_store, directory), call_index, is_killed, errors
+        )
+        migrate_store(directory)
+        assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
+        results.append(count_codes(directory))
+        if not has_fault:
+            break
+    assert call_index > 20 and results == [results[-1]] * len(results)
+
+
+def test_migration_that_writes_any_array_wrongly_keeps_the_old_store(stores_directory, monkeypatch):
+    directory, write_array = stores_directory / "bitmaps", StoreOutput.write_array
+    # The zones, four columns and the codes of two blocks, the vocabulary, and the offsets.
+    for array_index in range(1 + 5 * 2 + 3):
+
+        def write_zeros(output, offset, array, indexes=iter(range(-array_index, 99))):  # noqa: B008
+            write_array(output, offset, array if next(indexes) else np.zeros_like(array))
+
+        monkeypatch.setattr(StoreOutput, "write_array", write_zeros)
+        with pytest.raises(MigrationPending, match="failed verification"):
+            migrate_store(directory)
+        assert verify_store(directory).format == 3
+
+
+def test_migration_writes_codes_in_passes_and_uses_no_temporary_file(stores_directory, monkeypatch):
+    migrate_store(stores_directory / "default")
+    monkeypatch.setattr(migration._AllocatedOutput, "max_code_ids_bytes", 1)
+    monkeypatch.setattr(migration, "_OPTIONS", SimpleNamespace(threads=1, memory_limit_bytes=0))
+    monkeypatch.delattr("tempfile.TemporaryFile")
+    migrate_store(stores_directory / "bitmaps")
+    assert count_codes(stores_directory / "bitmaps") == count_codes(stores_directory / "default")
+
+
+def test_store_that_outgrows_the_estimate_reports_the_space_that_suffices(
+    stores_directory, monkeypatch
+):
+    directory = stores_directory / "default"
+    monkeypatch.setattr(migration, "_SIZE_RATIO", 0.1)
+    limit_disk(monkeypatch, directory, (directory / "rows.bin").stat().st_size // 5)
+    with pytest.raises(MigrationPending, match="No space") as error:
+        migrate_store(directory)
+    limit_disk(monkeypatch, directory, error.value.size_bytes)
+    migrate_store(directory, error.value.size_bytes)
+    assert verify_store(directory).format == STORE_FORMAT

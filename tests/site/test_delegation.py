@@ -79,6 +79,14 @@ def test_drafts_give_the_same_log_and_reply_after_one_drift_check(leader, follow
     assert (leader.job_sizes, follower.job_sizes) == ([0], [1, 1, 1])
 
 
+def test_drift_refuses_every_draft_even_if_the_ledger_has_none(leader, follower):
+    finish_job = leader.application.finish_job
+    leader.application.finish_job = lambda job, _: finish_job(job, "drifted")
+    votes = delegate_call(leader, follower, join_calls(*PREPARES[:3]))
+    assert [vote.refusal.code for vote in votes] == ["data_drift"] * 3
+    assert leader.get_account() == ("0", "0")
+
+
 @pytest.mark.parametrize(
     ("command", "code"),
     [

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from contextlib import closing
+from unittest.mock import Mock
 
 import uvloop
 
@@ -56,5 +57,17 @@ def test_exception_is_the_result_and_frees_the_slot():
             error = await submit_function(scheduler, lambda: 1 / 0, "a", False)
             assert isinstance(error, ZeroDivisionError)
             assert await submit_function(scheduler, lambda: 7, "a", False) == 7
+
+    uvloop.run(run_tasks())
+
+
+def test_failed_thread_start_is_the_result_and_takes_no_slot(monkeypatch):
+    async def run_tasks():
+        with closing(create_scheduler()) as scheduler:
+            with monkeypatch.context() as patch:
+                patch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError))
+                error = await asyncio.wait_for(submit_function(scheduler, int, "a", True), 30)
+            assert isinstance(error, RuntimeError)
+            assert await submit_function(scheduler, lambda: 7, "a", True) == 7
 
     uvloop.run(run_tasks())

@@ -9,6 +9,7 @@ import pytest
 from stickystats.cluster.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.erasure import UNBOUND_STORE_TIMEOUT_S
+from stickystats.steward.client import StewardClient
 from stickystats.store.manifest import DamagedStore
 from tests.support.ages import (
     assert_refused,
@@ -103,6 +104,28 @@ def test_snapshot_is_not_bound_unless_a_majority_stores_it(network):
         make_uploads_fail(network, name)
     with pytest.raises(RpcError, match="must reach 2 of 3 replicas"):
         publish_rows(network, "site-01", "s2", 11)
+    assert request_new_counts(network)["site-01"] == ("s1", 10)
+
+
+def test_publication_whose_stores_were_abandoned_during_a_pause_changes_nothing(
+    network, monkeypatch
+):
+    def list_all_stores():
+        return {
+            path for name in network.get_names("site-01") for path in list_stores(network, name)
+        }
+
+    def upload_and_pause(*arguments, upload_store=StewardClient.upload_store):
+        old_stores, failures = list_all_stores(), upload_store(*arguments)
+        for path in list_all_stores() - old_stores:
+            os.utime(path, (time.time() - 2 * UNBOUND_STORE_TIMEOUT_S,) * 2)
+        wait_until(lambda: list_all_stores() == old_stores)
+        return failures
+
+    wait_for_intact_stores(network, 1)
+    monkeypatch.setattr(StewardClient, "upload_store", upload_and_pause)
+    with pytest.raises(RpcError, match="nothing was published"):
+        publish_rows(network, "site-01", "s2", 11, retire_previous=True)
     assert request_new_counts(network)["site-01"] == ("s1", 10)
 
 

@@ -1,5 +1,8 @@
+import itertools
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -12,7 +15,12 @@ from stickystats.site.server import stores as stores_module
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.store import source_files
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
+from stickystats.store.options import LoadError
+from tests.store.test_source_files import deny_access
 from tests.support.ages import SCHEMA_TEXT, corrupt_store, write_rows
+from tests.support.io_faults import run_with_io_fault
+from tests.support.loading import create_statistics
+from tests.support.network import wait_until
 from tests.support.stores import build_store
 
 UPLOAD_ID = bytes(16)
@@ -128,3 +136,63 @@ def test_newer_store_is_refused_and_a_damaged_one_is_not(installed):
     manifest_path.write_bytes(content.replace(b'"format":4', b'"format":10', 1))
     with pytest.raises(UnsupportedFormat, match=r"has format 10.*upgrade stickystats"):
         stores.check_formats()
+
+
+def test_unlistable_stores_directory_is_an_error(installed, monkeypatch):
+    stores, _, path = installed
+    deny_access(monkeypatch, path.parent)
+    with pytest.raises(PermissionError):
+        stores.get_store_ages()
+
+
+def test_new_reader_does_not_overtake_a_waiting_erasure(installed):
+    stores, key, _ = installed
+    condition = stores._get_entry(key.directory_name).condition
+    with ThreadPoolExecutor() as executor, stores.acquire(key):
+        executor.submit(stores.erase, key.directory_name)
+        wait_until(lambda: condition._waiters)
+        reader = executor.submit(stores.verify, key)
+        wait_until(lambda: reader.done() or len(condition._waiters) == 2)
+    assert isinstance(reader.exception(), StoreUnavailable)
+
+
+def test_only_current_and_recently_scanned_stores_stay_in_memory(installed):
+    stores, current_key, path = installed
+    stores.update_memory(current_key, is_current=True)
+    keys = [replace(current_key, snapshot=f"old-{index}") for index in range(4)]
+    for key in keys:
+        shutil.copytree(path, path.with_name(key.directory_name))
+        stores.record_scan(key)
+        with stores.acquire(key) as store:
+            store.load()
+        stores.update_memory(key, is_current=False)
+    entries = [stores._get_entry(key.directory_name) for key in (current_key, *keys)]
+    assert [entry.is_loaded() for entry in entries] == [True, False, False, True, True]
+
+
+def test_store_is_matched_to_a_snapshot_whose_fingerprint_was_lost(installed):
+    stores, _, path = installed
+    assert stores.match_stores([path.name], [("people", "s1")], False) == {path.name}
+    assert not stores.match_stores([path.name], [("people", "s2")], True)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_publication_can_be_repeated_after_any_failed_call(tmp_path, is_killed):
+    schema, source = parse_schema(SCHEMA_TEXT), write_rows(tmp_path / "rows.csv", 10)
+    statistics = create_statistics(schema, {"kind": "count", "where": "age > 2"})
+
+    def publish_rows(stores, build_directory):
+        key = StoreKey("people", "s1", build_store(schema, [source], build_directory).fingerprint)
+        if not stores.renew(key):
+            upload_files(stores, build_directory)
+            stores.install(UPLOAD_ID, key)
+        with stores.acquire(key) as store:
+            assert store.evaluate(statistics)[0].tolist() == [7]
+
+    for call_index in itertools.count():
+        (directory := tmp_path / str(call_index)).mkdir()
+        publish = partial(publish_rows, StoreDirectory(directory), directory / "first")
+        if not run_with_io_fault(publish, call_index, is_killed, (OSError, LoadError)):
+            break
+        publish_rows(StoreDirectory(directory), directory / "second")
+    assert call_index > 40

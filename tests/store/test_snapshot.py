@@ -12,6 +12,7 @@ import pytest
 from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import load_schema, parse_schema
+from stickystats.store import source_files
 from stickystats.store.manifest import DamagedStore, StoreMonitor, UnsupportedStore
 from stickystats.store.scan import _scan, snapshot
 from stickystats.store.scan.snapshot import open_store
@@ -237,6 +238,22 @@ def test_damage_after_a_scan_is_detected_and_repair_is_accepted(store_directory)
     assert evaluate_statistics(store, statistic) == [[1]]
     (store_directory / name).unlink()
     with pytest.raises(DamagedStore, match=name):
+        evaluate_statistics(store, statistic)
+
+
+def test_damage_that_stat_does_not_show_changes_no_result(store_directory, monkeypatch):
+    for module in (source_files, snapshot):
+        monkeypatch.setattr(module, "get_stat_signature", lambda status: (0, 0, 0, 0, 0))
+    monkeypatch.setattr(source_files, "_get_tick_ns", lambda status: 0)
+    store, path = open_store(store_directory), store_directory / "rows.bin"
+    statistic = {"kind": "count", "where": "has_code(diagnoses, 'n18.4')"}
+    assert evaluate_statistics(store, statistic) == [[1]]
+    with path.open("r+b") as file:
+        file.seek(path.read_bytes().upper().index(b"N18"))
+        file.write(b"~")
+    assert evaluate_statistics(store, statistic) == [[1]]
+    store.close()
+    with pytest.raises(DamagedStore, match="checksum"):
         evaluate_statistics(store, statistic)
 
 

@@ -145,3 +145,11 @@ def test_unreadable_file_differs_from_a_deleted_one(tmp_path, monkeypatch):
     paths[0].unlink()
     deny_access(monkeypatch, paths[1])
     assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.UNREADABLE]
+
+
+@pytest.mark.parametrize("name", ["node.lock", "records.sqlite", "records.sqlite-shm"])
+def test_check_opens_no_file_that_a_replica_locks(tmp_path, monkeypatch, name):
+    write_csv(tmp_path, "a\n")
+    sources = [replace(source, listing="content") for source in describe_sources([tmp_path])]
+    deny_access(monkeypatch, write_csv(tmp_path, "locked", name))
+    assert SourceMonitor(sources).check() is False
