@@ -13,6 +13,7 @@ from contextlib import contextmanager
 import pytest
 
 from stickystats.cluster import processes
+from stickystats.steward.operations import publish_snapshot
 from tests.faults.machines import relay_group
 from tests.support import ages
 from tests.support.network import wait_until
@@ -71,7 +72,8 @@ def test_no_release_is_served_while_the_source_is_changed(
             ages.write_rows(tmp_path / name / "rows.csv", row_count)
 
     write_copies(10)
-    publication = network.publish(SITE, "s1", ages.write_rows(export_directory / "rows.csv", 10))
+    source = ages.write_rows(export_directory / "rows.csv", 10)
+    publication = publish_snapshot(network.directory / SITE, "people", "s1", [source])
     assert len(publication.source_hosts) == holder_count
     with relay_group(network, SITE) as isolate_node:
         network.start_all()
