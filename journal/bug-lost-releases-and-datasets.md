@@ -22,6 +22,9 @@
 - **One site's word** restores a dataset, a schema version or a roster only after a restore or an
   override, and only until that site's first complete recovery. Otherwise any site could replace the
   roster. An approved roster is not enough either, since the proposal may have been withdrawn.
+- **A mistake in the first version.** It activated the newest roster that a release had used. After a
+  second rollback, that undid a drop which the operator had made after the first. Rosters that the
+  restored state already knows as approved are now excluded.
 
 ## Tests and cost
 

@@ -97,6 +97,10 @@ def test_recovery_keeps_a_roster_that_the_operator_chose_after_the_rollback(coor
     roster_id = coordinator.dataset.roster_id
     assert_recovered(coordinator, documents)
     assert coordinator.dataset.roster_id == roster_id
+    with coordinator.roll_back_on_exit():
+        pass
+    assert coordinator.recover_history() == []
+    assert coordinator.dataset.roster_id == roster_id
 
 
 def test_lost_dataset_and_its_pooled_releases_are_recovered_after_t_changed(coordinator):

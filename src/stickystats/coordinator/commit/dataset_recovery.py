@@ -135,7 +135,10 @@ class DatasetRecovery:
         does, and so does the unpinning of all earlier versions, which follows an activation.
         """
         active = self._archive.get_roster(self._state.datasets[name].roster_id)
-        newer_ids = [item for item in pinned if pinned[item] > active.version]
+        obsolete_ids = self._state.rollback.obsolete_roster_ids if self._state.rollback else []
+        newer_ids = [
+            item for item in pinned if pinned[item] > active.version and item not in obsolete_ids
+        ]
         used = [
             # A transitional roster has the version of a larger one.
             (roster.version, len(roster.members), roster_id)
