@@ -73,3 +73,13 @@ def test_key_of_another_authority_issues_no_certificate(tmp_path):
     check_group(directory, 2)
     add_authority(directory)
     read_authority(directory)
+
+
+def test_admin_key_that_was_lost_with_the_authority_key_is_issued_again(tmp_path):
+    create_cluster(tmp_path)
+    directory = tmp_path / "site-01"
+    for name in ("admin.key", "authority.key"):
+        (directory / name).unlink()
+    add_authority(directory)
+    credentials.renew_certificates(directory)
+    check_group(directory, 2)

@@ -5,10 +5,13 @@ import json
 import os
 import shutil
 from base64 import b64encode
+from contextlib import ExitStack
 
 import pytest
 
 from stickystats.cluster import backup, encryption
+from stickystats.cluster.network import OperatorClient
+from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import ClusterError
 from stickystats.cluster.status import get_cluster_status, list_nodes
 from tests.support import ages
@@ -132,3 +135,25 @@ def test_each_failed_file_operation_leaves_a_usable_backup(network, tmp_path, mo
             if not has_fault:
                 break
         assert call_index > 40
+
+
+def test_machine_with_only_its_own_replica_backs_up_and_invites_for_all(create_network, tmp_path):
+    network = create_network(site_count=1, replica_count=1)
+    directory, path = network.directory / "coordinator", tmp_path / "backup"
+    expected = {
+        it.name: (it.config.site_address, it.config.api_address) for it in list_nodes(directory)
+    }
+    absent_names = [network.get_leader("coordinator"), network.get_followers("coordinator")[0]]
+    with ExitStack() as cleanup:
+        for name in set(absent_names):
+            config_path = network.nodes[name].config_path
+            cleanup.callback(config_path.rename(tmp_path / name).rename, config_path)
+        backup.create_backup(directory, path, PASSPHRASE)
+        invitation = OperatorClient(directory).invite_site("site-02", tmp_path / "invitation")
+    assert invitation.coordinators == {name: item[0] for name, item in expected.items()}
+    restore_group(path, tmp_path / "restored")
+    nodes = list_nodes(tmp_path / "restored")
+    assert {it.name: (it.config.site_address, it.config.api_address) for it in nodes} == expected
+    for node in nodes:
+        check_node_files(node.config)
+        assert (node.config.data_directory / "records.sqlite").exists()

@@ -388,3 +388,17 @@ async def test_unreadable_log_is_replaced_from_the_group(group):
         group.start("a")
         assert group.hosts["a"].get_state() == "recovering"
         await group.commit([b"after the bad sector"])
+
+
+@use_group
+async def test_damaged_record_that_is_read_while_the_state_loads_is_repaired(group):
+    await group.stop("c")
+    path = group.configs["c"].data_directory / "records.sqlite"
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("UPDATE contents SET value = x'00'")
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(DamagedState):
+        patch.setattr(HashChain, "restore", lambda self, state: self.get_commands())
+        group.start("c")
+    group.start("c")
+    assert group.hosts["c"].get_state() == "recovering"
+    await group.commit([b"after the damage"])

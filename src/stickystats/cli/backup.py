@@ -18,6 +18,10 @@ PassphraseFileOption = Annotated[
     typer.Option(metavar="FILE", help="Read the passphrase from this file instead of a prompt."),
 ]
 
+AUTHORITY_RISK = """\
+The backup trusts the certificate authorities of its time. If either side's was replaced since then,
+the group stays disconnected, and a leaked authority key works again: see "Restore a backup" in the
+runbook before you start it."""
 RESTORE_RISKS = {
     "site": """\
 Its ledger lacks every charge since then. The site stops as soon as the coordinator shows that, and
@@ -69,6 +73,7 @@ def restore_backup(
     def confirm_restore(description: backup.Description) -> None:
         print(f"This is {description.group} as of {description.time}.")
         print(RESTORE_RISKS[description.role])
+        print(AUTHORITY_RISK)
         if sites := [site for site in description.sites if site not in (removed_sites or ())]:
             print(f"By confirming, you let these sites connect: {', '.join(sites)}.")
             print("Name each site that you have removed since then with --removed-site.")

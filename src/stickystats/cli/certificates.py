@@ -64,6 +64,7 @@ def revoke_certificates(
 def replace_authority(directory: GroupDirectory) -> None:
     """Create a new authority for the group. The old one stays trusted until `drop-authority`."""
     _print_authority_steps(directory, authority.add_authority(directory))
+    print(f"Copy {directory / 'authority.key'} to every other machine that runs commands.")
     print(f"Once both sides trust it: stickystats certificates renew {directory}")
 
 
@@ -71,6 +72,7 @@ def replace_authority(directory: GroupDirectory) -> None:
 def drop_authority(directory: GroupDirectory) -> None:
     """Stop trusting the authority that `replace-authority` replaced, and all its certificates."""
     _print_authority_steps(directory, authority.drop_old_authorities(directory))
+    print("Make a new backup: restoring an earlier one would trust the old authority again.")
 
 
 @app.command("trust-coordinator")

@@ -13,18 +13,30 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import uvloop
 
 from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
 from stickystats.cluster.encryption import DecryptingReader, EncryptingWriter
-from stickystats.cluster.groups import AUTHORITY_KEY_NAME, create_witness_path, read_authority
+from stickystats.cluster.groups import (
+    AUTHORITY_KEY_NAME,
+    create_missing_replica,
+    create_witness_path,
+    read_authority,
+)
 from stickystats.cluster.network import check_removed_sites
 from stickystats.cluster.node import check_node_files, get_node_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.staging import lock_directory, stage_directory
-from stickystats.cluster.status import Node, StatusClient, list_nodes
+from stickystats.cluster.status import (
+    Node,
+    StatusClient,
+    get_cluster_status,
+    list_members,
+    list_nodes,
+)
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.overlay import Overlay
@@ -56,14 +68,24 @@ class Description(msgspec.Struct, frozen=True):
     role: Role
     time: datetime  # The backup holds everything that was committed before it.
     sites: tuple[str, ...] = ()  # Set by a coordinator's restore: those that could connect then.
+    # By replica: fields of its configuration, in case the backup lacks its directory.
+    addresses: dict[str, dict[str, str | None]] = {}
 
 
 def create_backup(group_directory: Path, path: Path, passphrase: str) -> Description:
     group_directory = group_directory.resolve()
     config, nodes = load_group_config(group_directory), list_nodes(group_directory)
+    members = list_members(group_directory)
     description = Description(config.group, config.role, datetime.now(UTC).replace(microsecond=0))
     files = _list_files(group_directory, nodes)
-    source, required_index = uvloop.run(_write_checkpoint(nodes))
+    source, required_index = uvloop.run(_write_checkpoint(members))
+    if len(members) > len(nodes):
+        addresses = {
+            status.name: {name: status.details[name] for name in ("site_address", "api_address")}
+            for status in get_cluster_status(group_directory)
+            if status.state != "down"
+        }
+        description = msgspec.structs.replace(description, addresses=addresses)
     database_path = source.config.data_directory / DATABASE_NAME
     with open_private_file(path) as output, _create_work_directory(source) as work_directory:
         writer = EncryptingWriter(output, passphrase)
@@ -119,7 +141,13 @@ def restore_backup(
             check_removed_sites(removed_sites, sites := suspend_restored_tokens(work_directory))
             description = msgspec.structs.replace(description, sites=sites)
         confirm(description)
-        replace_restored_certificates(work_directory)
+        for config_path, config in list_members(work_directory):
+            if not config_path.exists():
+                fields: dict[str, Any] = description.addresses.get(config.name, {})
+                create_missing_replica(
+                    config_path.parent, msgspec.structs.replace(config, **fields)
+                )
+        replace_restored_certificates(work_directory, description.time)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
             restored = msgspec.structs.replace(
@@ -128,7 +156,7 @@ def restore_backup(
                 witness_path=create_witness_path(config.name, config.witness_path.parent),
             )
             write_config(config_path, restored)
-            restored.data_directory.mkdir(mode=0o700)
+            restored.data_directory.mkdir(mode=0o700, exist_ok=True)
             copy_private_file(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
             )

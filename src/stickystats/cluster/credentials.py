@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from stickystats.consensus.errors import check_format_version
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import (
+    CLOCK_SKEW,
     get_not_before_s,
     get_serial,
     is_issued_by,
@@ -75,13 +77,15 @@ def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
 def renew_certificates(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     """Replace the keys and certificates of `holder`, or of all; return those that were replaced."""
     if len(list_fingerprints(read_authority(group_directory).certificate)) > 1:
+        if not load_group_config(group_directory).key_file.exists():  # Lost with authority.key.
+            _issue_certificates(group_directory, ADMIN_NAME)
         # Otherwise no command could reach such a replica, not even the one that restarts it.
         remedy = "does not trust the new authority; give it authority.pem, and restart it"
         check_running_replicas(group_directory, "newest_authority", remedy)
     return _issue_certificates(group_directory, holder)
 
 
-def replace_restored_certificates(group_directory: Path) -> None:
+def replace_restored_certificates(group_directory: Path, backup_time: datetime) -> None:
     """Replace and revoke the certificates of a backup, which may have been revoked since.
 
     The list depends on the backup alone, so restores on several machines do not revoke each other.
@@ -90,10 +94,12 @@ def replace_restored_certificates(group_directory: Path) -> None:
         read_authority(group_directory)
     except ValueError as error:  # Versions up to 0.5.0 did not verify it before a backup.
         return logger.warning("the certificates were not replaced: %s", error)
-    revocations = _list_earlier_certificates(group_directory, list_leaves(group_directory))
-    _issue_certificates(group_directory, None)
-    serials = _list_earlier_certificates(group_directory, list_leaves(group_directory)).serials
-    _sign_list(group_directory, _open_store(group_directory), revocations._replace(serials=serials))
+    cutoff_s = int((min(backup_time, datetime.now(UTC)) - CLOCK_SKEW).timestamp())
+    earlier = _list_earlier_certificates(
+        group_directory, _issue_certificates(group_directory, None)
+    )
+    revocations = Revocations(earlier.serials, dict.fromkeys(earlier.cutoffs_s, cutoff_s))
+    _sign_list(group_directory, _open_store(group_directory), revocations)
 
 
 def _issue_certificates(group_directory: Path, holder: str | None) -> list[Leaf]:

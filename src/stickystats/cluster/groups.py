@@ -18,6 +18,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+
 from stickystats.protocol.keys import encode_site_keys, generate_site_keys, get_member
 from stickystats.protocol.messages import Message
 from stickystats.protocol.roster import Member
@@ -45,6 +47,15 @@ MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
 AUTHORITY_KEY_NAME = "authority.key"
 GENESIS_NAME = "genesis"
+_GENERATED_FIELDS = (
+    "name",
+    "data_directory",
+    "witness_path",
+    "certificate_file",
+    "key_file",
+    "authority_file",
+    "genesis_file",
+)
 
 
 class CoordinatorAddresses(NamedTuple):
@@ -98,12 +109,7 @@ def create_coordinator_directory(
     peers = {name: addresses.group for name, addresses in replicas.items()}
     authority = _create_group(directory, COORDINATOR_GROUP, "coordinator", peers)
     for name, addresses in replicas.items():
-        api_files = {}
-        if has_api_tls:
-            api_files = {
-                "api_certificate_file": directory / name / "api.pem",
-                "api_key_file": directory / name / "api.key",
-            }
+        api_files = _get_api_files(directory / name) if has_api_tls else {}
         create_replica_directory(
             directory / name,
             authority,
@@ -114,10 +120,6 @@ def create_coordinator_directory(
             api_address=addresses.api,
             **api_files,
         )
-        if has_api_tls:
-            hosts = [parse_address(addresses.api)[0]]
-            api_credentials = issue_certificate(authority, COORDINATOR_GROUP, "api", hosts)
-            write_credentials(api_credentials, *api_files.values())
     return authority.certificate
 
 
@@ -140,8 +142,26 @@ def create_replica_directory(
     config.data_directory.mkdir(mode=0o700)
     credentials = issue_certificate(authority, config.group, name)
     write_credentials(credentials, config.certificate_file, config.key_file)
+    if config.api_certificate_file and config.api_key_file and config.api_address:
+        hosts = [parse_address(config.api_address)[0]]
+        credentials = issue_certificate(authority, config.group, "api", hosts)
+        write_credentials(credentials, config.api_certificate_file, config.api_key_file)
     write_config(directory / NODE_CONFIG_NAME, config)
     return config
+
+
+def create_missing_replica(directory: Path, config: NodeConfig) -> None:
+    """Create the directory of a replica that was only on another machine, with new certificates."""
+    authority, settings = read_authority(directory.parent), msgspec.structs.asdict(config)
+    for name in _GENERATED_FIELDS:
+        del settings[name]
+    if config.api_certificate_file:
+        settings |= _get_api_files(directory)
+    create_replica_directory(directory, authority, **settings)
+
+
+def _get_api_files(directory: Path) -> dict[str, Path]:
+    return {"api_certificate_file": directory / "api.pem", "api_key_file": directory / "api.key"}
 
 
 def read_authority(directory: Path) -> Credentials:

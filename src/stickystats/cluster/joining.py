@@ -112,7 +112,10 @@ def _check_existing_site(
             f"{directory} belongs to {config.group}, but the invitation is for {invitation.site}"
         )
     if authority_file.read_text() != invitation.coordinator_authority:
-        raise ValueError(f"{directory} belongs to another network than the invitation")
+        raise ValueError(
+            f"{directory} belongs to another network than the invitation; if the coordinator's "
+            "authority was replaced, run `certificates trust-coordinator` first"
+        )
     first_port = parse_address(config.peers[config.name])[1]
     if (
         replica_count not in (None, len(config.peers))

@@ -23,7 +23,7 @@ from stickystats.cluster.groups import (
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.staging import stage_directory
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.status import get_cluster_status, list_nodes
 from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
@@ -153,9 +153,7 @@ class OperatorClient:
         invitation = Invitation(
             site=site,
             expires_at=format_time(expires_ms),
-            coordinators={
-                node.name: node.config.site_address or "" for node in list_nodes(self._directory)
-            },
+            coordinators=self._get_site_addresses(),
             coordinator_authority=self._config.authority_file.read_text(),
             certificate=leaf.certificate.decode(),
             key=leaf.key.decode(),
@@ -170,6 +168,18 @@ class OperatorClient:
                 raise
             file.write(encode_invitation(invitation))
         return invitation
+
+    def _get_site_addresses(self) -> dict[str, str]:
+        addresses = {node.name: node.config.site_address for node in list_nodes(self._directory)}
+        if self._config.peers.keys() - addresses.keys():
+            for status in get_cluster_status(self._directory):
+                addresses.setdefault(status.name, status.details.get("site_address"))
+        if unknown := [name for name, address in addresses.items() if address is None]:
+            raise ValueError(
+                f"an invitation lists every coordinator replica; start {', '.join(unknown)}, or "
+                f"copy its directory into {self._directory}"
+            )
+        return {name: str(address) for name, address in sorted(addresses.items())}
 
     def change_roster(
         self,

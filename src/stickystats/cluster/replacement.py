@@ -8,14 +8,15 @@ import tomli_w
 from msgspec.structs import replace
 
 from stickystats.cluster.credentials import renew_certificates, revoke_superseded
-from stickystats.cluster.groups import create_witness_path
+from stickystats.cluster.groups import create_missing_replica, create_witness_path
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
-from stickystats.cluster.status import Node, get_cluster_status, list_nodes
+from stickystats.cluster.status import Node, get_cluster_status, list_members, list_nodes
 from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
     NodeConfig,
     format_address,
     load_group_config,
+    load_node_config,
     parse_address,
     write_config,
 )
@@ -41,7 +42,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     nodes = list_nodes(directory)
     for address in filter(None, addresses):
         parse_address(address)
-    node = next((node for node in nodes if node.name == name), None)
+    node = next((node for node in list_members(directory) if node.name == name), None)
     if node is None:
         if addresses.site is None or all(name not in site.config.coordinators for site in nodes):
             raise ValueError(
@@ -54,6 +55,9 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     for status in get_cluster_status(group_directory):
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
+    if not node.config_path.exists():
+        create_missing_replica(node.config_path.parent, updated)
+        updated = load_node_config(node.config_path)
     changed_files = [
         write_config(
             path, updated if path == node.config_path else replace(config, peers=updated.peers)

@@ -12,7 +12,14 @@ import uvloop
 from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.ports import can_bind
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError, select_nodes, spawn_node
-from stickystats.cluster.status import Node, NodeStatus, StatusClient, describe_recovery, list_nodes
+from stickystats.cluster.status import (
+    Node,
+    NodeStatus,
+    StatusClient,
+    describe_recovery,
+    list_members,
+    list_nodes,
+)
 from stickystats.runtime.net.rpc import RpcUnavailable
 
 REJOIN_TIMEOUT_S = 120.0
@@ -29,7 +36,7 @@ def restart_replicas(
     Each must have its log and its stores before the next stops. With `allows_downtime` a group
     may lose its quorum meanwhile, and a replica need only respond again.
     """
-    all_nodes = list_nodes(directory)
+    all_nodes = list_members(directory)
     selected = select_nodes(all_nodes, name, None)
 
     async def restart_groups() -> None:
@@ -47,7 +54,7 @@ def restart_replicas(
 
 def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
     """Return the state of the group of `name`; raise `ValueError` if it needs no override."""
-    nodes = list_nodes(directory)
+    nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
 
     async def get_group_statuses() -> list[NodeStatus]:

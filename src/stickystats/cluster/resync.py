@@ -9,7 +9,7 @@ import uvloop
 
 from stickystats.cluster.processes import select_nodes
 from stickystats.cluster.restart import wait_for_boot
-from stickystats.cluster.status import Node, StatusClient, list_nodes
+from stickystats.cluster.status import Node, StatusClient, list_members
 from stickystats.runtime.commitments import (
     CHECK_METHOD,
     DISCARD_METHOD,
@@ -21,7 +21,7 @@ from stickystats.runtime.net.rpc import RpcUnavailable
 
 def resync_replica(directory: Path, name: str, confirm_loss: Callable[[list[str]], None]) -> None:
     """`confirm_loss` gets the commitments that the leader lacks, if there are any. It may raise."""
-    nodes = list_nodes(directory)
+    nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
     members = [member for member in nodes if member.name in node.config.peers]
     if missing := uvloop.run(_find_missing_commitments(node, members)):

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from glob import glob
+from itertools import groupby
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
 
@@ -15,6 +16,7 @@ from stickystats.runtime.config import (
     NODE_CONFIG_NAME,
     ConfigError,
     NodeConfig,
+    format_address,
     load_group_config,
     load_node_config,
     parse_address,
@@ -73,6 +75,37 @@ def list_nodes(directory: Path) -> list[Node]:
     )
 
 
+def list_members(directory: Path) -> list[Node]:
+    """As `list_nodes`, with every peer whose own directory is only on another machine."""
+    members = []
+    for _, group_nodes in groupby(list_nodes(directory), lambda node: node.config.group):
+        nodes = {node.name: node for node in group_nodes}
+        template = next(iter(nodes.values()))
+        names = sorted(nodes.keys() | template.config.peers.keys())
+        members += [nodes.get(name) or _infer_node(template, name) for name in names]
+    return members
+
+
+def _infer_node(template: Node, name: str) -> Node:
+    """Only the group port is certain. A coordinator's other ports are as `init` assigns them."""
+    config, names = template.config, list(template.config.peers)
+    host, port = parse_address(config.peers[name])
+
+    def move_address(address: str | None, port_offset: int) -> str | None:
+        return address and format_address(host, parse_address(address)[1] + port_offset)
+
+    inferred = msgspec.structs.replace(
+        config,
+        name=name,
+        site_address=move_address(
+            config.site_address, port - parse_address(config.peers[config.name])[1]
+        ),
+        api_address=move_address(config.api_address, names.index(name) - names.index(config.name)),
+        data_directory=template.config_path.parents[1] / name / "data",
+    )
+    return Node(inferred.data_directory.with_name(NODE_CONFIG_NAME), inferred)
+
+
 def is_paused(pid: int) -> bool:
     """Return whether the process `pid` is stopped by a signal."""
     try:
@@ -84,7 +117,7 @@ def is_paused(pid: int) -> bool:
 def get_cluster_status(directory: Path) -> list[NodeStatus]:
     async def query_nodes() -> list[NodeStatus]:
         async with StatusClient() as client:
-            return await client.get_statuses(list_nodes(directory))
+            return await client.get_statuses(list_members(directory))
 
     return uvloop.run(query_nodes())
 

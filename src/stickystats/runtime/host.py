@@ -94,8 +94,9 @@ class Host(Generic[A]):
                 overrides_quorum=overrides_quorum,
                 read_sensors=sensors.read_sensors,
             )
-        except BaseException:
+        except BaseException as error:
             self._resources.close()
+            self._record_damage(error)  # The application reads records while it loads its state.
             raise
         self._disk_thread = DiskThread(self._report_result, self._report_error)
         self._resources.callback(self._disk_thread.close)
@@ -250,13 +251,16 @@ class Host(Generic[A]):
             self._is_stopped = True
             self._error = error
             self._has_failed.set()
-            if isinstance(error, DivergedState):
-                self._disk.database.mark_damaged()
-            elif isinstance(error, DamagedState):
-                assert isinstance(self._disk.database, RecordDatabase)
-                self._disk.database.request_verification()
+            self._record_damage(error)
         elif error is not self._error:
             logger.error("a further error occurred while the replica was stopping: %r", error)
+
+    def _record_damage(self, error: BaseException) -> None:
+        if isinstance(error, DivergedState):
+            self._disk.database.mark_damaged()
+        elif isinstance(error, DamagedState):
+            assert isinstance(self._disk.database, RecordDatabase)
+            self._disk.database.request_verification()
 
     def _report_error(self, error: Exception) -> None:
         self._loop.call_soon_threadsafe(self._stop_with_error, error)

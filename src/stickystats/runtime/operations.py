@@ -129,6 +129,8 @@ class OperationsServer:
     async def _get_status(self, _: bytes) -> bytes:
         details = {
             "boot_id": self._boot_id,
+            "site_address": self._config.site_address,
+            "api_address": self._config.api_address,
             "certificate_expiry_s": min(self._expiry_times_s.values()),
             "problems": self._list_problems(),
             **self._authorities,

@@ -9,7 +9,7 @@ from typing import Literal, Self
 import msgspec
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.runtime.config import GroupConfig
+from stickystats.runtime.config import ConfigError, GroupConfig
 from stickystats.runtime.net.connection import (
     Connection,
     HandshakeError,
@@ -242,9 +242,13 @@ class GroupClient(RpcClient):
     """The client of steward and operator commands; an asynchronous context manager."""
 
     def __init__(self, config: GroupConfig) -> None:
-        context = create_tls_context(
-            config.certificate_file, config.key_file, config.authority_file, is_server=False
-        )
+        files = (config.certificate_file, config.key_file, config.authority_file)
+        try:
+            context = create_tls_context(*files, is_server=False)
+        except OSError as error:
+            raise ConfigError(
+                f"cannot load {', '.join(map(str, files))}: {error}; see `certificates renew`"
+            ) from error
         super().__init__(config.group, config.peers, context)
         revocations = RevocationStore(config.authority_file.parent)
         revocations.load_lists(config.group, config.authority_file.read_bytes())
