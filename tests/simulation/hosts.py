@@ -114,6 +114,10 @@ class Node:
                 overrides_quorum=self.overrides_quorum,
                 read_sensors=lambda: Readings(self.cpu_load),
             )
+        except DamagedState as error:  # The application reads records while it loads its state.
+            self._handle_failure(error)
+            self._scheduler.schedule(200, self.start)
+            return
         except (SimulatedCrash, OSError):
             world.counters["boot interrupted"] += 1
             self._scheduler.schedule(200, self.start)
