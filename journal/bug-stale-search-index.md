@@ -1,7 +1,7 @@
 # A search index of another history survived a quorum override
 
-- **Found by** an independent tester (a model), from reading. It was not reproduced on real processes.
-- **Effect.** A replica's catalogue search could omit releases.
+- **Found by** an independent tester (a model), from reading. A second one reproduced it.
+- **Effect.** A replica's catalogue search found 0 of 127 releases.
 - **Cause.** The index was accepted if its last entry had the release id of the catalogue's entry with
   that number. Two histories can agree there: both entries may be repaired charges, which have no id,
   and a recovery adds the lost releases again in another order. The check also ran only at the start,

@@ -167,6 +167,21 @@ def test_published_release_that_a_repeated_drop_has_superseded_is_recovered(coor
     assert_recovered(coordinator, {release_id: document})
 
 
+@pytest.mark.parametrize("was_refused", [True, False])
+def test_request_that_was_open_at_the_backup_ends_as_it_did_before(coordinator, was_refused):
+    site = coordinator.sites["site-b"]
+    release_id = coordinator.admit_request(PROBE_QUERIES[0]).release_id
+    with coordinator.roll_back_on_exit():
+        for is_paused in (was_refused, False):
+            site.submit(site_commands.UpdatePolicy(DATASET, is_paused=is_paused))
+            coordinator.settle_messages()
+        publish_documents(coordinator, PROBE_QUERIES[1:2])  # The sites forget the first attempt.
+        document, accounts = coordinator.read_document(release_id), coordinator.get_site_accounts()
+    assert (document is None) == was_refused and not coordinator.machine.state.requests
+    assert coordinator.read_document(release_id) == document
+    assert coordinator.get_site_accounts() == accounts
+
+
 def test_release_that_one_site_has_not_committed_stays_unpublished(coordinator):
     prepare = create_prepare(1 << 50, PROBE_QUERIES[:1])
     for name, site in coordinator.sites.items():

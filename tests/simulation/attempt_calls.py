@@ -16,6 +16,7 @@ class Prepare(Message, frozen=True):
     supersedes: tuple = ()
     schema_version: int = 0
     vote_signatures: bytes = b""
+    requires_charged_draws: bool = False
 
 
 class Commit(Message, frozen=True):

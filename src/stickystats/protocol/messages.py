@@ -153,6 +153,7 @@ class ReleaseRequest(Message, frozen=True):
     # Those of `Votes.signatures` that the coordinator has logged for this attempt or for
     # `supersedes`. A site that lost its vote in a rollback finds its own among them.
     vote_signatures: bytes = b""
+    requires_charged_draws: bool = False  # The request must cost the site nothing more.
 
 
 class Prepare(Message, frozen=True, tag=1):

@@ -8,7 +8,7 @@ the attempts of a batch different events, as mixed votes do, the batch splits.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.assembly import Assemblies
@@ -377,13 +377,16 @@ class Driver:
         return Publish(request.release_id, request.attempt, {}, document, (), is_void)
 
     def _create_refusal(self, attempt: Attempt) -> Refuse:
-        request, entry_type = attempt.request, Refuse
+        request = attempt.request
+        entry_type: Callable[..., Refuse] = Refuse
         refusal = combine_refusals(attempt.refusals)
         if all(map(is_attempt_number_refused, attempt.refusals.values())):
             counts, requests = self._readmission_counts, self._state.requests
             self._readmission_counts = {key: counts[key] for key in counts if key in requests}
             if (count := self._readmission_counts.pop(request.release_id, 0)) < MAX_READMISSIONS:
-                self._readmission_counts[request.release_id], entry_type = count + 1, Readmit
+                self._readmission_counts[request.release_id] = count + 1
+                is_inherited = request.attempt <= self._last_inherited_attempt
+                entry_type = partial(Readmit, requires_charged_draws=is_inherited)
         else:
             self._refusing_sites[request.dataset, request.analyst] = frozenset(refusal.sites)
         outcome = (refusal, tuple(sorted(attempt.charged_sites)), attempt.are_predecessors_void)

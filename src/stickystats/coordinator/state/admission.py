@@ -191,6 +191,7 @@ class Admission:
                 self._charge_sites(request, entry.charged_sites)
             self.ledger.refund(request)
             if isinstance(entry, Readmit):
+                request.requires_charged_draws |= entry.requires_charged_draws
                 self._readmit_request(request, request.requesters)
             elif entry.is_personal:
                 self._refuse_payer(request, entry.refusal)

@@ -340,6 +340,9 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
 class Readmit(Refuse, frozen=True, tag=22):
     """Like `Refuse`, but the sites refused only the attempt number, so the request stays open."""
 
+    # It may have ended in entries that a rollback lost. If that was a refusal, it must stay free.
+    requires_charged_draws: bool = False
+
 
 class SettleAttempts(Message, frozen=True, tag=20):
     """A dropped site's answers to the aborts of its superseded attempts."""

@@ -183,6 +183,7 @@ class Request(msgspec.Struct):
     inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
     vote_time_ms: int = 0
+    requires_charged_draws: bool = False  # As in `Readmit`.
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
 
     @property

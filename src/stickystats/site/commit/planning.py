@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from stickystats.protocol.messages import Prepare, ReleaseRequest
+from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.requests import RequestValidator, get_validator
 from stickystats.site.commit.sealing import ReplySealer
@@ -11,6 +11,9 @@ from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import STORE_LOST_REFUSAL
 
+ENDED_REQUEST_REFUSAL = Refusal(
+    "site_policy", "the request ended unpublished before the coordinator's rollback; send it again"
+)
 # The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
 # A follower's entry with its values, and the fingerprint of the rows that it scanned.
@@ -101,6 +104,10 @@ class PreparePlanner:
         if entry.refusal is not None:
             return entry
         saved, added_cost = ledger.read_request(entry)
+        if request.requires_charged_draws and not all(
+            record is not None and record.state == "charged" for _, record in saved.values()
+        ):
+            return replace(entry, refusal=ENDED_REQUEST_REFUSAL)
         missing = {
             draw.draw_id: statistic
             for draw, statistic in zip(entry.draws, statistics, strict=True)
