@@ -248,7 +248,7 @@ class Analysts:
             case "quota_exceeded":
                 has_cause = any(map(self._is_over_quota, equals))
             case "data_drift":
-                has_cause = any(self._has_drifted(site) for site in sites)
+                has_cause = any(self._has_drifted(site, equals[0]) for site in sites)
             case "snapshot_retired":
                 has_cause = len(model.rosters) > 1 or any(
                     setting.latest for site in sites for setting in site.is_retired.values()
@@ -295,8 +295,10 @@ class Analysts:
         settings = [site.pooled.get_possible_values(start_ms, "acknowledged_ms") for site in sites]
         return any(None in values or len(values) > 1 for values in settings)
 
-    def _has_drifted(self, site):
-        return any(change.value for change in site.is_drifted.changes)
+    def _has_drifted(self, site, submission):
+        """A source's only holder may have been unavailable ever since it reported the change."""
+        start_ms = 0 if self._world.profile.hides_sources else submission.started_ms
+        return True in site.is_drifted.get_possible_values(start_ms)
 
     def _is_over_budget(self, site, submission):
         totals = site.total.get_possible_values(submission.started_ms, "acknowledged_ms")

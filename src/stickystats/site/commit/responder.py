@@ -132,7 +132,8 @@ class Responder:
         if (dataset := self._machine.state.datasets.get(body.dataset)) is None:
             return self._finish_call(pending)
         pending.load = limits.measure_call(dataset, body)
-        other_loads = [other.load for other in self._calls.values()]
+        # Prepares can wait for a source check for ever, which must not block another dataset.
+        other_loads = [it.load for it in self._calls.values() if it.body.dataset == body.dataset]
         if limits.is_overloaded(dataset, body, pending.load, other_loads):
             return
         self._calls[pending.call_id] = pending

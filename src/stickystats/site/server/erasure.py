@@ -115,7 +115,13 @@ class StoreEraser:
             return
         paths = await asyncio.to_thread(self._stores.list_row_directories)
         names = {path.name for path in paths} - self._get_bound_names()
-        names -= self._uploads.get_directory_names({dataset for dataset, _ in retired_snapshots})
+        datasets, bound_keys = (
+            {dataset for dataset, _ in retired_snapshots},
+            self._list_bound_keys(),
+        )
+        names -= self._uploads.get_directory_names(
+            lambda key: key.dataset not in datasets or key in bound_keys
+        )
         live_snapshots = self._list_snapshots(is_retired=False)
         names -= await asyncio.to_thread(self._stores.match_stores, names, live_snapshots, False)
         if names:

@@ -56,7 +56,7 @@ class SiteHealth:
             yield from self._confirmation.list_problems(name)
         for key, copy_state in self._copies.get_states().items():
             if status := self._migration_statuses.get(key):
-                yield f"the store of {_describe_store(key)} has an older format: {status}"
+                yield f"the store of {_describe_store(key)} comes from an older format: {status}"
             is_stalled = self._copies.get_stalled_duration_ms(key) > 1000 * GRACE_PERIOD_S
             if is_stalled or copy_state == "lost":
                 yield (

@@ -18,6 +18,7 @@ from stickystats.site.server.stores import FileName
 from stickystats.site.state.commands import StewardCommand
 from stickystats.site.state.model import Snapshot
 from stickystats.site.state.offers import Approval
+from stickystats.store.build.row_checksum import RowChecksum
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20
@@ -124,6 +125,10 @@ class RenewStore(Request[bool], frozen=True):
 class CanServeStore(Request[bool], frozen=True):
     """Return whether the replica could scan this store, and every current one, now."""
 
+    key: StoreKey
+
+
+class GetRowChecksum(Request[RowChecksum], frozen=True):
     key: StoreKey
 
 

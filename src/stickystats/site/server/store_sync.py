@@ -28,6 +28,7 @@ from stickystats.site.server import methods
 from stickystats.site.server.erasure import StoreEraser
 from stickystats.site.server.methods import Channel, call_method, poll_replicas, register_method
 from stickystats.site.server.replica import SiteReplica
+from stickystats.site.server.store_comparison import StoreComparison
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.site.server.transfer import fetch_store
 from stickystats.site.server.uploads import UploadReceiver
@@ -66,6 +67,7 @@ class StoreSync:
         self._tasks: dict[asyncio.Task[None], StoreKey] = {}
         self._slow_listings: dict[methods.ListStoreFiles, asyncio.Task[Listing]] = {}
         self._is_seeking_successor = False
+        self._comparison = StoreComparison(stores, peers)
         self._eraser = StoreEraser(
             replica, stores, uploads, self.copies, peers, self._cancel_operations
         )
@@ -77,8 +79,10 @@ class StoreSync:
         register_method(transport, methods.RenewStore, self._renew_store)
         register_method(transport, methods.CanServeStore, self._can_serve_store)
         self._eraser.register_methods(transport)
+        self._comparison.register_methods(transport)
 
     async def run(self) -> None:
+        self._task_group.create_task(self._compare_stores())
         while True:
             self._wake_event.clear()
             self.copies.verify_stores()
@@ -157,6 +161,12 @@ class StoreSync:
         self._tasks[task] = key
         task.add_done_callback(self._tasks.pop)
 
+    async def _compare_stores(self) -> None:
+        while True:
+            for key in self.copies.list_intact_keys():
+                await self._comparison.compare_store(key)
+            await asyncio.sleep(SYNC_INTERVAL_S)
+
     async def _verify_store(self, key: StoreKey, is_full_read: bool) -> bool:
         async with nullcontext() if is_full_read else self._background_lock:
             try:
@@ -188,9 +198,10 @@ class StoreSync:
 
     def _check_store(self, key: StoreKey, is_full_read: bool, is_current: bool) -> None:
         """A store whose migration fails is still intact. The next check tries again."""
-        if self._stores.verify(key, is_full_read).format != STORE_FORMAT:
+        if (manifest := self._stores.verify(key, is_full_read)).format != STORE_FORMAT:
             self.migration_statuses.setdefault(key, "the rewrite is running")
         try:
+            self._stores.check_dispute(manifest)
             self._stores.migrate(key)
         except MigrationPending as error:
             if self.migration_statuses.get(key) != str(error):

@@ -14,13 +14,14 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.site.commit.store_copies import StoreKey
-from stickystats.store.build.migration import migrate_store
+from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
+from stickystats.store.build.row_checksum import RowChecksum, get_file_checksum, read_row_checksum
 from stickystats.store.disk_space import check_free_space
 from stickystats.store.manifest import (
     MANIFEST_NAME,
@@ -45,6 +46,12 @@ WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the t
 MAX_WRITE_PAUSE_S = 0.05
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
+# Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged. A disputed
+# one is not scanned, and only a steward's upload replaces it.
+Verdict = Literal["unknown", "confirmed", "disputed", "refuted"]
+DISPUTE_MESSAGE = (
+    "its rewritten rows differ from a peer's; start every replica, or publish it again"
+)
 
 
 class StoreUnavailable(OSError):
@@ -92,6 +99,7 @@ class StoreDirectory:
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
         self._write_lock = threading.Lock()
+        self.verdicts: dict[bytes, Verdict] = {}  # By the data file's checksum.
 
     def check_formats(self) -> None:
         """Raise UnsupportedFormat if another version of stickystats installed a store.
@@ -121,6 +129,10 @@ class StoreDirectory:
                     entry.store = open_store(self._get_path(key))
                     entry.scrubbed_at_s = time.monotonic()
                 store = entry.store
+                if self._get_verdict(store.manifest) == "refuted":
+                    raise DamagedStore(
+                        f"an earlier migration changed the rows in {store.directory}"
+                    )
                 entry.reader_count += 1
             try:
                 yield store
@@ -128,6 +140,27 @@ class StoreDirectory:
                 with entry.condition:
                     entry.reader_count -= 1
                     entry.condition.notify_all()
+        except DamagedStore as error:
+            raise StoreUnavailable(str(error)) from error
+
+    def check_dispute(self, manifest: Manifest) -> None:
+        """Raise MigrationPending if the store must not be scanned."""
+        if self._get_verdict(manifest) == "disputed":
+            raise MigrationPending(DISPUTE_MESSAGE)
+
+    def needs_comparison(self, key: StoreKey) -> bool:
+        store = self._get_entry(key.directory_name).store
+        if store is None or MIGRATED_ROWS_NAME not in store.manifest.files:
+            return False
+        return self._get_verdict(store.manifest) in ("unknown", "disputed")
+
+    def get_row_checksum(self, key: StoreKey) -> RowChecksum:
+        """The first call for a store decodes every row. Raises StoreUnavailable."""
+        try:
+            manifest = _read_bound_manifest(self._get_path(key), key)
+            if manifest.format != STORE_FORMAT:
+                raise StoreUnavailable(f"the store still has format {manifest.format}")
+            return read_row_checksum(self._get_path(key), manifest)
         except DamagedStore as error:
             raise StoreUnavailable(str(error)) from error
 
@@ -187,8 +220,8 @@ class StoreDirectory:
         try:
             with self._get_entry(key.directory_name).condition:
                 os.utime(self._get_path(key))
-            self.verify(key, is_full_read)
-        except (FileNotFoundError, StoreUnavailable):
+            self.check_dispute(self.verify(key, is_full_read))
+        except (FileNotFoundError, StoreUnavailable, MigrationPending):
             return False
         self._sync_directories()  # Its installation may have failed at this step.
         return True
@@ -318,6 +351,9 @@ class StoreDirectory:
                     sync_path(self._stores_directory)
             except OSError as error:
                 raise OSError(f"cannot erase {path}: {error}") from error
+
+    def _get_verdict(self, manifest: Manifest) -> Verdict:
+        return self.verdicts.get(get_file_checksum(manifest), "unknown")
 
     def _sync_directories(self) -> None:
         """Otherwise a power loss could remove a store that was acknowledged."""

@@ -55,12 +55,12 @@ class UploadReceiver:
         register_method(transport, methods.InstallStore, self._install_store)
         register_method(transport, methods.DiscardUpload, self._discard_upload)
 
-    def get_directory_names(self, excluded_datasets: Collection[str]) -> set[str]:
-        """Return the names of the other datasets' uploads, and of the stores that they became."""
+    def get_directory_names(self, is_selected: Callable[[StoreKey], bool]) -> set[str]:
+        """Return the names of the selected uploads, and of the stores that they became."""
         return {
             name
             for upload in self._uploads.values()
-            if upload.key.dataset not in excluded_datasets
+            if is_selected(upload.key)
             for name in (upload.upload_id.hex(), upload.key.directory_name)
         }
 

@@ -1,5 +1,8 @@
 """Checking that a rewritten store has the rows of the table that it was written from."""
 
+import hashlib
+
+import msgspec
 import numpy as np
 
 from stickystats.query.schema import Schema
@@ -30,6 +33,12 @@ def check_equal_rows(
     checksums = {_sum_row_hashes(table, thread_count) for table in (expected, actual)}
     if key_counts.sum() != row_count or len(checksums) > 1:
         raise ValueError("the rows differ")
+
+
+def hash_rows(table: Table) -> bytes:
+    """Return a checksum that is equal for every store of the same rows."""
+    fields = (sorted(table.vocabularies.items()), _sum_row_hashes(table, thread_count=1))
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
 
 
 def _sum_row_hashes(table: Table, thread_count: int) -> int:

@@ -1,0 +1,64 @@
+"""Compares the rows of a migrated store with those of the peers' copies.
+
+Versions 0.4.0 and 0.5.0 could lose data in a migration, and give the result a valid checksum. Each
+replica migrated its own copy, so only a comparison between them can find that. A fetched copy has
+the bytes of its origin, and is no further evidence.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+
+from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.net.transport import Transport
+from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.server.methods import Channel, GetRowChecksum, call_method, register_method
+from stickystats.site.server.stores import StoreDirectory, Verdict
+from stickystats.store.build.row_checksum import RowChecksum
+
+CHECKSUM_TIMEOUT_S = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+def compare_checksums(own: RowChecksum, others: Collection[RowChecksum]) -> Verdict:
+    def is_confirmed(checksum: RowChecksum) -> bool:
+        equals = {item for item in (own, *others) if item.rows == checksum.rows}
+        return len(equals) > 1 or not checksum.is_migrated
+
+    if is_confirmed(own):
+        return "confirmed"
+    if any(map(is_confirmed, others)):
+        return "refuted"
+    return "disputed" if any(item.rows != own.rows for item in others) else "unknown"
+
+
+class StoreComparison:
+    def __init__(self, stores: StoreDirectory, peers: Mapping[str, Channel]) -> None:
+        self._stores = stores
+        self._peers = peers
+        self._lock = asyncio.Lock()  # Computing a checksum holds a whole store in memory.
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, GetRowChecksum, self._get_checksum)
+
+    async def compare_store(self, key: StoreKey) -> None:
+        with suppress(OSError):  # `StoreSync` reports and repairs an unreadable store.
+            if not self._peers or not self._stores.needs_comparison(key):
+                return
+            request, others = GetRowChecksum(key), []
+            own = await self._get_checksum(request)
+            for channel in self._peers.values():
+                with suppress(RpcError):
+                    others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
+            verdict = compare_checksums(own, others)
+            if self._stores.verdicts.get(own.file, "unknown") != verdict != "unknown":
+                self._stores.verdicts[own.file] = verdict
+                details = {"snapshot": key.snapshot, "verdict": verdict}
+                level = logging.INFO if verdict == "confirmed" else logging.ERROR
+                logger.log(level, "compared a migrated store with its peers", extra=details)
+
+    async def _get_checksum(self, request: GetRowChecksum) -> RowChecksum:
+        async with self._lock:
+            return await asyncio.to_thread(self._stores.get_row_checksum, request.key)

@@ -1,0 +1,66 @@
+"""Stores that an earlier version's migration changed, and gave a valid checksum."""
+
+import shutil
+
+import pytest
+
+from stickystats.query.schema import parse_schema
+from stickystats.site.server.store_comparison import compare_checksums
+from stickystats.store.build.migration import MIGRATED_ROWS_NAME
+from stickystats.store.build.row_checksum import RowChecksum
+from stickystats.store.manifest import MANIFEST_NAME, read_manifest, write_manifest
+from tests.site.test_drift import wait_for_problem
+from tests.support import ages
+from tests.support.network import wait_until
+from tests.support.recovery import start_ages_network
+from tests.support.stores import build_store
+
+
+@pytest.mark.parametrize(
+    ("others", "expected"),
+    [
+        ([], "unknown"),
+        ([(b"own", b"a", True)], "unknown"),
+        ([(b"1", b"a", True), (b"2", b"b", True)], "confirmed"),
+        ([(b"1", b"b", True), (b"2", b"b", True)], "refuted"),
+        ([(b"1", b"b", False), (b"own", b"a", True)], "refuted"),
+        ([(b"1", b"b", True), (b"1", b"b", True)], "disputed"),
+    ],
+)
+def test_only_independent_copies_decide_a_verdict(others, expected):
+    checksums = [RowChecksum(*fields) for fields in others]
+    assert compare_checksums(RowChecksum(b"own", b"a", True), checksums) == expected
+
+
+def test_wrongly_migrated_store_is_replaced_or_not_scanned(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    names, schema = network.get_names("site-01"), parse_schema(ages.SCHEMA_TEXT)
+
+    def install_migrated_stores(row_counts):
+        network.kill_node(*names)
+        for name, row_count in zip(names, row_counts, strict=True):
+            (path,) = ages.list_stores(network, name)
+            fingerprint = read_manifest(path).fingerprint
+            shutil.rmtree(path)
+            build_store(schema, [ages.write_rows(tmp_path / "rows.csv", row_count)], path)
+            (path / MANIFEST_NAME).unlink()
+            (path / "rows.bin").rename(path / MIGRATED_ROWS_NAME)
+            write_manifest(path, schema, row_count, fingerprint)
+        network.start_node(*names)
+
+    ages.publish_rows(network, "site-01", "s2", 10, retire_previous=True)
+    install_migrated_stores([7, 8, 9])
+    for name in names:
+        wait_until(lambda name=name: "disputed" in str(network.read_log(name)))
+    wait_for_problem(network, "differ from a peer's")
+
+    def request_release(statistic=ages.create_new_count()):  # noqa: B008
+        return network.request_release([statistic], wait_s=1)
+
+    wait_until(lambda: request_release().json().get("waiting_for") == ["site-01"])
+    network.kill_node(names[0])
+    ages.publish_rows(network, "site-01", "s2", 10)
+    assert ages.request_new_counts(network)["site-01"] == ("s2", 10)
+    network.start_node(names[0])
+    directory = network.get_data_directory(names[0])
+    wait_until(lambda: list(directory.glob("stores/*/rows.bin")))
