@@ -50,14 +50,12 @@ def test_wrongly_migrated_store_is_replaced_or_not_scanned(create_network, tmp_p
 
     ages.publish_rows(network, "site-01", "s2", 10, retire_previous=True)
     install_migrated_stores([7, 8, 9])
+    statistics = [ages.create_new_count()]
+    wait_until(lambda: network.request_release(statistics, wait_s=1).json().get("waiting_for"))
+    wait_for_problem(network, "differ from a peer's")
+    assert network.request_release(statistics, wait_s=1).json()["waiting_for"] == ["site-01"]
     for name in names:
         wait_until(lambda name=name: "disputed" in str(network.read_log(name)))
-    wait_for_problem(network, "differ from a peer's")
-
-    def request_release(statistic=ages.create_new_count()):  # noqa: B008
-        return network.request_release([statistic], wait_s=1)
-
-    wait_until(lambda: request_release().json().get("waiting_for") == ["site-01"])
     network.kill_node(names[0])
     ages.publish_rows(network, "site-01", "s2", 10)
     assert ages.request_new_counts(network)["site-01"] == ("s2", 10)

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 
-from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.methods import Channel, GetRowChecksum, call_method, register_method
@@ -38,6 +38,7 @@ class StoreComparison:
     def __init__(self, stores: StoreDirectory, peers: Mapping[str, Channel]) -> None:
         self._stores = stores
         self._peers = peers
+        stores.initial_verdict = "pending" if peers else "confirmed"
         self._lock = asyncio.Lock()  # Computing a checksum holds a whole store in memory.
 
     def register_methods(self, transport: Transport) -> None:
@@ -45,18 +46,24 @@ class StoreComparison:
 
     async def compare_store(self, key: StoreKey) -> None:
         with suppress(OSError):  # `StoreSync` reports and repairs an unreadable store.
-            if not self._peers or not self._stores.needs_comparison(key):
+            if (previous := self._stores.get_verdict(key)) in (None, "confirmed", "refuted"):
                 return
-            request, others = GetRowChecksum(key), []
+            request, others, has_answer = GetRowChecksum(key), [], False
             own = await self._get_checksum(request)
             for channel in self._peers.values():
-                with suppress(RpcError):
+                try:
                     others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
+                    has_answer = True
+                    if compare_checksums(own, others) == "confirmed":
+                        break
+                except RpcError as error:  # That peer may have no copy to compare.
+                    has_answer |= not isinstance(error, RpcUnavailable)
             verdict = compare_checksums(own, others)
-            if self._stores.verdicts.get(own.file, "unknown") != verdict != "unknown":
+            is_news = verdict != "unknown" or (previous == "pending" and has_answer)
+            if is_news and verdict != previous:
                 self._stores.verdicts[own.file] = verdict
                 details = {"snapshot": key.snapshot, "verdict": verdict}
-                level = logging.INFO if verdict == "confirmed" else logging.ERROR
+                level = logging.ERROR if verdict in ("disputed", "refuted") else logging.INFO
                 logger.log(level, "compared a migrated store with its peers", extra=details)
 
     async def _get_checksum(self, request: GetRowChecksum) -> RowChecksum:

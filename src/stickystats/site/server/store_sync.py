@@ -62,7 +62,7 @@ class StoreSync:
         self._uploads = uploads
         self._peers = peers
         self._task_group = task_group
-        self._wake_event = asyncio.Event()
+        self._wake_event, self._verification_event = asyncio.Event(), asyncio.Event()
         self._background_lock = asyncio.Lock()  # Old snapshots must not delay the current one.
         self._tasks: dict[asyncio.Task[None], StoreKey] = {}
         self._slow_listings: dict[methods.ListStoreFiles, asyncio.Task[Listing]] = {}
@@ -163,9 +163,10 @@ class StoreSync:
 
     async def _compare_stores(self) -> None:
         while True:
-            for key in self.copies.list_intact_keys():
+            for key in sorted(self.copies.list_intact_keys(), key=self.copies.is_current)[::-1]:
                 await self._comparison.compare_store(key)
-            await asyncio.sleep(SYNC_INTERVAL_S)
+            await self._verification_event.wait()
+            self._verification_event.clear()
 
     async def _verify_store(self, key: StoreKey, is_full_read: bool) -> bool:
         async with nullcontext() if is_full_read else self._background_lock:
@@ -178,6 +179,7 @@ class StoreSync:
                 return False
         if is_current and key in self.migration_statuses:
             self.request_successor(key)
+        self._verification_event.set()
         return True
 
     async def _log_unavailable_store(self, key: StoreKey, error: str) -> None:
@@ -244,6 +246,7 @@ class StoreSync:
 
     async def _can_serve_store(self, request: methods.CanServeStore) -> bool:
         is_intact = request.key in self.copies.list_intact_keys()
+        is_intact &= self._stores.get_verdict(request.key) != "pending"
         return is_intact and request.key not in self.migration_statuses and self.can_lead()
 
     async def _list_store_files(self, request: methods.ListStoreFiles) -> Listing:

@@ -47,8 +47,8 @@ MAX_WRITE_PAUSE_S = 0.05
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
 # Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged. A disputed
-# one is not scanned, and only a steward's upload replaces it.
-Verdict = Literal["unknown", "confirmed", "disputed", "refuted"]
+# one is not scanned, and only a steward's upload replaces it. Nor is one scanned while pending.
+Verdict = Literal["pending", "unknown", "confirmed", "disputed", "refuted"]
 DISPUTE_MESSAGE = (
     "its rewritten rows differ from a peer's; start every replica, or publish it again"
 )
@@ -99,6 +99,7 @@ class StoreDirectory:
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
         self._write_lock = threading.Lock()
+        self.initial_verdict: Verdict = "unknown"
         self.verdicts: dict[bytes, Verdict] = {}  # By the data file's checksum.
 
     def check_formats(self) -> None:
@@ -144,15 +145,13 @@ class StoreDirectory:
             raise StoreUnavailable(str(error)) from error
 
     def check_dispute(self, manifest: Manifest) -> None:
-        """Raise MigrationPending if the store must not be scanned."""
         if self._get_verdict(manifest) == "disputed":
             raise MigrationPending(DISPUTE_MESSAGE)
 
-    def needs_comparison(self, key: StoreKey) -> bool:
+    def get_verdict(self, key: StoreKey) -> Verdict | None:
+        """Return None if the store is not open. This does not block."""
         store = self._get_entry(key.directory_name).store
-        if store is None or MIGRATED_ROWS_NAME not in store.manifest.files:
-            return False
-        return self._get_verdict(store.manifest) in ("unknown", "disputed")
+        return None if store is None else self._get_verdict(store.manifest)
 
     def get_row_checksum(self, key: StoreKey) -> RowChecksum:
         """The first call for a store decodes every row. Raises StoreUnavailable."""
@@ -353,7 +352,9 @@ class StoreDirectory:
                 raise OSError(f"cannot erase {path}: {error}") from error
 
     def _get_verdict(self, manifest: Manifest) -> Verdict:
-        return self.verdicts.get(get_file_checksum(manifest), "unknown")
+        if MIGRATED_ROWS_NAME not in manifest.files:
+            return "confirmed"
+        return self.verdicts.get(get_file_checksum(manifest), self.initial_verdict)
 
     def _sync_directories(self) -> None:
         """Otherwise a power loss could remove a store that was acknowledged."""

@@ -137,7 +137,8 @@ class DrawWorkers:
         if jobs:
             self._stores.record_scan(first.key)
             with self._stores.acquire(first.key) as store:
-                self._stores.check_dispute(store.manifest)
+                if self._stores.get_verdict(first.key) in ("pending", "disputed"):
+                    raise MigrationPending("no peer has confirmed the migrated rows")
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
             for job, true_values in zip(jobs, outputs, strict=True):
                 noisy_values[job] = compute_noisy_values(true_values, job, self._noise_key)

@@ -1,0 +1,38 @@
+# A read error during a migration dropped rows
+
+## How it showed
+
+An independent tester (a model) failed one read of an old store, and that replica published 45,890
+for 70,381.
+
+## Cause
+
+`np.fromfile` returns a shorter array after an error. The new file was hashed as it was, and never
+compared with the old one.
+
+## Fix
+
+The migration decodes a copy in memory that it has hashed. It reads the new file back from the
+device, and compares vocabularies, zones and an order-independent hash of the rows before it deletes
+the old one.
+
+Stores that earlier versions migrated may already be wrong, so replicas compare that hash before
+they scan a migrated store. Two independent copies, or one built from the source, decide. Without a
+decision the store is not scanned, and publishing it again replaces it.
+
+## Test
+
+`tests/compatibility/test_store_migration.py`, which also fails each open, read, write, sync and
+rename in turn, and `tests/site/test_store_comparison.py`.
+
+## Cost
+
+Measured on a 32-core machine at a load average of about 40, alternately with 0.5.0, on 4 million
+synthetic rows (a store of 112 MiB). A migration takes 18.1 to 19.3 s instead of 9.7 to 11.2, and
+462 MiB instead of 255.
+
+## Rejected, and what remains
+
+A plain majority of replicas was rejected: a peer may have fetched the wrong store, and the two
+would overwrite the only right one. A site with one replica, or whose copies all descend from one
+migration, has nothing to compare.
