@@ -55,7 +55,7 @@ def send_raw_request(network, data):
 
 def test_document_has_every_kind_of_statistic_and_verifies(network):
     ages = {"column": "age", "edges": [0, 18, 65, 121]}
-    codes = ", ".join(f"'E{number:04d}*'" for number in range(1999))
+    codes = ", ".join(f"'E{number / 100:05.2f}*'" for number in range(1999))
     statistics = [
         {"kind": "count", "where": f"has_code(diagnoses, 'I10*', {codes})", "epsilon": "2"},
         {"kind": "histogram", "where": "NOT smoker", "by": [{"column": "sex"}, ages], "rho": 1},

@@ -33,6 +33,7 @@ def get_error_message(column, pattern):
         (["E11.2-E11.4"], "4*'"),
         (["C00-C97"], "'C00*', 'C01*', ..., 'C97*'"),
         (["E11.x", "E11.X", "E11.xx", "E11x", "E11.x*"], "(diagnoses, 'E11*'"),
+        (["E11.-", "E11-", "E11+", "E11.-*", "E11 *"], "(diagnoses, 'E11*'"),
         (["NaN", "NULL", "None", "N/A"], "NOT has_code(diagnoses, '*'"),
     ],
 )
@@ -51,6 +52,14 @@ def test_notation_is_refused_whatever_the_column_declares(column, patterns, expe
         (PLAIN, "250.xx", "'250*'"),
         (PLAIN, "E11.6x", "'E11.6*'"),
         (PLAIN, "401-403", "'401*', '402*', '403*'"),
+        (PLAIN, "E119", "'E11.9'"),
+        (PLAIN, "E1165", "'E11.65'"),
+        (PLAIN, "E119*", "'E11.9*'"),
+        (PLAIN, "W19XXXA", "'W19.XXXA'"),
+        (Column("dx1", "codes", ignore_case=True), "e119", "'e11.9'"),
+        (PLAIN, "E11.6-", "'E11.6*'"),
+        (PLAIN, "250.-", "'250*'"),
+        (PLAIN, "E11.", "'E11'"),
         (LOCAL, "a10ba02", "'A10BA02'"),
         (DOTTED, "E119", "'E11.9'"),
         (DOTTED, "e116*", "'E11.6*'"),
@@ -71,10 +80,13 @@ def test_range_that_has_no_expansion_is_refused(pattern):
 @pytest.mark.parametrize(
     ("column", "patterns"),
     [
-        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "M21.6X", "I10X", "A10BX", "G8686", "NA*"]),
+        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "M21.6X", "I10X", "A10BX", "NA*"]),
         (PLAIN, ["4548-4", "0002-1433", "0002-1433-80", "50090-347", "9734/3-C04.1", "COVID-19"]),
         (PLAIN, ["insulin glargine", "H33z.", "C10..", "a123.", "A12-345", "100-12"]),
-        (LOCAL, ["a01", "c12*"]),
+        (LOCAL, ["a01", "c12*", "G8686", "W101", "W12-A", "A12-*", "insulin *", "100+"]),
+        (Column("diagnostic_tests", "codes"), ["G8686"]),
+        (Column("medications", "codes"), ["A10BA02", "24 HR metformin", "5-fluorouracil"]),
+        (UNDOTTED, ["E119", "E116*"]),
         (LOWER_CASE, ["e11.9", "e11*"]),
         (Column("x", "codes", pattern=r"[A-Z0-9.-]+|NaN"), ["E10-E14", "I10.X", "NaN"]),
     ],
@@ -83,6 +95,10 @@ def test_real_code_keeps_its_canonical_form(column, patterns):
     for pattern in patterns:
         leaf = build_code_test(column, [pattern]).when_true
         assert [*leaf.codes, *(f"{prefix}*" for prefix in leaf.prefixes)] == [pattern]
+
+
+def test_list_with_both_spellings_is_accepted():
+    assert build_code_test(PLAIN, ["E119", "E11.9"]).when_true.codes == ("E11.9", "E119")
 
 
 def test_filler_x_loads_and_is_queried_in_its_normalized_spelling():

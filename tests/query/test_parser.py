@@ -121,11 +121,11 @@ def test_invalid_expression_names_the_cause(text, message):
         (build_alternation, limits.MAX_PREDICATE_DEPTH),
         (lambda length: f"has_code(diagnoses, '{'A' * length}')", limits.MAX_CODE_LENGTH),
         (
-            lambda count: "has_code(diagnoses" + "".join(f",'C{i}'" for i in range(count)) + ")",
+            lambda count: "has_code(diagnoses" + "".join(f",'C10.{i}'" for i in range(count)) + ")",
             limits.MAX_CODE_PATTERNS,
         ),
         (
-            lambda count: " AND ".join(f"has_code(diagnoses,'C{i}')" for i in range(count)),
+            lambda count: " AND ".join(f"has_code(diagnoses,'{i}')" for i in range(count)),
             limits.MAX_CODE_PATTERNS,
         ),
     ],
@@ -221,7 +221,7 @@ def test_duplicate_conjunct_is_simplified_once():
         ("E11.9 I10", "'E11.9', 'I10'"),
         ("E11*|E13*", "'E11*', 'E13*'"),
         ("E11%;I10", "'E11*', 'I10'"),
-        ('["E119"]', "'E119'"),
+        ('["E119"]', "'E11.9'"),
     ],
 )
 def test_pattern_that_can_match_no_code_is_refused_with_its_spelling(pattern, expected):

@@ -4,37 +4,44 @@ import re
 from collections.abc import Sequence
 
 from stickystats.query.codes import (
+    CATEGORY_NOTATION,
     CODE_RANGE,
     FLOAT_SPELLING,
+    MISSING_POINT_ERROR,
     PLACEHOLDER_CODE,
     RANGE_SEPARATOR,
     describe_code_error,
     describe_notation,
     is_null_token,
+    is_valid_prefix,
 )
-from stickystats.query.errors import InvalidRequest, quote_input
+from stickystats.query.errors import InvalidRequest, UnmatchableCode, quote_input
 from stickystats.query.predicate import format_column_name
 from stickystats.query.schema import Column, normalize_code
 
 _MAX_SUGGESTED_PATTERNS = 20
-# Such as E11.9, A10B* and 201826: only the column's pattern can make one invalid.
+# Such as E11.9, A10B* and 201826: only the column's spelling can make one invalid.
 _PLAIN_PATTERN = re.compile(r"([A-Z][0-9]{2}[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?|[0-9]++)(\*?)")
 _PATTERN_PART = re.compile(r"""[^\s,;|'"\[\]{}()^$]+""")
 _FOREIGN_WILDCARD = re.compile(r"(?:\.\*|[%?*_]+)\Z")  # Of SQL, shells and regular expressions.
 
 
 def classify_patterns(
-    column: Column, patterns: Sequence[str], normalized: Sequence[str]
+    column: Column, patterns: Sequence[str], normalized: Sequence[str], checks_spelling: bool
 ) -> tuple[list[str], list[str]]:
     """Return the exact codes and the prefixes. Raises InvalidRequest."""
     codes, prefixes = [], []
+    texts = set(normalized)
     for pattern, text in zip(patterns, normalized, strict=True):
         if not text:
             raise InvalidRequest(
                 f"code pattern {quote_input(pattern)} is empty; use '*' to match any code"
             )
-        if error := _describe_pattern_error(column, pattern):
-            raise InvalidRequest(
+        needs_check = checks_spelling or "*" in text[:-1]
+        error = _describe_pattern_error(column, pattern) if needs_check else None
+        # A list with both E119 and E11.9 selects the intended rows.
+        if error and not (error == MISSING_POINT_ERROR and f"{text[:3]}.{text[3:]}" in texts):
+            raise UnmatchableCode(
                 f"code {quote_input(pattern)} {error}, so it can match no code of column "
                 f"{column.name!r}{_describe_exception(column, pattern.strip(), text)}; "
                 + _suggest_patterns(column, pattern.strip())
@@ -48,10 +55,12 @@ def classify_patterns(
 
 def _describe_pattern_error(column: Column, pattern: str) -> str | None:
     if match := _PLAIN_PATTERN.fullmatch(pattern):
-        return column.pattern and describe_code_error(column, match[1], is_prefix=bool(match[2]))
+        return describe_code_error(column, match[1], is_prefix=bool(match[2]))
     stem, star, rest = pattern.partition("*")
     if rest and normalize_code(column, rest):
         return "is invalid (* is allowed only once, at the end)"
+    if star and _has_unmatchable_space(column, normalize_code(column, pattern)[:-1]):
+        return "has a space before the *"
     stem = stem.strip()
     if FLOAT_SPELLING.fullmatch(stem):
         return "is written as a floating-point number"
@@ -62,6 +71,15 @@ def _describe_pattern_error(column: Column, pattern: str) -> str | None:
         return error
     # Normalization would turn E11.x into the valid code E11X.
     return describe_notation(stem, is_prefix=bool(star))
+
+
+def _has_unmatchable_space(column: Column, prefix: str) -> bool:
+    """Return whether `prefix` ends in whitespace that no code can follow, unlike "insulin "."""
+    if not prefix[-1:].isspace():
+        return False
+    if column.pattern is not None:
+        return not is_valid_prefix(column, prefix)
+    return describe_code_error(column, prefix + "Text") is not None
 
 
 def _describe_exception(column: Column, pattern: str, normalized: str) -> str:
@@ -78,6 +96,7 @@ def _suggest_patterns(column: Column, pattern: str) -> str:
     name = format_column_name(column.name)
     if is_null_token(column, pattern):
         return f"remove it, or for rows without codes, write NOT has_code({name}, '*')"
+    pattern = re.sub(r"(?<!\s)\s++\*", "*", pattern)
     code_range = CODE_RANGE.fullmatch(pattern.removesuffix("*"))
     parts = _expand_range(code_range[0]) if code_range else _PATTERN_PART.findall(pattern)
     spellings = [_find_valid_spelling(column, part) for part in parts]
@@ -102,13 +121,12 @@ def _expand_range(text: str) -> list[str]:
 
 
 def _find_valid_spelling(column: Column, pattern: str) -> str | None:
-    if match := PLACEHOLDER_CODE.fullmatch(pattern.removesuffix("*")):
+    stem = pattern.removesuffix("*")
+    if match := PLACEHOLDER_CODE.fullmatch(stem) or CATEGORY_NOTATION.fullmatch(stem):
         pattern = match[1] + "*"
     elif FLOAT_SPELLING.fullmatch(pattern):
         pattern = re.sub(r"\.0+$", "", pattern)
     pattern = _FOREIGN_WILDCARD.sub("*", pattern)
-    spellings = [pattern]
-    if column.pattern is not None:
-        spellings += [pattern.replace(".", ""), re.sub(r"^\w{3}(?=\w)", r"\g<0>.", pattern)]
+    spellings = [pattern, pattern.replace(".", ""), re.sub(r"^\w{3}(?=\w)", r"\g<0>.", pattern)]
     candidates = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
     return next((text for text in candidates if not _describe_pattern_error(column, text)), None)

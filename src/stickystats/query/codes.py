@@ -2,14 +2,23 @@
 
 import re
 from functools import lru_cache
+from string import ascii_lowercase
 
 import msgspec
 
 from stickystats.query.schema import Column, is_valid_code, normalize_code
 
-COMMON_NULL_TOKENS = frozenset(
+# Those of versions 0.4.0 and 0.5.0, on which the rows of their snapshots depend.
+EARLIER_NULL_TOKENS = frozenset(
     ("na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n")
 ) | {"-", "--", ".", "?"}
+COMMON_NULL_TOKENS = EARLIER_NULL_TOKENS.union(
+    [f".{letter}" for letter in ascii_lowercase + "_"],  # Stata and SAS.
+    ["character(0)", "integer(0)", "numeric(0)", "logical(0)", "list()", "na_character_"],  # R.
+    ["#value!", "#ref!", "#name?", "#div/0!", "#num!", "#null!"],  # Excel and SPSS.
+    ["<null>", "<nil>", "<none>", "set()"],
+)
+MISSING_POINT_ERROR = "looks like ICD-10 without the point"
 LOWER_CASE_ERROR = "looks like ICD-10 or ATC in lower case"
 # ICD-9 has 250.0, but no code with four digits before the point.
 FLOAT_SPELLING = re.compile(r"\d{4,}\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+")
@@ -28,20 +37,36 @@ CODE_RANGE = re.compile(
 )
 # Publications write E11.x or 250.xx for every code of a category.
 PLACEHOLDER_CODE = re.compile(r"((?:[A-Za-z]\d\d|\d{3})(?:\.\d++)?)\.?(?:x+|(?<=\.)X+)")
+# ICD's tabular list writes E11.- or E11.6- for the same.
+CATEGORY_NOTATION = re.compile(
+    r"((?:[A-Za-z]\d{2,4}|\d{3}(?=\.))(?:\.\d\w*+)?)\.?[-+\u2010-\u2014\u2026]++"
+)
 
 # What a column without a `pattern` does not accept as one code. Names such as "insulin glargine"
 # and "saline 0.9%", and codes such as "8140/3", match none of these.
 _CODE_ERRORS = {
     "looks like several codes": re.compile(
-        r"[,;|\t\r\n]|^(?=[\w.]*\d)[\w.]{3,}+\*?[\s/+&]++(?=[\w.]*\d)[\w.]{3}"
+        r"[,;|\t\r\n]|^(?=[\w.]*\d)[\w.]{3,}+\*?[\s/+&~^\\]++(?=[\w.]*\d)[\w.]{3}"
+        r"|^(?:[A-Za-z]\d\d[\w.]*+\W++){2}[A-Za-z]\d\d"  # Two may be a range.
     ),
-    "looks like a code followed by other text": re.compile(r"^[A-Za-z]\d\d[\w.]*+\s"),
+    "looks like a code followed by other text": re.compile(
+        r"^[A-Za-z]\d\d[\w.]*+\s"
+        r"|^(?:[A-Za-z]\d\d[\w.]*+|\d{3}\.\d++|\d{5,}+)\W++[^\W\d_]{4}"
+        r"|^\d{3,4}\W++[A-Z][a-z]{3}"
+    ),
     "has quotes or brackets": re.compile(r"""^['"=\[{]|^[^\s"\[\]{}]*+["\[\]{}]"""),
     "has a wildcard character": re.compile(
         r"[*?]|^\^|^[^\s%]*+%|[^\d\s]%|^[A-Za-z]?\d[\d.]*+_[._]*+$"
     ),
     "has an invisible character": re.compile(r"[\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff]"),
 }
+# After normalization, a code that starts as ICD does may continue only with letters, digits and
+# points. Without a point it may be a local code, such as A12-345.
+_ICD_CODE_WITH_SUFFIX = re.compile(
+    r"(?:[A-Za-z]\d\d|\d{3})\.\d[\w.]*+[^\w.]|[A-Za-z]\d\d[\w.]*+[^-/:\w.]"
+)
+_ICD_CODE_WITHOUT_POINT = re.compile(r"[A-Z]\d\d(?:\d[\dA-Z]{0,3}|X[\dA-Z]{1,3})")
+_ICD_COLUMN_NAME = re.compile(r"diagnos(?!tic)|icd(?!.*(?:pcs|proc))|(?<!i)dx", re.IGNORECASE)
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. A short one, such as i10, could also be a local code, so
 # only the column's name identifies it.
@@ -63,7 +88,7 @@ def describe_code_error(column: Column, text: str, is_prefix: bool = False) -> s
     """
     text = text.strip()
     if column.pattern is None and _PLAIN_CODE.fullmatch(text):
-        return None
+        return _describe_point_error(column, text)
     code = normalize_code(column, text)
     if column.pattern is not None and is_valid_code(column, code):
         return None
@@ -71,10 +96,20 @@ def describe_code_error(column: Column, text: str, is_prefix: bool = False) -> s
         if expression.search(text):
             return description
     if column.pattern is None:
-        return describe_notation(code, is_prefix) or _describe_case_error(column, code)
-    if is_prefix and is_valid_code(_get_prefix_column(column), code):
+        return (
+            describe_notation(code, is_prefix)
+            or _describe_case_error(column, code)
+            or _describe_point_error(column, code)
+            or _describe_suffix_error(code, is_prefix)
+        )
+    if is_prefix and is_valid_prefix(column, code):
         return None
     return f"does not match the pattern {column.pattern!r}"
+
+
+def is_valid_prefix(column: Column, prefix: str) -> bool:
+    """Return whether a code that matches the column's pattern can start with `prefix`."""
+    return is_valid_code(_get_prefix_column(column), prefix)
 
 
 def describe_notation(text: str, is_prefix: bool) -> str | None:
@@ -84,15 +119,32 @@ def describe_notation(text: str, is_prefix: bool) -> str | None:
     # W19.X is a prefix of W19.XXXA.
     if PLACEHOLDER_CODE.fullmatch(text) and not (is_prefix and text[-1] == "X"):
         return "ends in the placeholder x"
+    # A12- is a prefix of the local code A12-345.
+    if CATEGORY_NOTATION.fullmatch(text) and not (is_prefix and "." not in text):
+        return f"ends in {text[-1]!r}"
     return None
 
 
-def is_null_token(column: Column, text: str) -> bool:
+def is_null_token(column: Column, text: str, tokens: frozenset[str] = COMMON_NULL_TOKENS) -> bool:
     """Return whether `text` marks a missing value, and is not an alternative of the pattern."""
     text = text.lower()
-    return text in COMMON_NULL_TOKENS and text not in re.split(
-        r"[|()]", (column.pattern or "").lower()
+    return text in tokens and text not in re.split(r"[|()]", (column.pattern or "").lower())
+
+
+def _describe_point_error(column: Column, code: str) -> str | None:
+    """E1165 is also a code of HCPCS, so only the column's name identifies it as ICD-10."""
+    is_missing = (
+        _ICD_CODE_WITHOUT_POINT.fullmatch(code)
+        and "." not in column.ignore_characters
+        and _ICD_COLUMN_NAME.search(column.name)
     )
+    return MISSING_POINT_ERROR if is_missing else None
+
+
+def _describe_suffix_error(code: str, is_prefix: bool) -> str | None:
+    if _ICD_CODE_WITH_SUFFIX.match(code):
+        return "looks like a code followed by other text"
+    return "ends in a point" if not is_prefix and re.fullmatch(r"[A-Z]\d\d\.", code) else None
 
 
 def _describe_case_error(column: Column, code: str) -> str | None:

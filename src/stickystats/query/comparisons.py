@@ -96,7 +96,9 @@ def build_null_test(operand: Operand) -> Condition:
     return Condition(is_null, complement_leaf(operand, is_null))
 
 
-def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
+def build_code_test(
+    column: Column, patterns: Sequence[str], checks_spelling: bool = True
+) -> Condition:
     if column.type != "codes":
         raise InvalidRequest(
             f"has_code needs a codes column, and {column.name!r} has type {column.type}; "
@@ -104,7 +106,9 @@ def build_code_test(column: Column, patterns: Sequence[str]) -> Condition:
         )
     normalized = normalize_codes(column, patterns)
     check_limit("a code pattern's length", max(map(len, normalized)), limits.MAX_CODE_LENGTH)
-    leaf = build_code_set(column.name, *classify_patterns(column, patterns, normalized))
+    leaf = build_code_set(
+        column.name, *classify_patterns(column, patterns, normalized, checks_spelling)
+    )
     return Condition(leaf, complement_leaf(column, leaf))
 
 

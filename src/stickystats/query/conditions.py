@@ -32,7 +32,8 @@ _STEPS_PER_LIST_VALUE = 4
 class PredicateBuilder:
     """Builds each distinct comparison and outermost term of a request once."""
 
-    def __init__(self, simplifier: Simplifier) -> None:
+    def __init__(self, simplifier: Simplifier, checks_spelling: bool = True) -> None:
+        self._checks_spelling = checks_spelling
         self._simplifier = simplifier
         self._operands: dict[str, Operand] = {}
         self._outermost_terms: dict[Node, Condition] = {}
@@ -81,7 +82,7 @@ class PredicateBuilder:
         if operator == "HAS_CODE":
             assert isinstance(subject, Column)
             self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(tokens))
-            return build_code_test(subject, list(map(unquote_token, tokens)))
+            return build_code_test(subject, list(map(unquote_token, tokens)), self._checks_spelling)
         if operator == "NULL":
             self._simplifier.add_steps(_STEPS_PER_COMPARISON)
             return build_null_test(subject)

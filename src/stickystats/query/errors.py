@@ -16,6 +16,10 @@ class TooLarge(InvalidRequest):
     """A request or definition exceeds a stated limit."""
 
 
+class UnmatchableCode(InvalidRequest):
+    """A code pattern has a canonical form, but no new snapshot can have a code that matches it."""
+
+
 def check_limit(description: str, value: int, limit: int) -> None:
     """Raise TooLarge if `value` exceeds `limit`."""
     if value > limit:

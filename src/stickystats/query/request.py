@@ -118,17 +118,19 @@ def define_statistics(
     schema: Schema,
     pooling: Pooling | None = None,
     max_step_count: int = MAX_CANONICALIZATION_STEPS,
+    checks_spelling: bool = True,
 ) -> list[tuple[Statistic, bytes]]:
     """Return each canonical statistic with its definition. Raises InvalidRequest or TooLarge.
 
     Each pass covers the whole request before a costlier one starts, so a request that exceeds a
-    limit in its last statistic is refused before any condition is canonicalized.
+    limit in its last statistic is refused before any condition is canonicalized. Without
+    `checks_spelling`, a code pattern that can match nobody gets its canonical form too.
     """
     _check_request(request)
     mechanism = pooling.mechanism if pooling and request.output == "pooled" else None
     if mechanism is None and request.output == "pooled":
         raise InvalidRequest("pooled output needs the mechanism of a network snapshot")
-    canonicalizer = _Canonicalizer(schema, pooling, mechanism, max_step_count)
+    canonicalizer = _Canonicalizer(schema, pooling, mechanism, max_step_count, checks_spelling)
     drafts, results = [], []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
@@ -186,6 +188,7 @@ class _Canonicalizer:
         pooling: Pooling | None,
         mechanism: PooledMechanism | None,
         max_step_count: int,
+        checks_spelling: bool,
     ) -> None:
         self._pooling = pooling
         self._mechanism = mechanism
@@ -194,7 +197,7 @@ class _Canonicalizer:
         self._encoder = FilterEncoder(self._simplifier)
         self._expressions_by_text: dict[str, Expression] = {}
         self._predicates_by_text: dict[str, Predicate] = {}
-        self._builder = PredicateBuilder(self._simplifier)
+        self._builder = PredicateBuilder(self._simplifier, checks_spelling)
 
     def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")

@@ -73,7 +73,9 @@ class BodyParser:
             # An invalid request gets its own error, not one that invites a retry.
             site_count = len(machine.archive.get_roster(dataset.roster_id).members) or 1
             pooling = Pooling(dataset.unit, site_count, PooledMechanism("0" * 64, site_count, 0))
-            await self._canonicalize_body(caller, body, schemas[-1], pooling)
+            result = await self._canonicalize_body(caller, body, schemas[-1], pooling)
+            if result.spelling_error:
+                raise InvalidRequest(result.spelling_error) from None
             raise
         record = machine.archive.get_network(network_id).record
         version = record.schema_version if record.dataset == name else len(schemas)
@@ -92,6 +94,10 @@ class BodyParser:
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
         canonical = parsed.canonical
+        if canonical.spelling_error and not self._backend.machine.admission.is_admitted(
+            parsed.get_release_id(network_id)
+        ):
+            raise InvalidRequest(canonical.spelling_error)
         command = Admit(
             *(caller.name, name, pinned_id, parsed.schema_version),
             definitions=canonical.definitions,

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_cost
-from stickystats.query.errors import TooLarge
+from stickystats.query.errors import InvalidRequest, TooLarge, UnmatchableCode
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
@@ -38,6 +38,8 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     columns: tuple[str, ...]
     source: bytes  # A body with only the fields that the definitions depend on.
     has_margin: bool
+    # Why a code pattern can match nobody. Such a request may only repeat an admitted release.
+    spelling_error: str = ""
 
 
 def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
@@ -66,7 +68,14 @@ def _has_margin(request: ReleaseRequest) -> bool:
 def _define_request(
     request: ReleaseRequest, schema: bytes, pooling: Pooling, max_step_count: int
 ) -> CanonicalRequest:
-    pairs = define_statistics(request, _decode_schema(schema), pooling, max_step_count)
+    arguments = (request, _decode_schema(schema), pooling, max_step_count)
+    try:
+        pairs, spelling_error = define_statistics(*arguments), ""
+    except UnmatchableCode as error:
+        try:
+            pairs, spelling_error = define_statistics(*arguments, checks_spelling=False), str(error)
+        except InvalidRequest:
+            raise error from None
     statistics, definitions = zip(*pairs, strict=True)
     return CanonicalRequest(
         request.purpose,
@@ -78,4 +87,5 @@ def _define_request(
         tuple(sorted(set().union(*map(get_columns, statistics)))),
         _encode_source(replace(request, snapshot=None, purpose="")),
         _has_margin(request),
+        spelling_error,
     )
