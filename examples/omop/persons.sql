@@ -32,25 +32,33 @@ CREATE VIEW IF NOT EXISTS measurement (person_id, measurement_concept_id, measur
     AS SELECT '', '', '' LIMIT 0;
 CREATE VIEW IF NOT EXISTS observation (person_id, observation_concept_id, observation_date)
     AS SELECT '', '', '' LIMIT 0;
-CREATE VIEW IF NOT EXISTS observation_period (person_id, observation_period_start_date)
-    AS SELECT '', '' LIMIT 0;
+CREATE VIEW IF NOT EXISTS observation_period
+    (person_id, observation_period_start_date, observation_period_end_date)
+    AS SELECT '', '', '' LIMIT 0;
+
+CREATE MACRO parse_required_date(x, column_name) AS coalesce(
+    parse_event_date(x),
+    error(column_name || ' is empty in some row, but the common data model requires it; '
+          || 'fill it in, or remove the row'));
 
 -- An event with no end date lasts one day.
-CREATE MACRO parse_event(owner, event_concept, first_day, last_day) AS {
+CREATE MACRO parse_event(owner, event_concept, first_day, last_day, start_column) AS {
     'person_id': parse_integer(owner),
     'concept_id': parse_integer(event_concept),
-    'start_date': parse_event_date(first_day),
+    'start_date': parse_required_date(first_day, start_column),
     'end_date': coalesce(parse_event_date(last_day), parse_event_date(first_day))
 };
 
 WITH diagnoses AS (
     SELECT unnest(parse_event(
-        person_id, condition_concept_id, condition_start_date, condition_end_date))
+        person_id, condition_concept_id, condition_start_date, condition_end_date,
+        'condition_start_date'))
     FROM condition_occurrence
 ),
 
 visits AS (
-    SELECT unnest(parse_event(person_id, visit_concept_id, visit_start_date, visit_end_date))
+    SELECT unnest(parse_event(
+        person_id, visit_concept_id, visit_start_date, visit_end_date, 'visit_start_date'))
     FROM visit_occurrence
 ),
 
@@ -76,7 +84,8 @@ events AS (
     SELECT 'conditions' AS domain, * FROM diagnoses
     UNION ALL
     SELECT 'conditions', unnest(parse_event(
-        person_id, condition_concept_id, condition_era_start_date, condition_era_end_date))
+        person_id, condition_concept_id, condition_era_start_date, condition_era_end_date,
+        'condition_era_start_date'))
     FROM condition_era
     UNION ALL
     SELECT domain, diagnoses.*
@@ -86,63 +95,82 @@ events AS (
     UNION ALL
     -- An era has only the ingredient, so it would match a concept set that excludes the product.
     SELECT 'drugs', unnest(parse_event(
-        person_id, drug_concept_id, drug_era_start_date, drug_era_end_date))
+        person_id, drug_concept_id, drug_era_start_date, drug_era_end_date, 'drug_era_start_date'))
     FROM drug_era
     WHERE NOT is_exported('drug_exposure')
     UNION ALL
     SELECT 'drugs', unnest(parse_event(
-        person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date))
+        person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date,
+        'drug_exposure_start_date'))
     FROM drug_exposure
     UNION ALL
-    SELECT 'procedures', unnest(parse_event(person_id, procedure_concept_id, procedure_date, NULL))
+    SELECT 'procedures', unnest(parse_event(
+        person_id, procedure_concept_id, procedure_date, NULL, 'procedure_date'))
     FROM procedure_occurrence
     UNION ALL
     SELECT 'visits', * FROM visits
     UNION ALL
     SELECT 'measurements', unnest(parse_event(
-        person_id, measurement_concept_id, measurement_date, NULL))
+        person_id, measurement_concept_id, measurement_date, NULL, 'measurement_date'))
     FROM measurement
     UNION ALL
     SELECT 'observations', unnest(parse_event(
-        person_id, observation_concept_id, observation_date, NULL))
+        person_id, observation_concept_id, observation_date, NULL, 'observation_date'))
     FROM observation
     UNION ALL
     SELECT 'devices', unnest(parse_event(
-        person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date))
+        person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date,
+        'device_exposure_start_date'))
     FROM device_exposure
     UNION ALL
     SELECT 'source_conditions', unnest(parse_event(
-        person_id, condition_source_concept_id, condition_start_date, condition_end_date))
+        person_id, condition_source_concept_id, condition_start_date, condition_end_date,
+        'condition_start_date'))
     FROM condition_occurrence
     UNION ALL
     SELECT 'source_procedures', unnest(parse_event(
-        person_id, procedure_source_concept_id, procedure_date, NULL))
+        person_id, procedure_source_concept_id, procedure_date, NULL, 'procedure_date'))
     FROM procedure_occurrence
 ),
 
-observation_starts AS (
+periods AS (
     SELECT parse_integer(person_id) AS person_id,
-           min(parse_event_date(observation_period_start_date)) AS first_observed_date
+           parse_required_date(observation_period_start_date, 'observation_period_start_date')
+               AS first_date,
+           parse_required_date(observation_period_end_date, 'observation_period_end_date')
+               AS last_date
     FROM observation_period
-    GROUP BY ALL
 ),
 
--- Every event of a person with no observation period is early.
-early_events AS (
-    SELECT events.* REPLACE ('early_' || domain AS domain)
-    FROM events LEFT JOIN observation_starts USING (person_id)
-    WHERE is_exported('observation_period')
-      AND domain IN ('conditions', 'drugs', 'procedures', 'observations')
-      AND (start_date >= first_observed_date + 365) IS NOT TRUE
+-- prior_days is null for an event outside every observation period.
+-- Concept 0 means "no matching concept".
+dated_events AS (
+    SELECT events.*, max(start_date - first_date) AS prior_days,
+           max(last_date) AS last_observed_date
+    FROM events LEFT JOIN periods
+        ON events.person_id = periods.person_id AND start_date BETWEEN first_date AND last_date
+    WHERE concept_id <> 0 AND start_date <= index_date()
+    GROUP BY ALL
 ),
 
 -- One row per person and concept, before the join with the ancestors multiplies them.
--- Concept 0 means "no matching concept".
 recorded AS (
-    SELECT person_id, domain, concept_id, max(end_date) > index_date() - 365 AS is_recent
-    FROM (FROM events UNION ALL FROM early_events)
-    WHERE concept_id <> 0 AND start_date <= index_date()
+    SELECT person_id, domain, concept_id, bool_or(is_observed) AS is_observed,
+           bool_or(is_observed AND greatest(start_date, end_date) > index_date() - 365)
+               AS is_recent,
+           min(start_date) AS first_date,
+           min(start_date) FILTER (coalesce(prior_days, 0) < 365) AS first_early_date,
+           bool_or(prior_days IS NULL OR (domain = 'visits' AND end_date > last_observed_date))
+               AS has_gap
+    FROM (SELECT *, prior_days IS NOT NULL OR NOT is_exported('observation_period') AS is_observed
+          FROM dated_events)
     GROUP BY ALL
+),
+
+persons_with_gaps AS (
+    SELECT person_id FROM recorded WHERE has_gap
+    UNION
+    SELECT person_id FROM periods WHERE first_date <= index_date() GROUP BY ALL HAVING count(*) > 1
 ),
 
 -- concept_ancestor lists only some concepts as their own ancestors, so every concept is added.
@@ -153,16 +181,25 @@ ancestors AS (
 ),
 
 codes AS (
-    SELECT person_id, domain, code::INTEGER AS code, bool_or(is_recent) AS is_recent,
-           bool_or(code = concept_id) AS is_recorded,
+    SELECT person_id, domain, code::INTEGER AS code, true AS is_listed,
+           bool_or(is_recent) AS is_recent, bool_or(code = concept_id) AS is_recorded,
            bool_or(code = concept_id AND recorded.is_recent) AS is_recently_recorded
     FROM recorded JOIN ancestors USING (concept_id)
+    WHERE is_observed
     GROUP BY ALL
+    UNION ALL
+    -- A concept is early if its first event is not 365 days or more into an observation period.
+    SELECT person_id, 'early_' || domain, code::INTEGER, min(first_early_date) = min(first_date),
+           false, bool_or(code = concept_id AND first_early_date = first_date), false
+    FROM recorded JOIN ancestors USING (concept_id)
+    WHERE is_exported('observation_period')
+      AND domain IN ('conditions', 'drugs', 'procedures', 'observations')
+    GROUP BY person_id, domain, code
 ),
 
 domain_lists AS (
     SELECT person_id, domain,
-           list(code) AS ids,
+           list(code) FILTER (is_listed) AS ids,
            list(code) FILTER (is_recent) AS ids_365d,
            list(code) FILTER (is_recorded) AS ids_recorded,
            list(code) FILTER (is_recently_recorded) AS ids_365d_recorded
@@ -206,6 +243,13 @@ SELECT person_id,
        CASE ethnicity_id WHEN 38003563 THEN 'hispanic'
                          WHEN 38003564 THEN 'non_hispanic' END AS ethnicity,
        COLUMNS('^(.+)_all$') AS '\1', COLUMNS('_(365d|recorded)$'),
-       source_tables
+       source_tables,
+       CASE WHEN person_id IN (FROM persons_with_gaps) THEN 'interrupted'
+            ELSE 'continuous' END AS observation_continuity
 FROM persons LEFT JOIN code_lists USING (person_id), exported
-WHERE persons.age IS NULL OR persons.age >= 0;
+WHERE (persons.age IS NULL OR persons.age >= 0)
+  AND CASE WHEN EXISTS (FROM hierarchy WHERE code <> concept_id) THEN true
+           ELSE error('concept_ancestor lists no ancestor of another concept; '
+                      || 'export it from the complete vocabulary') END
+  AND CASE WHEN EXISTS (FROM periods) OR NOT is_exported('observation_period') THEN true
+           ELSE error('observation_period has no rows, so no event would count') END;

@@ -1,8 +1,8 @@
 """Count the cohort definitions of OHDSI's PhenotypeLibrary that the recipe can express.
 
 A definition is expressible if it translates to a `where` that selects the persons who enter the
-cohort, given the events that start by the index date. The translation assumes that one observation
-period covers all of a person's events, and ignores when a person leaves the cohort.
+cohort, given the events that start by the index date. The translation ignores when a person leaves
+the cohort. If gaps in observation would change its result, the schema must rule them out.
 """
 
 import argparse
@@ -40,6 +40,7 @@ VISIT_COLUMNS = {
     frozenset({262, 9201, 9203}): ["inpatient_conditions", "emergency_conditions"],
 }
 EARLY_PERIOD_DAYS = 365  # Of the columns `early_*`.
+CONTINUITY_COLUMN = "observation_continuity"
 # ATLAS encodes "exactly" as 0, "at most" as 1 and "at least" as 2.
 NEVER = [(0, 0), (1, 0)]
 AT_LEAST_ONCE = (2, 1)
@@ -67,6 +68,7 @@ class Translator:
         self._vocabulary = vocabulary
         self._entry = definition["PrimaryCriteria"]
         self._concept_sets = {it["id"]: it["expression"] for it in definition["ConceptSets"]}
+        self._needs_continuity = False
 
     def translate_definition(self) -> str:
         definition = self._definition
@@ -79,6 +81,7 @@ class Translator:
             limits.add(definition["QualifiedLimit"]["Type"])
         # If no limit drops an entry event first, a rule on its visit is a part of the event.
         visit_rules = list(filter(self._get_visit_columns, rules)) if limits == {"All"} else []
+        all_rules = list(rules)
         if limits == {"All"} and not (prior_days or visit_rules):
             # An event passes a rule that requires that event, so whoever has one enters on it.
             for rule in list(rules):
@@ -88,12 +91,16 @@ class Translator:
         if not (prior_days or "Last" in limits):
             # A person's first entry event has no earlier one, so it always passes such a rule.
             rules = [rule for rule in rules if not self._is_washout_rule(rule, events, visit_rules)]
+        if any(rule.get("IgnoreObservationPeriod") for rule in all_rules if rule not in rules):
+            self._require_continuity()  # The removed rule would also see unobserved events.
         terms = [self._translate_rule(rule) for rule in rules if rule not in visit_rules]
         entry_terms = [self._translate_entry(*event, visit_rules, prior_days) for event in events]
         if self._entry["ObservationWindow"]["PostDays"]:
             raise Inexpressible("days of observation after the entry")
         if any(definition.get("CensorWindow", {}).values()) or not events:
             raise Inexpressible("a calendar window, or no entry event")
+        if self._needs_continuity and not is_observation_continuous(self._schema):
+            raise Inexpressible(f"the column {CONTINUITY_COLUMN}")
         if prior_days:
             terms.append("has_code(source_tables, 'observation_period')")
         return join_terms("AND", [join_terms("OR", entry_terms), *terms])
@@ -105,11 +112,23 @@ class Translator:
         if is_first and (visit_rules or "CorrelatedCriteria" in attributes):
             raise Inexpressible("a window around the entry")
         term = self._translate_event(domain, attributes, visit_rules)
+        # `early_*` describes the first event of each code, but not the first of several codes.
+        if is_first and not (prior_days and self._is_one_code(attributes)):
+            self._require_continuity()
         if not prior_days:
             return term
         if not is_first or prior_days != EARLY_PERIOD_DAYS:
             raise Inexpressible("days of observation before the entry")
         return f"({term} AND NOT {self._translate_event(domain, attributes, [], 'early_')})"
+
+    def _require_continuity(self) -> None:
+        self._needs_continuity = True
+
+    def _is_one_code(self, attributes: Json) -> bool:
+        if "CodesetId" not in attributes:
+            return False
+        items = self._concept_sets[attributes["CodesetId"]]["items"]
+        return len(items) == 1 and not items[0].get("includeMapped")
 
     def _is_washout_rule(self, rule: Json, events: list[Event], visit_rules: list[Json]) -> bool:
         """Return whether `rule` only forbids earlier `events` that pass `visit_rules`."""
@@ -153,6 +172,7 @@ class Translator:
             raise Inexpressible("a window around the entry")
         if read_occurrence(rule) not in (*NEVER, AT_LEAST_ONCE):
             raise Inexpressible("a count of events, or events in the same visit")
+        self._require_continuity()  # The event must be in the observation period of the entry.
         term = self._translate_event(*read_criterion(rule["Criteria"]), [])
         # With NOT, a null `sex` in the term would drop a person who has no such event.
         return f"{term} IS NOT TRUE" if read_occurrence(rule) in NEVER else term
@@ -177,6 +197,11 @@ class Translator:
                 columns = self._get_visit_columns(rules[0])
             if not columns or len(rules) > 1 or prefix or domain != "ConditionOccurrence":
                 raise Inexpressible("a window around the entry")
+            # The columns have the observed diagnoses during any visit, observed or not.
+            if is_diagnosis_rule(rules[0]) or not rules[0].get("IgnoreObservationPeriod"):
+                self._require_continuity()
+        if domain.endswith("Era"):
+            self._require_continuity()  # An era can start before its first observed event.
         concept_set = self._concept_sets[attributes.pop("CodesetId")]
         terms = [self._translate_concept_set(domain, column, concept_set) for column in columns]
         return join_terms("AND", [join_terms("OR", terms), translate_demographics(attributes)])
@@ -193,6 +218,14 @@ class Translator:
             return build_concept_filter(column, concept_set, self._vocabulary)
         except ValueError as error:
             raise Inexpressible(str(error)) from None
+
+
+def is_observation_continuous(schema: Schema) -> bool:
+    """Return whether `schema` refuses every export that has a gap in observation."""
+    if not schema.has_column(CONTINUITY_COLUMN):
+        return False
+    column = schema.get_column(CONTINUITY_COLUMN)
+    return column.values == ("continuous",) and not (column.nullable or column.rare_value)
 
 
 def build_era_concept_set(concept_set: Json, vocabulary: Vocabulary) -> Json:

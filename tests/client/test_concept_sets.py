@@ -9,14 +9,19 @@ import pytest
 
 from examples.omop import phenotypes
 from stickystats.client.concept_sets import Vocabulary, build_concept_filter, expand_concept_set
-from stickystats.query.schema import load_schema
+from stickystats.query.schema import parse_schema
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from tests.support.loading import create_statistics, write_csv
 from tests.support.stores import build_store
 
 RECIPE_DIRECTORY = Path(phenotypes.__file__).parent
-SCHEMA = load_schema(RECIPE_DIRECTORY / "schema.toml")
+SCHEMA_TEXT = (
+    (RECIPE_DIRECTORY / "schema.toml")
+    .read_text()
+    .replace("# observation_continuity", "observation_continuity")
+)
+SCHEMA = parse_schema(SCHEMA_TEXT)
 # Concept 1 has the children 2 and 3, and 3 has the child 4. Person n is n years old.
 TABLES = {
     "CONCEPT": [
@@ -68,10 +73,13 @@ TABLES = {
     ],
     # The first condition of person 3 is on day 365, and that of person 4 on day 364.
     "observation_period": [
-        "person_id,observation_period_start_date",
-        "3,05/05/16",
-        "4,08/05/16",
-        "5,01/06/16",
+        "person_id,observation_period_start_date,observation_period_end_date",
+        "0,01/01/18,31/12/18",
+        "1,01/01/18,31/12/18",
+        "2,01/01/17,31/12/18",
+        "3,05/05/16,31/12/18",
+        "4,08/05/16,31/12/18",
+        "5,01/06/16,31/12/18",
     ],
     "drug_era": [
         "person_id,drug_concept_id,drug_era_start_date,drug_era_end_date",

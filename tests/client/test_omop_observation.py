@@ -1,0 +1,132 @@
+"""The OMOP recipe on exports with gaps in observation, irregular dates and missing rows."""
+
+import datetime
+import random
+
+import pytest
+
+from examples.omop import phenotypes
+from stickystats.client.concept_sets import Vocabulary
+from stickystats.query.schema import load_schema
+from stickystats.store.options import LoadError, LoadOptions
+from stickystats.store.scan.snapshot import open_store
+from tests.client import test_concept_sets as cohorts
+from tests.client.test_concept_sets import RECIPE_DIRECTORY, TABLES, create_definition, create_rule
+from tests.support.loading import create_statistics, write_csv
+from tests.support.stores import build_store
+
+SCHEMA = load_schema(RECIPE_DIRECTORY / "schema.toml")
+PERSON_COUNT = 120
+ANY_VISIT_RULE = cohorts.INPATIENT_RULE | {"IgnoreObservationPeriod": True}
+
+
+def load_export(directory, schema=SCHEMA, **rows):
+    """Return a function that lists the persons of a filter. Person n is n years old."""
+    defaults = {name: TABLES[name][1:] for name in ("CONCEPT", "concept_ancestor")}
+    persons = [f"{it},{2018 - it},8507,0,0" for it in range(PERSON_COUNT)]
+    defaults |= {"person": persons, "condition_era": [], "drug_era": []}
+    (export_directory := directory / "export").mkdir()
+    for name, lines in (defaults | rows).items():
+        write_csv(export_directory, "\n".join([TABLES[name][0], *lines, ""]), f"{name}.csv")
+    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql")
+    build_store(schema, [export_directory], directory / "store", options)
+
+    def select_persons(where):
+        axis = {"column": "age", "edges": list(range(PERSON_COUNT + 1))}
+        statistics = create_statistics(schema, {"kind": "histogram", "where": where, "by": [axis]})
+        return open_store(directory / "store").evaluate(statistics)[0].nonzero()[0].tolist()
+
+    return select_persons
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ({"drug_exposure": ["1,4,2018-05-01,", "2,4,,2018-05-30"]}, "drug_exposure_start_date is"),
+        ({"measurement": ["1,4,"]}, "measurement_date is empty"),
+        (
+            {"observation_period": ["1,2018-01-01,"], "measurement": ["1,4,2018-05-01"]},
+            "observation_period_end_date is empty",
+        ),
+        ({"observation_period": []}, "observation_period has no rows"),
+        ({"concept_ancestor": []}, "concept_ancestor lists no ancestor"),
+        ({"concept_ancestor": ["1,1"]}, "concept_ancestor lists no ancestor"),
+    ],
+)
+def test_incomplete_export_is_refused(tmp_path, rows, expected):
+    with pytest.raises(LoadError, match=expected):
+        load_export(tmp_path, **rows)
+
+
+def test_event_that_ends_before_its_start_lasts_one_day(tmp_path):
+    rows = ["1,4,2018-05-01,1900-01-01", "2,4,2017-05-01,1900-01-01"]
+    assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
+
+
+@pytest.mark.parametrize(
+    "periods",
+    [
+        ["1,2010-01-01,2010-01-31", "1,2018-01-01,2018-12-31"],
+        ["1,2018-05-02,2018-12-31"],
+        ["1,2018-01-01,2018-05-02"],
+        ["2,2018-01-01,2018-12-31"],
+    ],
+)
+def test_continuity_column_refuses_a_gap(tmp_path, periods):
+    visits = ["1,9201,2018-05-01,2018-05-03"]
+    with pytest.raises(LoadError, match=r"(?s)observation_continuity.*interrupted"):
+        load_export(tmp_path, cohorts.SCHEMA, observation_period=periods, visit_occurrence=visits)
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        create_definition(First=True),
+        create_definition(First=True, prior_days=365, CodesetId=1),
+        create_definition(domain="DrugEra"),
+        create_definition(create_rule("Measurement")),
+        create_definition(cohorts.INPATIENT_RULE),
+        create_definition(cohorts.WASHOUT_RULE | {"IgnoreObservationPeriod": True}),
+        cohorts.create_visit_definition(1),
+    ],
+)
+def test_definition_that_gaps_would_change_needs_the_continuity_column(definition):
+    assert phenotypes.Translator(definition, cohorts.SCHEMA, None).translate_definition()
+    with pytest.raises(phenotypes.Inexpressible, match="observation_continuity"):
+        phenotypes.Translator(definition, SCHEMA, None).translate_definition()
+
+
+def get_date(day):
+    return datetime.date(2010, 1, 1) + datetime.timedelta(day)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_only_observed_events_enter_a_cohort(tmp_path, seed):
+    source = random.Random(seed)
+    days = range(0, 2900, 73)  # So that events often fall on a period's bounds and on its day 365.
+    rows = {"observation_period": [], "condition_occurrence": [], "visit_occurrence": []}
+    observed, inpatients, new_cases = [], [], []
+    for person in range(PERSON_COUNT):
+        bounds = sorted(source.sample(days, source.choice([0, 2, 4, 4])))
+        periods = list(zip(bounds[::2], bounds[1::2], strict=True))
+        events = source.sample(days, source.randint(1, 3))
+        admission, discharge = sorted(source.sample(days, 2))
+        rows["observation_period"] += [f"{person},{get_date(a)},{get_date(b)}" for a, b in periods]
+        rows["condition_occurrence"] += [
+            f"{person},{source.randint(1, 4)},{get_date(day)},," for day in events
+        ]
+        rows["visit_occurrence"] += [f"{person},9201,{get_date(admission)},{get_date(discharge)}"]
+        entries = [day for day in events for first, last in periods if first <= day <= last]
+        observed += [person] * bool(entries)
+        inpatients += [person] * any(admission <= day <= discharge for day in entries)
+        new_cases += [person] * any(first + 365 <= min(events) <= last for first, last in periods)
+    select_persons = load_export(tmp_path, **rows)
+    vocabulary = Vocabulary(tmp_path / "export")
+    for definition, expected in [
+        (create_definition(), observed),
+        (create_definition(cohorts.WASHOUT_RULE), observed),
+        (create_definition(ANY_VISIT_RULE), inpatients),
+        (create_definition(First=True, prior_days=365), new_cases),
+    ]:
+        where = phenotypes.Translator(definition, SCHEMA, vocabulary).translate_definition()
+        assert expected and select_persons(where) == expected
