@@ -3,13 +3,14 @@
 A refused or failed operation raises RpcError, and an invalid argument or source ValueError.
 """
 
+import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, get_args
 
 import msgspec
 
@@ -28,7 +29,7 @@ from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
-from stickystats.store.options import LoadOptions, ProgressCallback
+from stickystats.store.options import CodeMarkers, LoadOptions, ProgressCallback
 
 if TYPE_CHECKING:
     from stickystats.store.ingest.load import LoadReport
@@ -86,16 +87,21 @@ def publish_snapshot(
         status = client.call_leader(methods.GetDataset(dataset))
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
-        # A snapshot that was bound before version 0.5.0 can exceed the limit, and need a rebuild.
-        options = msgspec.structs.replace(
-            options or LoadOptions(), limits_row_codes=snapshot not in status.snapshots
-        )
+        candidates = _list_load_options(options or LoadOptions(), snapshot in status.snapshots)
         with create_build_directory(client, Path(site_directory)) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
-            _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
-            key = StoreKey(dataset, snapshot, report.fingerprint)
-            client.call_leader(methods.CheckPublish(key))
+            for options in candidates:
+                _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
+                key = StoreKey(dataset, snapshot, report.fingerprint)
+                try:
+                    client.call_leader(methods.CheckPublish(key))
+                    break
+                except RpcError:
+                    names = {column.name for column in schema.columns if column.type == "codes"}
+                    if options is candidates[-1] or names.isdisjoint(report.invalid_counts):
+                        raise
+                    shutil.rmtree(store_directory)
             on_progress = on_upload_progress or (lambda *_: None)
             upload_store = partial(
                 client.upload_store, store_directory, key, status.erasure_count, on_progress
@@ -216,6 +222,19 @@ def read_ledger(
 ) -> Iterator[LedgerEntry]:
     with StewardClient(site_directory, timeout_s) as client:
         yield from client.read_ledger()
+
+
+def _list_load_options(options: LoadOptions, is_bound: bool) -> list[LoadOptions]:
+    """Return the options to try, until the rows match the binding of the snapshot id.
+
+    The version that bound the id may have had no limit on a row's codes, and fewer spelling rules.
+    """
+    if not is_bound:
+        return [msgspec.structs.replace(options, limits_row_codes=True, rebinding_markers=None)]
+    return [
+        msgspec.structs.replace(options, limits_row_codes=False, rebinding_markers=markers)
+        for markers in (get_args(CodeMarkers) if options.invalid == "null" else ["none"])
+    ]
 
 
 def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> bool:

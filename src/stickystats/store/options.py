@@ -9,6 +9,8 @@ import msgspec
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 DecimalSeparator = Literal[".", ","]
+# Whose markers of a missing code `--invalid null` removes. Version 0.3.0 removed none from a list.
+CodeMarkers = Literal["current", "0.5.0", "0.3.0", "none"]
 
 
 class LoadError(ValueError):
@@ -30,6 +32,9 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     threads: int = min(4, os.cpu_count() or 1)  # --threads
     memory_limit_bytes: int = 2 << 30  # --memory-limit
     limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
+    # Set only for a snapshot id that is already bound. No spelling of a key or code is then
+    # refused, since an earlier version may have accepted it. The caller checks the fingerprint.
+    rebinding_markers: CodeMarkers | None = None
 
     def __post_init__(self) -> None:
         if self.threads < 1:
