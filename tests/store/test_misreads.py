@@ -10,6 +10,7 @@ import pytest
 
 from stickystats.query.schema import parse_schema
 from stickystats.store.ingest import spelling
+from stickystats.store.ingest.arrays import encode_dictionary
 from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError
 from tests.support.loading import (
@@ -201,3 +202,15 @@ def test_title_as_wide_as_the_header_is_skipped(tmp_path, title):
 def test_row_of_another_layout_is_no_title(tmp_path, row):
     with pytest.raises(LoadError, match="line 1: this line above the header looks like a row"):
         validate_csv(tmp_path, f"{row}\nid,x\n", create_schema(DOSE))
+
+
+@pytest.mark.parametrize(("tail", "message"), [('"E1', "not closed"), ("\0" * 50, "bytes are not")])
+def test_truncated_file_is_refused(tmp_path, tail, message):
+    text = "id,x,note\n" + format_rows("{},1,a", range(200)) + "200,1," + tail
+    with pytest.raises(LoadError, match=f"line 202.*{message}"):
+        validate_csv(tmp_path, text, create_schema(DOSE))
+
+
+def test_batch_converts_only_its_own_values_of_a_shared_dictionary():
+    texts, _ = encode_dictionary(pa.array(map(str, range(1000))).dictionary_encode()[:2])
+    assert texts == ["0", "1", ""]

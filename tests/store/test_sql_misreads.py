@@ -52,6 +52,8 @@ def test_file_and_directory_of_one_name_are_one_table(load_query, names):
         (["t.csv", "late.csv"], "late.csv looks like a part of the table t"),
         (["t_1.csv", "t_2.csv"], "t_1.csv looks like a part of the table t"),
         (["cdm.t.csv"], "cdm.t.csv looks like a part of the table t"),
+        (["t.csv", "t.cancelled.csv"], "are all named like the table t"),
+        (["t.csv", "old/t.csv"], "are all named like the table t"),
         (["t.csv", "t.tsv"], "look like copies"),
     ],
 )
@@ -171,6 +173,7 @@ def test_token_does_not_erase_a_renamed_category_value(load_query):
         ("split_part(v, ' ', 2) > '10'", ["dose 9.5"], "parse_number"),
         ("CASE WHEN v > '10' THEN true ELSE parse_boolean('n') END", ["9"], "parse_number"),
         ("(SELECT count(DISTINCT v) FROM t) = 1", ["7", "7.0"], "different formats"),
+        ("v IN ['7', '8']", ["7.0"], "different formats"),
         ("v = '100000'", ["1e+05"], "different formats"),
         ("v IN (SELECT id::DOUBLE::VARCHAR FROM t)", ["0"], "different formats"),
         ("v IN (SELECT v FROM t WHERE id = '0')", [GUID, GUID.upper()], "different formats"),
@@ -244,3 +247,15 @@ def test_typed_number_proves_no_separator(load_query):
     files = {"a.csv": "id,x,bmi\n1,7,20\n", "b.parquet": {"id": [2], "x": ["1.200"], "bmi": [25.3]}}
     with pytest.raises(LoadError, match="--decimal-separator"):
         load_query("SELECT id, x FROM export WHERE parse_number(bmi) > 0", files)
+
+
+def test_wildcard_skips_a_hidden_directory(load_query):
+    files = dict.fromkeys(["2024/a.csv", "_temporary/a.csv"], "id,x\n1,1\n")
+    assert load_query("FROM 'export/*/*.csv'", files) == [10]
+
+
+def test_footer_of_a_file_with_one_column_is_checked(load_query):
+    sql = "SELECT 1 AS id, count(*) AS x FROM t"
+    assert load_query(sql, {"t.csv": "id\n1\n2\n\n(2 rows affected)\n"}) == [20]
+    with pytest.raises(LoadError, match="its footer states 3"):
+        load_query(sql, {"t.csv": "id\n1\n2\n\n(3 rows affected)\n"})

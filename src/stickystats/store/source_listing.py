@@ -87,8 +87,6 @@ def list_matching_files(
         ]
     else:
         paths = _expand_wildcards(pattern, False, on_error)
-        if not _is_hidden(os.path.basename(pattern)):
-            paths = [path for path in paths if not _is_hidden(path.name)]
     return sorted(set(paths))
 
 
@@ -106,6 +104,7 @@ def _expand_wildcards(
                     matches.append(path)
             elif glob.has_magic(parts[0]):
                 names = [it for it in os.listdir(path) if it[0] != "." or parts[0][0] == "."]
+                names = [it for it in names if _is_hidden(parts[0]) or not _is_hidden(it)]
                 pending += [(path / name, parts[1:]) for name in fnmatch.filter(names, parts[0])]
             else:
                 pending.append((path / parts[0], parts[1:]))

@@ -68,6 +68,8 @@ def convert_float_identifiers(array: pa.Array) -> pa.Array:
 
 def encode_dictionary(array: pa.Array) -> tuple[list[str], npt.NDArray[np.int32]]:
     """Return the distinct values as text, with "" for null, and each row's index into them."""
+    if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):
+        array = array.dictionary_decode()  # The dictionary is that of a whole row group.
     if not pa.types.is_dictionary(array.type):
         try:
             array = pc.dictionary_encode(array)

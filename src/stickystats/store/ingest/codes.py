@@ -96,11 +96,13 @@ class CodeParser:
 class CodesNormalizer:
     """Normalises the batches of one codes column."""
 
-    def __init__(self, column: Column, conventions: Conventions, remove_invalid: bool) -> None:
+    def __init__(
+        self, column: Column, conventions: Conventions, remove_invalid: bool, cache_size: int
+    ) -> None:
         self._column = column
         self._parser = CodeParser(column, conventions)
         self._lowest_result = INVALID if remove_invalid else ABSENT
-        self._cache = ParseCache(self._parser.parse_code)
+        self._cache = ParseCache(self._parser.parse_code, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
         array = split_codes(array)

@@ -21,6 +21,7 @@ from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, Pars
 from stickystats.store.ingest.values import UNDECLARED_VALUE, Conventions, ValueParser
 
 MAX_CACHED_VALUES = 200_000
+BYTES_PER_CACHED_VALUE = 150
 
 # Results of parsing that are not an ordinal or a code id.
 ABSENT, INVALID, AMBIGUOUS = -1, -2, -3
@@ -43,7 +44,8 @@ class NormalizedColumn:
 class ParseCache(dict[str, Parsed | int], Generic[Parsed]):
     """Maps a text to the result of `parse_text`, or to ABSENT, INVALID or AMBIGUOUS."""
 
-    def __init__(self, parse_text: Callable[[str], Parsed | None]) -> None:
+    def __init__(self, parse_text: Callable[[str], Parsed | None], max_size: int) -> None:
+        self._max_size = max_size
         self._parse_text = parse_text
 
     def __missing__(self, text: str) -> Parsed | int:
@@ -55,7 +57,7 @@ class ParseCache(dict[str, Parsed | int], Generic[Parsed]):
             result = INVALID
         except AmbiguousValue:
             result = AMBIGUOUS
-        if len(self) < MAX_CACHED_VALUES:
+        if len(self) < self._max_size:
             self[text] = result
         return result
 
@@ -105,12 +107,18 @@ def describe_value_error(text: str, error: ParseError, column: Column | None = N
 class ScalarNormalizer:
     """Normalises the batches of one integer, decimal, date, boolean or category column."""
 
-    def __init__(self, column: Column, conventions: Conventions, remove_invalid: bool) -> None:
+    def __init__(
+        self,
+        column: Column,
+        conventions: Conventions,
+        remove_invalid: bool,
+        cache_size: int = MAX_CACHED_VALUES,
+    ) -> None:
         self._column = column
         self._parser = ValueParser(column, conventions)
         self._null_numbers = conventions.null_tokens.get_numbers()
         self._lowest_result = (INVALID if remove_invalid else ABSENT) if column.nullable else 0
-        self._cache = ParseCache(self._parse_ordinal)
+        self._cache = ParseCache(self._parse_ordinal, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
         column = self._column

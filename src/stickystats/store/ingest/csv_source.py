@@ -10,6 +10,7 @@ import io
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -36,6 +37,7 @@ MAX_BLOCK_BYTES = 16 << 20
 # What sqlcmd, psql and SQL*Plus print around the rows.
 _FOOTER = re.compile(r"\((\d+) row(?:s|\(s\))?(?: affected)?\)|(\d+) rows? selected\.")
 _DECORATION = re.compile(r"[-+\s]*|Completion time: \S+")
+_FOOTER_LINE = rf"^\s*({_FOOTER.pattern}|Completion time: \S+)\s*$"
 
 
 class CsvSource(Source):
@@ -59,28 +61,34 @@ class CsvSource(Source):
         indexes = [self.column_names.index(name) for name in column_names]
         record_count = row_count = 0
         footer_counts: list[int] = []
-        needs_check = False
+        needs_check = self._may_be_truncated
         total_indexes: list[int] = []
         last_index = -1
 
-        def handle_other_width(row: pyarrow.csv.InvalidRow) -> str:
+        def skip_line(text: str) -> str:
             nonlocal needs_check
-            if footer := _FOOTER.fullmatch(row.text.strip()):
+            if footer := _FOOTER.fullmatch(text.strip()):
                 footer_counts.append(int(footer[1] or footer[2]))
-            elif self._is_row_text(row.text):
+            elif self._is_row_text(text):
                 needs_check = True
             return "skip"
 
         try:
             with (
                 self._open_stream() as stream,
-                self._open_reader(stream, handle_other_width) as reader,
+                self._open_reader(stream, lambda row: skip_line(row.text)) as reader,
             ):
                 for batch in reader:
                     # Arrow reads the rows after a stray quote as one field, which would lose them.
                     if _has_line_break(batch):
                         needs_check = True
                     is_row = self._find_rows(batch, record_count)
+                    if batch.num_columns == 1:  # Then a footer has the width of a row.
+                        for index in np.flatnonzero(
+                            pc.match_substring_regex(batch[0], _FOOTER_LINE)
+                        ):
+                            skip_line(batch[0][index].as_py())
+                            is_row[index] = False
                     table = pa.table([batch[index] for index in indexes], column_names)
                     table = table if is_row.all() else table.filter(is_row)
                     record_indexes = record_count + np.flatnonzero(is_row)
@@ -117,6 +125,21 @@ class CsvSource(Source):
             if index in locations:
                 locations[index] += f" (line {line})"
         return locations
+
+    @cached_property
+    def _may_be_truncated(self) -> bool:
+        """Arrow accepts NUL bytes, and a file that ends within a quoted field."""
+        quote_count = 0  # Of the last line.
+        try:
+            with io.TextIOWrapper(self._open_stream(), self._text_encoding) as file:
+                while block := file.read(1 << 20):
+                    if "\0" in block:
+                        return True
+                    _, newline, tail = block.rpartition("\n")
+                    quote_count = tail.count('"') + (0 if newline else quote_count)
+        except (OSError, UnicodeError):
+            return True
+        return quote_count % 2 == 1
 
     def _open_stream(self) -> pa.NativeFile:
         return pa.input_stream(self.name, self._compression)

@@ -20,7 +20,11 @@ from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import codes, keys
 from stickystats.store.ingest.arrays import ColumnTypeError, compute_polynomial_hashes
 from stickystats.store.ingest.codes import CodesNormalizer
-from stickystats.store.ingest.columns import NormalizedColumn, ScalarNormalizer
+from stickystats.store.ingest.columns import (
+    BYTES_PER_CACHED_VALUE,
+    NormalizedColumn,
+    ScalarNormalizer,
+)
 from stickystats.store.ingest.conventions import infer_conventions
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
 from stickystats.store.ingest.source import Source, SourceBatch, match_columns
@@ -262,6 +266,7 @@ def _count_unique_codes(
 def _iterate_tasks(
     schema: Schema, sources: Sequence[Source], options: LoadOptions, problems: ProblemLog
 ) -> Iterator[_Task]:
+    cache_size = options.memory_limit_bytes // 8 // BYTES_PER_CACHED_VALUE // len(schema.columns)
     for source in sources:
         names, errors = match_columns(source, schema)
         normalizers: dict[str, ScalarNormalizer | CodesNormalizer] = {}
@@ -270,7 +275,7 @@ def _iterate_tasks(
             for column, conventions in infer_conventions(source, headers, schema, options).items():
                 normalizer = CodesNormalizer if column.type == "codes" else ScalarNormalizer
                 normalizers[column.name] = normalizer(
-                    column, conventions, options.invalid == "null"
+                    column, conventions, options.invalid == "null", cache_size
                 )
             for batch in source.read_batches(list(dict.fromkeys(names.values()))) if names else ():
                 if batch.table.num_rows:

@@ -237,10 +237,11 @@ class PlanTracer:
     def _add_uses(self, node: Node, operands: list[Origins]) -> None:
         kind, function = str(node.get("type")), get_function_name(node)
         origins = Origins().union(*operands)
+        is_list_search = function == "contains" and get_type(node["children"][0])["id"] != "VARCHAR"
         if function in PARSED_TYPES:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
-        elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function):
+        elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function) or is_list_search:
             self._add_comparison(
                 "order" if _ORDERING_NODE.fullmatch(kind) else "equality", operands
             )

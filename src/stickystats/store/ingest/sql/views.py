@@ -17,7 +17,7 @@ from stickystats.store.source_listing import list_data_files
 def list_view_names(paths: Sequence[Path]) -> dict[Path, list[str]]:
     """Return, per data file, the names of its directories from a PATH down, and then its own."""
     return {
-        file: [part.partition(".")[0].lower() for part in file.relative_to(root.parent).parts]
+        file: list(map(_get_view_name, file.relative_to(root.parent).parts))
         for root in map(Path.absolute, paths)
         for file in list_data_files([root])
     }
@@ -42,6 +42,17 @@ def group_by_view(
 
 def check_copies(view: str, files: Sequence[Path]) -> None:
     """A direct load refuses a copy for its repeated keys, but a query would count it twice."""
+    # Outside a directory of the table's name, parts differ only in a number or in their directory.
+    named_files = {
+        (len(file.parts), re.sub(r"part|[\W\d_]+", "", remove_format_suffixes(file).name)): file
+        for file in files
+        if _get_view_name(file.name) == view != _get_view_name(file.parent.name)
+    }
+    if len(named_files) > 1:
+        raise LoadError(
+            f"{' and '.join(map(str, named_files.values()))} are all named like the table {view}; "
+            "if they are its parts, put them in a directory of that name, and otherwise rename them"
+        )
     originals: dict[tuple[str, Path], Path] = {}
     for file in files:
         for identity in (("target", file.resolve()), ("stem", remove_format_suffixes(file))):
@@ -86,6 +97,10 @@ def check_unread_files(
                     "it; put the table's files in a directory of its name, or if the file is not "
                     "needed, leave it out of the sources"
                 )
+
+
+def _get_view_name(entry_name: str) -> str:
+    return entry_name.partition(".")[0].lower()
 
 
 def _get_column_names(source: Source) -> set[str]:
