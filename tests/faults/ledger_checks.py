@@ -116,15 +116,25 @@ def _is_refunded_after(
     return False
 
 
+def _iterate_statistics_without_rows(history: History) -> Iterator[bytes]:
+    """Yield those of the requests that were open on a snapshot that was retired for its loss."""
+    for loss in history.get_actions("store_loss"):
+        retirements = history.actions["retire", loss.site]
+        retired = {action.value for action in retirements if action.start_s < loss.end_s}
+        for post in history.iterate_interrupted_posts(loss):
+            if not retired.isdisjoint(history.get_possible_snapshots(post, loss.site, loss.end_s)):
+                yield from history.request_ids[post.request_number]
+
+
 def check_charges_match_documents(history: History) -> Iterator[str]:
     """A site has charged each draw of a published release once, at its cost, and nothing else.
 
-    One exception is a request that a site's rollback interrupted: values may have left, so sites
-    keep its charge even if it is then refused. The other is a site that committed as it was
+    One exception is a request whose rows a site lost and then retired: values may have left, so
+    sites keep its charge although it is refused. The other is a site that committed as it was
     dropped, in which case the remaining sites have published the statistic. A drop starts a pooled
     request afresh, so every site can have committed one that the drop interrupted.
     """
-    rolled_back_ids = history.get_interrupted_statistics(history.get_actions("rollback"))
+    rolled_back_ids = set(_iterate_statistics_without_rows(history))
     published_ids = {x for release in history.releases.values() for x in release.statistic_ids}
     for site, samples in history.site_samples.items():
         dropped_ids = history.get_interrupted_statistics(history.actions["drop", site])
@@ -193,10 +203,6 @@ def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) ->
     statistic_ids = history.request_ids[posts[0].request_number]
     cost = history.get_cost(statistic_ids)
     code, sites = call.fields["code"], call.fields.get("sites", [])
-    if code == "site_policy" and any(
-        x.start_s < call.end_s and start_s < x.end_s for x in history.get_actions("rollback")
-    ):
-        return True
     if code == "snapshot_retired" and not sites:  # The snapshot of an earlier roster.
         is_bound = any(post.snapshot or post.idempotency_key for post in posts)
         changes = history.actions["roster", NETWORK][1:]
