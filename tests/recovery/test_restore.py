@@ -77,8 +77,8 @@ def test_site_that_lost_every_disk_restores_a_history_of_several_pages(network):
     run_command("cluster", "reconcile", network.directory)
 
 
-def test_open_attempt_is_reserved_by_a_restore_and_refunded_when_it_is_refused(network):
-    """After a coordinator restart, nobody knows whether an open attempt had been committed."""
+def test_open_attempt_without_logged_votes_costs_a_restored_site_nothing(network):
+    """Also after a restart, the coordinator's log shows that it has sent no commit."""
     disks = save_group(network, "site-01")
     ages.request_new_counts(network)
     charged = int(network.get_budget("site-01")["charged"])
@@ -91,7 +91,7 @@ def test_open_attempt_is_reserved_by_a_restore_and_refunded_when_it_is_refused(n
     roll_back_group(network, disks)
 
     restore = run_command("site", "restore", network.directory / "site-01", "--yes")
-    assert f"reserve epsilon {statistic['epsilon']} for 1 draws of unfinished" in restore.stdout
+    assert "unfinished" not in restore.stdout
     ages.assert_refused(network.get_release(release_id), "site_policy", ["site-02"])
     budgets = ages.get_settled_budgets(network)
     assert budgets["site-01"]["charged"] == str(charged)

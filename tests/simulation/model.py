@@ -464,7 +464,6 @@ class Model:
     def _check_refusal_charges(self, attempt, charged_sites):
         """A rollback can lose a yes vote for good only before the coordinator has logged it."""
         number = attempt.call.attempt
-        rollbacks = [self.sites[site].is_rolled_back for site in attempt.snapshots]
         attempts = filter(None, map(self.attempts.get, (number, *attempt.call.supersedes)))
         saved_attempts = [other for other in attempts if other.is_unanimous()]
         if list(attempt.outcomes.values()).count(True) == len(attempt.snapshots):
@@ -472,9 +471,7 @@ class Model:
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
         if any(map(self._are_lost_rows_withdrawn, saved_attempts)):
             return
-        # With no other site to ask, a rolled-back site must assume that its values were read.
-        is_free = not charged_sites or all(rollbacks)
-        require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
+        require(not charged_sites, f"P4: the refused attempt {number} cost {charged_sites}")
         for other in saved_attempts:
             has_rollback = any(self.sites[site].is_rolled_back for site in other.snapshots)
             is_vote_lost = has_rollback and not other.is_commit_sent
@@ -503,11 +500,8 @@ class Model:
                 if number in item.call.supersedes
             )
         )
-        is_undecidable = (
-            self._get_dropped_sites(roster) == set(roster.site_names)
-            or any(self.attempts[item].is_unanimous() for item in chain & self.attempts.keys())
-            or not self.conflicted_numbers.isdisjoint(chain)
-            or (self.sites[site].is_rolled_back and any(read_mechanism(item) for _, item in draws))
+        is_undecidable = not self.conflicted_numbers.isdisjoint(chain) or any(
+            self.attempts[item].is_unanimous() for item in chain & self.attempts.keys()
         )
         require(is_undecidable, f"P4: {site} paid for attempt {number}, which nobody committed")
         self._counters["undecidable charge kept"] += 1

@@ -9,11 +9,12 @@ from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Request
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Policy, encode
+from stickystats.protocol.state_format import encode_state
 from stickystats.site.commit.store_copies import list_store_keys
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.restore_problems import list_restore_problems
 from stickystats.site.state import commands
-from stickystats.site.state.model import MILLISECONDS_PER_DAY
+from stickystats.site.state.model import MILLISECONDS_PER_DAY, SiteState
 from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.spending import get_period_spending
 from stickystats.steward.audit_check import verify_chain
@@ -257,6 +258,39 @@ def test_saved_release_waits_for_the_rows_of_a_restored_site(coordinator, site, 
     assert site.dataset.get_budget()["total"] == "0.1"
 
 
+def test_lost_yes_vote_overrides_a_no_that_a_delayed_prepare_got(coordinator, site):
+    release_id = vote_and_roll_back(coordinator, site)
+    number = coordinator.application.machine.get_release(release_id).attempt
+    [vote] = site.send_calls(create_prepare(number, [FIRST]))
+    assert vote.refusal is not None
+    run_network(coordinator, silent_site=SITE)
+    restore_site(coordinator, site)
+    assert get_outcome(coordinator, release_id) == "saved"
+
+
+def test_no_vote_in_doubt_stands_without_a_signature():
+    site = HonestSite(SITE)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    votes = site.send_calls(create_prepare(2, [FIRST]))
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
+    charges = (commands.RestoredCharge(FIRST.definition, "0.1"),)
+    position = site.application.machine.audit.get_position()
+    site.submit(commands.Resume(position, {}, {2: commands.RestoreCharges(DATASET, "s0", charges)}))
+    assert site.send_calls(create_prepare(2, [FIRST])) == votes
+
+
+def test_restore_gives_no_budget_to_a_request_that_only_queued(coordinator, site):
+    backup = save_site(site)
+    release_id = coordinator.admit_request(FIRST).release_id
+    site.submit(commands.SetBudget(DATASET, "epsilon", "0"))
+    coordinator.exchange_messages(1000, silent_site=OTHER_SITE)
+    roll_back_site(site, backup)
+    coordinator.restart()
+    restore_site(coordinator, site)
+    assert get_outcome(coordinator, release_id) == "budget_exceeded"
+    assert (site.dataset.total, site.dataset.charged) == (0, 0)
+
+
 def test_lost_vote_also_binds_the_successor_after_a_drop(coordinator, site):
     release_id = vote_and_roll_back(coordinator, site)
     run_network(coordinator, silent_site=SITE)
@@ -337,6 +371,17 @@ def test_site_makes_no_new_draw_after_both_sides_were_restored(coordinator, site
     assert "is retired" in submit_refused_command(site, command)
     assert request_release(coordinator, THIRD) == "saved"
     assert not list_problems(site)
+
+
+def test_dataset_that_the_backup_lacks_needs_an_account_too(coordinator, site):
+    assert request_release(coordinator, FIRST) == "saved"
+    machine = site.application.machine
+    state = SiteState(machine.key_check_value, rules_version=machine.state.rules_version)
+    restore_backup(site, (encode_state(state), {}))
+    coordinator.application.machine.state.rollback_id = b"restored"
+    restore_site(coordinator, site)
+    publish_snapshot(site, "s0")
+    assert request_release(coordinator, SECOND) == "site_policy"
 
 
 def test_coordinator_rollback_before_the_backup_needs_no_account(coordinator, site):

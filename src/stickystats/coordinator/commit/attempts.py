@@ -90,7 +90,6 @@ class Attempt:
     is_open: bool = True  # In any phase, the log can supersede it or show that it was closed.
     refusals: dict[str, Refusal] = field(default_factory=dict)  # By site.
     screening_sites: frozenset[str] = frozenset()
-    has_sent_commit: bool = False
     needs_full_network: bool = False  # A site may have lost its record of it in a rollback.
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
@@ -108,7 +107,6 @@ class Attempt:
         assert is_aborted == bool(self.refusals), (self.phase, self.refusals)
         self.had_invalid_reply |= event == "reply_invalid"
         self.needs_full_network |= event in ("postponed", "vote_lost")
-        self.has_sent_commit |= self.phase == "recording"  # Nothing prevents it from here on.
 
     def count_votes(self) -> Event:
         """Return the outcome of a prepare that every site has answered."""

@@ -64,7 +64,10 @@ class CallBuilder:
         keeps_charge = {}
         for attempt in batch:
             if attempt.phase == "resolving":
-                keeps_charge[attempt.request.attempt] = attempt.could_be_opened(len(links))
+                request, is_open = attempt.request, attempt.could_be_opened(len(links))
+                keeps_charge[request.attempt] = is_open and self._state.may_have_sent_commit(
+                    request
+                )
                 attempt.charged_sites, attempt.in_doubt_sites = set(), set()
         dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
         return messages.Abort(

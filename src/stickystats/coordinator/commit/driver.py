@@ -210,8 +210,8 @@ class Driver:
         is_vote_counted = is_answered and call_round is not None
         if attempt and attempt.phase == "preparing" and is_vote_counted and not attempt.refusals:
             return True  # The other sites can still commit on the strength of this site's vote.
-        is_inherited = request.attempt <= self._last_inherited_attempt or bool(request.supersedes)
-        return is_inherited or (attempt is not None and attempt.has_sent_commit)
+        is_recording = attempt is not None and attempt.phase == "recording"
+        return is_recording or self._state.may_have_sent_commit(request)
 
     def get_floors(self) -> dict[str, int]:
         """Return, by dataset, the number below which every attempt is closed."""

@@ -268,6 +268,14 @@ class CoordinatorState(msgspec.Struct):
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
+    # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
+    # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
+    last_unrecorded_attempt: int = 0
+
+    def may_have_sent_commit(self, request: Request) -> bool:
+        """Return whether any leader can have sent a commit of its attempt or of a predecessor."""
+        is_unrecorded = min((request.attempt, *request.supersedes)) <= self.last_unrecorded_attempt
+        return bool(request.vote_signatures) or is_unrecorded or not self.rules_version
 
 
 def describe_sites(details: list[str]) -> str:

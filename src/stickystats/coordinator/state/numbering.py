@@ -27,6 +27,8 @@ def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> 
 
 
 def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
+    if entry.rules_version and not state.rules_version:
+        state.last_unrecorded_attempt = state.last_attempt
     incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
     state.last_attempt = (incarnation + entry.step) << COUNTER_BITS
     state.incarnation_term = max(state.incarnation_term, entry.term)

@@ -57,6 +57,7 @@ def detect_rollback(state: CoordinatorState, entry: StartIncarnation) -> None:
 
 def _assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
+    state.last_unrecorded_attempt = state.last_attempt
     if state.rollback is not None:
         state.rollback.needs_id = False
 

@@ -4,8 +4,8 @@ Such a site may have committed an attempt, or may still get a delayed commit. On
 abort is final, so the coordinator keeps each attempt until the site, whenever it next connects, has
 given one. Until then the site cannot return to the dataset's roster.
 
-A site that was also rolled back cannot tell whether it committed. It keeps the charge unless one of
-the remaining sites, in its vote on the successor, shows that the attempt can never be opened.
+A site that was also rolled back cannot tell whether it committed. It keeps the charge unless no
+commit was sent, or a remaining site's vote on the successor shows that the attempt cannot open.
 
 A superseded pooled attempt has no successor that inherits its draws, so the sites that stay settle
 it too. Until they have, the coordinator does not know their budgets, and new requests wait.
@@ -29,10 +29,13 @@ def add_unsettled_attempt(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
     record = UnsettledAttempt(request.network_snapshot_id, request.definitions, costs)
+    is_void = not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
         archive.put_unsettled_attempt(number, record)
         for name in sites:
             state.sites[name].unsettled_attempts[number] = request.dataset
+            if is_void:
+                state.sites[name].void_attempts[number] = None
 
 
 def update_settling_flag(state: CoordinatorState, archive: Archive, dataset_name: str) -> None:

@@ -190,6 +190,7 @@ class Administration:
         detail = self._pin_roster(
             dataset, commands.PinRoster(name, command.roster, command.is_restored)
         )
+        dataset.has_unaccounted_time = self._state.has_lost_time
         self._state.datasets[name] = dataset
         budget = f"budget {command.unit}={command.total}"
         self._audit.append_steward_event("create_dataset", name, f"{budget}, {detail}")

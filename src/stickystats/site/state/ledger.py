@@ -253,6 +253,11 @@ class Ledger:
             self._records.put(DRAW_PREFIX + draw_id, encode(draw))
         self._hold_draws(costs)
         dataset.in_doubt_draws[number] = tuple(costs)
+        vote = dataset.attempts.get(number)
+        if self._state.rules_version and vote and vote.refusal and vote.refusal != ABORTED_REFUSAL:
+            # A delayed prepare can reach the site before it notices the rollback.
+            dataset.in_doubt_refusals[number] = vote.refusal
+            del dataset.attempts[number]
         definitions = tuple(charge.definition for charge in attempt.charges)
         detail = f"{dataset.unit}=0"
         self._audit.append_steward_event("restore_charges", name, detail, snapshot, definitions)
@@ -298,6 +303,8 @@ class Ledger:
             return entry.refusal
         if entry.signed_attempt:
             return None if self.has_lost_vote(dataset, entry) else ABORTED_REFUSAL
+        if entry.attempt in dataset.in_doubt_refusals:
+            return dataset.in_doubt_refusals[entry.attempt]
         if dataset.drifted_hosts:
             return DRIFT_REFUSAL
         return self.check_request(dataset, entry, added_cost)
@@ -345,6 +352,8 @@ class Ledger:
         # A refusal would have asked this site, so an attempt that closed without it was published.
         for number in list_closed_numbers(dataset.in_doubt_draws):
             self._resolve_doubt(dataset_name, number, keeps_charge=True)
+        for number in list_closed_numbers(dataset.in_doubt_refusals):
+            del dataset.in_doubt_refusals[number]
         for number in list_closed_numbers(dataset.attempts):
             # An attempt is still prepared here only if the coordinator lost it or this site missed
             # a roster. Its values never left, so the refund is safe.

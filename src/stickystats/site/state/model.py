@@ -82,6 +82,8 @@ class Dataset(msgspec.Struct):
     withdrawal_id: bytes = b""  # That of the latest publication with `retire_previous`.
     are_sources_lost: bool = False  # A rollback lost the publication of the current snapshot.
     has_unaccounted_time: bool = False  # Both sides were rolled back, so charges may be missing.
+    # No votes on attempts in doubt. Each stands, unless it followed a yes that the rollback lost.
+    in_doubt_refusals: dict[int, Refusal] = {}
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
 
@@ -172,6 +174,8 @@ class SiteState(msgspec.Struct):
     rules_version: int = 0
     is_restore_unchecked: bool = False  # From a `RecordRestore` until the coordinator answers.
     restore_term: int = 0  # The Raft term of the latest `RecordRestore`.
+    # Both sides have lost some time, in which the site may have used any dataset that it lacks.
+    has_lost_time: bool = False
     coordinator_rollback_id: bytes = b""  # It changes with each rollback of the coordinator.
 
     def get_dataset(self, name: str) -> Dataset:

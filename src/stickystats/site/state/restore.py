@@ -79,6 +79,7 @@ class Restoration:
         state = self._state
         is_incomplete = state.is_restore_unchecked or state.missing_position is not None
         if is_incomplete and entry.rollback_id != state.coordinator_rollback_id:
+            state.has_lost_time = True
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
                 detail = "the coordinator was rolled back too"
