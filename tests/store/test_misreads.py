@@ -12,7 +12,8 @@ from stickystats.query.schema import parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import encode_dictionary
 from stickystats.store.ingest.load import validate_sources
-from stickystats.store.options import LoadError
+from stickystats.store.ingest.parquet_source import ParquetSource
+from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import (
     create_schema,
     get_days,
@@ -214,3 +215,15 @@ def test_truncated_file_is_refused(tmp_path, tail, message):
 def test_batch_converts_only_its_own_values_of_a_shared_dictionary():
     texts, _ = encode_dictionary(pa.array(map(str, range(1000))).dictionary_encode()[:2])
     assert texts == ["0", "1", ""]
+
+
+def test_batches_of_distinct_text_hold_no_copies_of_a_dictionary(tmp_path):
+    texts = pa.array([f"{index:040}" for index in range(200_000)])
+    source = ParquetSource(
+        write_parquet(tmp_path, {"x": texts}),
+        None,
+        LoadOptions(memory_limit_bytes=256 << 20, threads=4),
+    )
+    sizes = [batch.table.get_total_buffer_size() for batch in source.read_batches(["x"])]
+    assert len(sizes) > 2
+    assert sum(sizes) < 1.5 * texts.nbytes

@@ -23,6 +23,8 @@ from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import map_in_order
 
 HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+MAX_DICTIONARY_BYTES = 1 << 20
+MAX_INDEX_BYTES = 4
 
 
 def _parse_partition_values(path: Path) -> dict[str, str]:
@@ -51,11 +53,13 @@ class ParquetSource(Source):
         }
         self.column_names += self._partition_values
         self.row_count = self._metadata.num_rows
+        plain_paths = _find_plain_paths(self._metadata)
         # Reading strings as dictionaries skips both decoding and hashing each occurrence.
         self._dictionary_paths = [
             column.path
             for column in self._metadata.schema
             if column.physical_type == "BYTE_ARRAY"
+            and column.path not in plain_paths
             and fold_name(column.path) != fold_name(key_name or "")
         ]
 
@@ -128,6 +132,16 @@ class ParquetSource(Source):
             elif pa.types.is_duration(data_type):
                 batch = batch.set_column(index, field.name, batch[index].cast(data_type))
         return batch
+
+
+def _find_plain_paths(metadata: pq.FileMetaData) -> set[str]:
+    """Return the columns whose dictionary may be too large for each batch to hold a copy."""
+    return {
+        chunk.path_in_schema
+        for row_group in map(metadata.row_group, range(metadata.num_row_groups))
+        for chunk in map(row_group.column, range(row_group.num_columns))
+        if chunk.total_uncompressed_size > MAX_DICTIONARY_BYTES + MAX_INDEX_BYTES * chunk.num_values
+    }
 
 
 def _read_time_types(metadata: pq.FileMetaData) -> dict[str, pa.DataType]:
