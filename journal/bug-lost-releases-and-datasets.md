@@ -2,7 +2,8 @@
 
 - **Found by** earlier fault runs (releases) and an independent tester, a model (datasets).
 - **Effect.** After a restore or an override, a published release was 404. A pinned repeat was refused if
-  its snapshot was retired, its roster had changed, or t had. A backup from before `create-dataset`
+  its snapshot was retired, its roster had changed, or t had. So it was after a later policy
+  or drift. A backup from before `create-dataset`
   gave the dataset a new lineage, which every site refused for good.
 - **Cause.** The only way back to a document was a new attempt, which needs every site's consent as of
   today. A repair reported charges and snapshot ids, and nothing else.

@@ -142,7 +142,10 @@ def test_dataset_that_the_operator_created_again_gets_the_sites_lineage(
         site.application.set_connected(COORDINATOR_PEER, True)
     coordinator.apply_command(commands.ProposeRoster(SECOND_DATASET, SITE_NAMES))
     assert not any(map(coordinator.list_approvals, SITE_NAMES))
+    # `site restore` would fail on the offer of another lineage.
+    assert (SECOND_DATASET in coordinator.query_history("site-a", "view").offers) == has_site_views
     assert_recovered(coordinator, documents)
+    coordinator.apply_command(command)
     publish_documents(coordinator, PROBE_QUERIES[1:2], SECOND_DATASET)
 
 

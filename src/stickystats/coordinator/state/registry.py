@@ -309,7 +309,10 @@ class Registry:
     def _create_dataset(self, command: commands.CreateDataset) -> None:
         name = decode_schema(command.schema).dataset
         if (existing := self._state.datasets.get(name)) is not None:
-            if command.lineage == (existing.requested_lineage or existing.lineage):
+            # After a rollback, a recovery may precede the operator's repeated command.
+            is_equal = command.unit == existing.unit and command.schema in existing.schemas
+            is_repeated = self._state.rollback is not None and is_equal
+            if is_repeated or command.lineage == (existing.requested_lineage or existing.lineage):
                 return
             raise ValueError(f"dataset {name!r} already exists")
         schemas.check_schema_size(self._state, command.schema)
