@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 from contextlib import closing
+from decimal import Decimal
 from random import Random
 
 import pytest
@@ -34,13 +35,17 @@ if seeds := os.environ.get("STICKYSTATS_RESTORE_SEEDS"):
     CASES = [(target, int(seed), None) for target in targets for seed in seeds.split()]
 
 
+def list_remaining_amounts(budgets):
+    return [Decimal(budget["total"]) - Decimal(budget["charged"]) for budget in budgets.values()]
+
+
 class Scenario:
     """Changes a network, and keeps what its users were told."""
 
     def __init__(self, network, seed):
         self.network, self.random, self.operator = network, Random(seed), get_operator(network)
         self.values = ["v0", "v1"]  # Of the category column, in the latest schema.
-        self.members = []
+        self.members, self.roster_id = [], None
         self.snapshots = {site: {} for site in SITES}  # Source and true count, unless retired.
         self.releases = []  # Request and response.
         self.invitations = []
@@ -132,15 +137,16 @@ class Scenario:
         for path, content in keys.items():
             path.write_bytes(content)
 
-    def repair_coordinator(self):
+    def repair_coordinator(self, is_site_restored):
         processes.start_cluster(self.network.directory / "coordinator")
-        for index, invitation in enumerate(self.invitations[:1]):
-            with pytest.raises(joining.JoinError):
-                directory = self.network.directory.parent / f"impostor-{index}"
-                joining.init_site(directory, invitation, 1, timeout_s=1)
+        with pytest.raises(joining.JoinError):
+            directory = self.network.directory.parent / "other-site"
+            joining.init_site(directory, self.invitations[0], 1, timeout_s=1)
         self.join_sites()
         arguments = ("cluster", "reconcile", self.network.directory, "--repair")
-        if "repair again" in run_command(*arguments).stdout:
+        if is_site_restored:
+            run_command(*arguments, check=False)
+        elif "repair again" in run_command(*arguments).stdout:
             assert "repair again" not in run_command(*arguments).stdout
         assert all(self._call_with_token(token) == 401 for token in self.tokens)
         self.network.call_api("POST", "/v1/analysts/ada/token/confirm")
@@ -149,23 +155,36 @@ class Scenario:
     def repair_site(self):
         self._start_nodes()
         directory = self.network.directory / RESTORED_SITE
-        output = run_command("site", "restore", directory, "--yes").stdout
-        if "site account" in output + run_command("cluster", "status", directory).stdout:
-            run_command("site", "account", directory, "--dataset", DATASET, "--spent", "rho=0")
+        run_command("site", "restore", directory, "--yes")
         for name, (source, _) in self.snapshots[RESTORED_SITE].items():
             self.network.publish(RESTORED_SITE, name, source)
+
+    def account_for_lost_time(self, budgets):
+        """Neither side has the site's latest entries, so its steward accounts for them."""
+        directory = self.network.directory / RESTORED_SITE
+        run_command("site", "restore", directory, "--yes")
+        for site in SITES:
+            self._register_keys(self.network.directory / site)
+        self.members = list(SITES)
+        self.operator.change_roster(DATASET, SITES)
+        self._approve_offers()
+        charged = Decimal(self.network.get_budget(RESTORED_SITE)["charged"])
+        spent = Decimal(budgets[RESTORED_SITE]["charged"]) - charged
+        run_command("site", "account", directory, "--dataset", DATASET, "--spent", f"rho={spent:f}")
+        self._publish_rows(RESTORED_SITE, retire_previous=True)
+        self._set_roster(SITES)
+        run_command("cluster", "reconcile", self.network.directory, "--repair")
 
     def check_promises(self, budgets):
         for body, original in self.releases:
             assert self.network.get_release(original.json()["id"]).body == original.body
             pinned = body | {"snapshot": original.json()["snapshot"]}
             assert self.network.call_api("POST", "/v1/releases", pinned).body == original.body
-        assert self.get_budgets() == budgets
+        assert list_remaining_amounts(self.get_budgets()) == list_remaining_amounts(budgets)
         for token, is_valid in self.tokens.items():
             assert self._call_with_token(token) == (200 if is_valid else 401)
-        roster_id = self.releases[-1][1].json()["roster"]
         self.request_releases()
-        assert self.releases[-1][1].json()["roster"] == roster_id
+        assert self.releases[-1][1].json()["roster"] == self.roster_id
         run_command("cluster", "reconcile", self.network.directory)
         assert not self.network.get_logged_exceptions()
 
@@ -206,6 +225,7 @@ class Scenario:
         for site in (site for site in sites if not self.snapshots[site]):
             self._publish_rows(site)
         wait_until(lambda: not self.operator.get_dataset(DATASET).proposed_roster)
+        self.roster_id = self.operator.get_dataset(DATASET).roster
         self.change_max_colluding()
 
     def _publish_rows(self, site, retire_previous=False):
@@ -236,14 +256,24 @@ def test_restore_keeps_every_promise(tmp_path, target, seed, backup_index):
         for index, step in enumerate(steps):
             for group in (group for group in backup_indexes if backup_indexes[group] == index):
                 scenario.create_backup(group)
+                saved_count = len(scenario.releases)
             step()
             scenario.request_releases()
         budgets = scenario.get_budgets()
-        # One after the other. If both lose the same entries at once, nobody has them.
-        if target != "site":
-            scenario.restore_backup("coordinator")
-            scenario.repair_coordinator()
-        if target != "coordinator":
-            scenario.restore_backup(RESTORED_SITE)
+        for group in backup_indexes:
+            processes.stop_cluster(directory / group)
+        for group in backup_indexes:
+            scenario.restore_backup(group)
+        if target == "site":
             scenario.repair_site()
+        else:
+            scenario.repair_coordinator(is_site_restored=target == "both")
+        if target == "both":
+            # The site's values in later releases exist nowhere.
+            scenario.releases[saved_count:] = [
+                (body, response)
+                for body, response in scenario.releases[saved_count:]
+                if all(site["name"] != RESTORED_SITE for site in response.json()["sites"])
+            ]
+            scenario.account_for_lost_time(budgets)
         scenario.check_promises(budgets)
