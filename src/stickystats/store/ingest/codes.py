@@ -10,18 +10,22 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from stickystats.query.codes import (
+    EARLIER_NULL_TOKENS,
     FLOAT_SPELLING,
     LOWER_CASE_ERROR,
+    MISSING_POINT_ERROR,
     describe_code_error,
     is_null_token,
 )
 from stickystats.query.limits import MAX_CODE_LENGTH
-from stickystats.query.schema import MAX_ROW_CODES, Column, normalize_code
+from stickystats.query.schema import MAX_ROW_CODES, Column, is_valid_code, normalize_code
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import (
+    ColumnTypeError,
     convert_float_identifiers,
     convert_to_text,
     encode_dictionary,
+    format_decimals,
     is_list_type,
 )
 from stickystats.store.ingest.columns import (
@@ -34,6 +38,7 @@ from stickystats.store.ingest.columns import (
 from stickystats.store.ingest.problems import Problem, quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue
 from stickystats.store.ingest.values import Conventions
+from stickystats.store.options import CodeMarkers, LoadOptions
 
 CODE_SEPARATOR = "|"
 TOO_MANY_CODES = "has too many codes"
@@ -46,6 +51,8 @@ CODE_UNIT_BYTES = 32  # A longer code counts as several, since a search reads mo
 _OPTIONAL_PUNCTUATION = ".- "
 _UNDOTTED_ICD_CODE = re.compile(r"[A-Z]\d[\dA-Z](?:[\dX][\dA-Z]{0,3})?|\d{3,5}")
 _MIN_ICD_10_CHAPTER_COUNT = 5
+_INTEGER_WITH_ZEROS = re.compile(r"(?:0|[1-9]\d*)\.0+")
+_MARKER_ERROR = "is not a code unless it is an alternative of the column's pattern"
 
 
 class CodeParser:
@@ -68,7 +75,7 @@ class CodeParser:
             return None
         # Loaded as a code, NaN would match the prefix N*.
         if is_null_token(self._column, text):
-            raise InvalidValue("is not a code unless it is an alternative of the column's pattern")
+            raise InvalidValue(_MARKER_ERROR)
         if FLOAT_SPELLING.fullmatch(text):
             raise AmbiguousValue(
                 "was written as a floating-point number, which loses zeros and digits",
@@ -81,7 +88,15 @@ class CodeParser:
                     error,
                     "; export upper case, or declare ignore_case = true or a pattern",
                 )
-            if cause := describe_code_error(Column(self._column.name, "codes"), text):
+            if error == MISSING_POINT_ERROR:
+                raise AmbiguousValue(
+                    error,
+                    '; export the point, or declare pattern = "[0-9A-Z]+", or for a new dataset '
+                    'ignore_characters = "."',
+                )
+            point = "." if "." in self._column.ignore_characters else ""
+            plain_column = Column(self._column.name, "codes", ignore_characters=point)
+            if cause := describe_code_error(plain_column, text):
                 raise AmbiguousValue(
                     cause,
                     f"; write plain codes separated by {CODE_SEPARATOR!r}, or if it is one code, "
@@ -93,20 +108,83 @@ class CodeParser:
         return code
 
 
+class RebindingCodeParser(CodeParser):
+    """Accepts every spelling that any version has, for a snapshot id that is already bound."""
+
+    def __init__(self, column: Column, conventions: Conventions, markers: CodeMarkers) -> None:
+        super().__init__(column, conventions)
+        self._markers = markers
+
+    def parse_code(self, text: str) -> str | None:
+        text = text.strip()
+        code = normalize_code(self._column, text)
+        if self.is_null(text) or not code:
+            return None
+        if self._is_marker(text):
+            raise InvalidValue(_MARKER_ERROR)
+        if not is_valid_code(self._column, code):
+            raise InvalidValue(f"does not match the pattern {self._column.pattern!r}")
+        if len(code) > MAX_CODE_LENGTH and self._markers in ("current", "0.5.0"):
+            raise InvalidValue(f"is longer than {MAX_CODE_LENGTH} characters")
+        return code
+
+    def _is_marker(self, text: str) -> bool:
+        if self._markers == "0.3.0":
+            tokens = ("NA", "N/A", "#N/A", "NULL", "null", "\\N")
+            return self._column.pattern is None and text in tokens
+        if self._markers == "0.5.0":
+            return is_null_token(self._column, text, EARLIER_NULL_TOKENS)
+        return self._markers == "current" and is_null_token(self._column, text)
+
+
 class CodesNormalizer:
-    """Normalises the batches of one codes column."""
+    """Normalises the batches of one codes column.
+
+    Adds each code that has a point to `dotted_texts`, as the source spells it.
+    """
 
     def __init__(
-        self, column: Column, conventions: Conventions, remove_invalid: bool, cache_size: int
+        self,
+        column: Column,
+        conventions: Conventions,
+        options: LoadOptions,
+        cache_size: int,
+        dotted_texts: set[str],
     ) -> None:
         self._column = column
-        self._parser = CodeParser(column, conventions)
-        self._lowest_result = INVALID if remove_invalid else ABSENT
-        self._cache = ParseCache(self._parser.parse_code, cache_size)
+        markers = options.rebinding_markers
+        self._parser = (
+            RebindingCodeParser(column, conventions, markers)
+            if markers
+            else CodeParser(column, conventions)
+        )
+        self._dotted_texts = dotted_texts
+        self._lowest_result = INVALID if options.invalid == "null" else ABSENT
+        self._cache = ParseCache(self._parse_code, cache_size)
+
+    def _parse_code(self, text: str) -> str | None:
+        code = self._parser.parse_code(text)
+        if code and "." in text:
+            self._dotted_texts.add(text.strip())
+        return code
+
+    def _convert_numbers(self, array: pa.Array) -> pa.Array:
+        """Cast numeric codes to integers. A decimal's scale is no part of a code's spelling."""
+        if not pa.types.is_decimal(array.type):
+            return convert_float_identifiers(array)
+        texts = format_decimals(array)
+        if not pc.match_substring(texts, ".").true_count:
+            return texts
+        if isinstance(self._parser, RebindingCodeParser):
+            return array
+        raise ColumnTypeError(
+            "decimal codes must be integers, since 250.1 and 250.10 are one number; export the "
+            "column as text"
+        )
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
-        array = split_codes(array)
-        texts, indexes = encode_dictionary(convert_float_identifiers(array.flatten()))
+        array = split_codes(self._convert_numbers(array))
+        texts, indexes = encode_dictionary(self._convert_numbers(array.flatten()))
         # A Parquet dictionary may list unused codes, which must not reach the fingerprint.
         is_used = np.zeros(len(texts), np.bool_)
         is_used[indexes] = True
@@ -224,6 +302,25 @@ def is_undotted_icd(vocabulary: Collection[str]) -> bool:
         and len(set(map(len, codes))) > 1  # Every HCPCS code has five characters.
         and (len(letters) >= _MIN_ICD_10_CHAPTER_COUNT or letters == {"E", "V"})
     )
+
+
+def find_float_problems(dotted_texts: set[str], column: Column) -> list[Problem]:
+    """Report a column in which only zeros follow a point. One 401.9 shows that 250.0 is ICD-9."""
+    if column.pattern and "." not in column.ignore_characters:
+        return []  # The pattern allows the point.
+    if not dotted_texts or not all(map(_INTEGER_WITH_ZEROS.fullmatch, dotted_texts)):
+        return []
+    # A number format writes one scale. A single code such as 250.00 is read as ICD-9.
+    fractions = [text.partition(".")[2] for text in dotted_texts]
+    if len(set(fractions)) > 1 or fractions == ["00"]:
+        return []
+    description = (
+        f"every code with a point has only zeros after it, such as {quote_value(min(dotted_texts))}"
+        ", so the codes may be integers that were written as floating-point numbers; export the "
+        f"column as text, or if the zeros are part of the codes, pass --exact-spelling "
+        f"{column.name!r}"
+    )
+    return [Problem(column.name, "may be a floating-point number", description)]
 
 
 def find_spelling_problems(vocabulary: Collection[str], column: Column) -> list[Problem]:

@@ -118,13 +118,14 @@ def build_table(
     provisional_ids: dict[str, dict[str, int]] = {
         column.name: {} for column in schema.columns if column.type == "codes"
     }
+    dotted_texts: dict[str, set[str]] = {name: set() for name in provisional_ids}
     runs: list[Run] = []
     problems = ProblemLog()
     row_count = 0
     on_progress(Progress("read", 0, total))
     for result in map_in_order(
         lambda item: _normalize_batch(item[1], schema, work_directory / f"{item[0]}.arrow"),
-        enumerate(_iterate_tasks(schema, sources, options, problems)),
+        enumerate(_iterate_tasks(schema, sources, options, problems, dotted_texts)),
         options.threads,
     ):
         problems.add_problems(result.problems)
@@ -157,7 +158,8 @@ def build_table(
         rare_counts,
         problems,
     )
-    problems.add_problems(_find_spelling_problems(table, options))
+    if options.rebinding_markers is None:
+        problems.add_problems(_find_spelling_problems(table, options, dotted_texts))
     if options.limits_row_codes:
         problems.add_problems(_find_unique_code_problems(table))
     return table
@@ -203,7 +205,9 @@ def _accept_rare_values(schema: Schema, problems: ProblemLog) -> dict[str, int]:
     return rare_counts
 
 
-def _find_spelling_problems(table: NormalizedTable, options: LoadOptions) -> Iterator[Problem]:
+def _find_spelling_problems(
+    table: NormalizedTable, options: LoadOptions, dotted_texts: dict[str, set[str]]
+) -> Iterator[Problem]:
     exact_names = set(map(str.lower, options.exact_spelling_columns))
     if table.schema.key.lower() not in exact_names:
         key_arrays = [run.batch[KEY_COLUMN] for run in table.runs]
@@ -211,7 +215,9 @@ def _find_spelling_problems(table: NormalizedTable, options: LoadOptions) -> Ite
         yield from keys.find_label_problems(key_arrays, table.schema.key)
     for name, vocabulary in table.vocabularies.items():
         if name.lower() not in exact_names:
-            yield from codes.find_spelling_problems(vocabulary, table.schema.get_column(name))
+            column = table.schema.get_column(name)
+            yield from codes.find_spelling_problems(vocabulary, column)
+            yield from codes.find_float_problems(dotted_texts[name], column)
 
 
 def _find_unique_code_problems(table: NormalizedTable) -> Iterator[Problem]:
@@ -264,7 +270,11 @@ def _count_unique_codes(
 
 
 def _iterate_tasks(
-    schema: Schema, sources: Sequence[Source], options: LoadOptions, problems: ProblemLog
+    schema: Schema,
+    sources: Sequence[Source],
+    options: LoadOptions,
+    problems: ProblemLog,
+    dotted_texts: dict[str, set[str]],
 ) -> Iterator[_Task]:
     cache_size = options.memory_limit_bytes // 8 // BYTES_PER_CACHED_VALUE // len(schema.columns)
     for source in sources:
@@ -273,9 +283,14 @@ def _iterate_tasks(
         try:
             headers = {it: names[it.name] for it in schema.columns if it.name in names}
             for column, conventions in infer_conventions(source, headers, schema, options).items():
-                normalizer = CodesNormalizer if column.type == "codes" else ScalarNormalizer
-                normalizers[column.name] = normalizer(
-                    column, conventions, options.invalid == "null", cache_size
+                normalizers[column.name] = (
+                    CodesNormalizer(
+                        column, conventions, options, cache_size, dotted_texts[column.name]
+                    )
+                    if column.type == "codes"
+                    else ScalarNormalizer(
+                        column, conventions, options.invalid == "null", cache_size
+                    )
                 )
             for batch in source.read_batches(list(dict.fromkeys(names.values()))) if names else ():
                 if batch.table.num_rows:

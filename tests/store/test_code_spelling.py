@@ -1,0 +1,77 @@
+"""Codes load in a spelling that a filter can match, or the load names the cause."""
+
+import random
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+
+from stickystats.query.comparisons import build_code_test
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.schema import Column, parse_schema
+from stickystats.store.options import LoadError
+from tests.support.loading import load_column, validate_csv
+
+PLAIN = 'type = "codes"'
+NORMALIZED = 'type = "codes", ignore_characters = ".", ignore_case = true'
+SUFFIXES = [" Diabetes", "-Diabetes", "(Diabetes)", ": other", "~I10", "^I10", ":I10:J45"]
+SUFFIXES += ["\\I10", "\u2020", "!", "-", "+"]
+
+
+@pytest.mark.parametrize("declaration", [PLAIN, NORMALIZED])
+@pytest.mark.parametrize("suffix", SUFFIXES)
+def test_code_with_a_suffix_is_refused(tmp_path, declaration, suffix):
+    source = random.Random(suffix)
+    for subcode in ("", f".{source.randrange(100)}"):
+        field = f"{source.choice('AEIJNZ')}{source.randrange(100):02}{subcode}{suffix}"
+        with pytest.raises(LoadError, match="write plain codes"):
+            load_column(tmp_path, declaration, ["E11.9", field], invalid="null")
+
+
+@pytest.mark.parametrize("field", ["250.00 Diabetes", "4019 Hypertension", "44054006-diabetes"])
+def test_numeric_code_with_a_description_is_refused(tmp_path, field):
+    with pytest.raises(LoadError, match="followed by other text"):
+        load_column(tmp_path, PLAIN, [field])
+
+
+@pytest.mark.parametrize("marker", [".a", ".Z", "._", "character(0)", "<NULL>", "#VALUE!"])
+def test_marker_of_a_missing_value_is_no_code(tmp_path, marker):
+    with pytest.raises(LoadError, match="pass --null"):
+        load_column(tmp_path, NORMALIZED, ["470", marker])
+    assert load_column(tmp_path, PLAIN, ["470", marker], invalid="null") == [["470"], []]
+
+
+@pytest.mark.parametrize("scale", [0, 1, 2, 10])
+def test_integer_codes_load_from_decimals_but_not_from_their_text(tmp_path, scale):
+    numbers = [0, *random.Random(scale).sample(range(1, 1000), 20)]
+    expected = [[str(number)] for number in numbers]
+    array = pa.array(map(Decimal, numbers), pa.decimal128(38, scale))
+    assert load_column(tmp_path, PLAIN, array) == expected
+    lists = pa.ListArray.from_arrays(list(range(len(array) + 1)), array)
+    assert load_column(tmp_path, PLAIN, lists) == expected
+    for declaration in (PLAIN, NORMALIZED) if scale else ():
+        with pytest.raises(LoadError, match="only zeros after it"):
+            load_column(tmp_path, declaration, ["1000", *(f"{it:.{scale}f}" for it in numbers)])
+
+
+def test_fractional_decimal_is_no_code(tmp_path):
+    with pytest.raises(LoadError, match="decimal codes must be integers"):
+        load_column(tmp_path, PLAIN, pa.array([Decimal("401.90"), Decimal("250.00")]))
+
+
+def test_icd_9_keeps_its_zeros(tmp_path):
+    assert load_column(tmp_path, PLAIN, ["250.0", "401.9"]) == [["250.0"], ["401.9"]]
+    assert load_column(tmp_path, PLAIN, ["250.0"], exact_spelling_columns=("x",)) == [["250.0"]]
+
+
+def test_one_diagnosis_without_its_point_is_refused(tmp_path):
+    schema = parse_schema(f'dataset = "d"\nkey = "id"\ncolumns.diagnoses = {{ {PLAIN} }}')
+    with pytest.raises(LoadError, match="'J449' looks like ICD-10 without the point"):
+        validate_csv(tmp_path, "id,diagnoses\n1,E11.9\n2,N18.4\n3,J449\n", schema)
+
+
+@pytest.mark.xfail(strict=True, reason="the schema does not say that the column holds ICD")
+@pytest.mark.parametrize(("name", "pattern"), [("history", "E119"), ("diagnoses", "25000")])
+def test_code_without_its_point_is_refused_in_any_undeclared_column(name, pattern):
+    with pytest.raises(InvalidRequest):
+        build_code_test(Column(name, "codes"), [pattern])
