@@ -1,6 +1,7 @@
 """Analysts: they use a coordinator replica as the HTTP API does, and check what they get."""
 
 from dataclasses import dataclass
+from decimal import Decimal
 
 from msgspec.structs import replace
 
@@ -30,19 +31,20 @@ class Submission:
     rollback_count: int  # A rollback of the coordinator may lose the request and its release.
     is_coordinator_behind: bool
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
-    is_redirected: bool = False
     release_id: bytes | None = None  # Set once the analyst has the document.
     refusal: object = None
 
 
-def bind_mechanism(machine, command):
-    """Give a pooled command the mechanism that the API would, from one replica's state."""
+def bind_command(machine, command):
+    """Give a command the schema version and mechanism that the API of one replica would."""
     admission = machine.admission
-    if not read_mechanism(command.definitions[0]):
-        return command
     try:
         network_id = admission.resolve_network(command)
     except Refused:
+        return command
+    version = machine.archive.get_network(network_id).record.schema_version
+    command = replace(command, schema_version=max(version, command.schema_version))
+    if not read_mechanism(command.definitions[0]):
         return command
     current = admission.mechanisms.get_current(network_id)
     for number in (*machine.archive.list_pooled_thresholds(network_id), current.max_colluding):
@@ -67,6 +69,7 @@ class Analysts:
             self._queries += NEW_COLUMN_QUERIES
         self._submissions = []
         self._ids_by_key = {}
+        self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
 
     def run_workload(self):
         world, profile, random = self._world, self._world.profile, self._random
@@ -94,12 +97,15 @@ class Analysts:
             if random.random() < 0.5:
                 analyst, key = earlier.command.analyst, earlier.command.idempotency_key
         if self._model.releases and random.random() < 0.2:
-            *_, pinned_id = random.choice(list(self._model.releases.values()))
+            attempt, _, pinned_id = random.choice(list(self._model.releases.values()))
+            self._pinned_attempts[pinned_id] = attempt
         return analyst, queries, pinned_id, key
 
     def request_release(self, analyst, queries, pinned_id=None, key=None):
         world, model = self._world, self._model
         command = create_admit_command(analyst, queries, pinned_id, key, self._dataset.name)
+        # A simulated margin has the same cost on every roster, but is resolved again all the same.
+        command = replace(command, source=b"source", has_margin=len(queries) == 2)
         if len(queries) < 3:  # Hidden from admission, so that the sites refuse a forbidden column.
             command = replace(command, columns=())
         submission = Submission(
@@ -144,18 +150,17 @@ class Analysts:
         return submission.rollback_count != self._model.rollback_count
 
     def _submit_command(self, node, submission):
-        """Try each schema version that has the request's columns, as the API's retry does."""
-        first_version = max(query.schema_version for query in submission.queries)
-        for version in (first_version, 2, first_version, 2):
-            command = replace(submission.command, schema_version=version)
+        """Retry a stale command as the API does. It stays stale while its column is unknown."""
+        version = max(query.schema_version for query in submission.queries)
+        command = replace(submission.command, schema_version=version)
+        while True:
             outcome = yield node.request(
-                lambda app, resolve, item=command: app.submit(
-                    bind_mechanism(app.machine, item), resolve
-                )
+                lambda app, resolve: app.submit(bind_command(app.machine, command), resolve)
             )
-            if outcome is None or outcome.refusal is None or outcome.refusal.code != STALE_SCHEMA:
-                break
-        return outcome
+            is_stale = outcome and outcome.refusal and outcome.refusal.code == STALE_SCHEMA
+            if not is_stale or version > 1:
+                return outcome
+            yield 20
 
     def _fetch_release(self, submission, release_id, node, known_replica):
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
@@ -170,7 +175,6 @@ class Analysts:
                     release_id, lambda: read_release(coordinator, resolve, release_id)
                 )
             elif isinstance(release, Redirect):
-                submission.is_redirected = True
                 self._world.counters["release redirected"] += 1
                 read_release(coordinator, resolve, release.release_id)
             elif isinstance(release, Saved):
@@ -214,12 +218,12 @@ class Analysts:
             first_id = self._ids_by_key.setdefault(key, release_id)
             # A refusal releases the key, and another analyst's request may then succeed.
             is_stable = first_id == release_id or {first_id, release_id} & model.refused_ids
-            require(is_stable or model.superseded_numbers, f"P3: the key {key} gave two releases")
-        if submission.is_redirected or model.superseded_numbers:
-            return
+            require(is_stable, f"P3: the key {key} gave two releases")
         if command.network_snapshot_id is not None:
             self._world.counters["release pinned"] += 1
-            is_pinned = network_id == command.network_snapshot_id or len(model.rosters) > 1
+            is_pinned = network_id == command.network_snapshot_id or self._is_successor(
+                attempt, self._pinned_attempts[command.network_snapshot_id]
+            )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None and not submission.is_coordinator_behind:
             for name, snapshot in attempt.snapshots.items():
@@ -229,6 +233,36 @@ class Analysts:
                 )
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
+
+    def _is_successor(self, attempt, pinned):
+        """Only a drop moves a pinned request, and the sites that stay keep their snapshots."""
+        dropped_sites = self._model._get_dropped_sites(pinned.roster)
+        return dropped_sites and all(
+            attempt.snapshots[name] == pinned.snapshots[name]
+            for name in attempt.snapshots.keys() & pinned.snapshots.keys() - dropped_sites
+        )
+
+    def _list_usable_snapshots(self, site, equals):
+        """Return the snapshots of `site` that any of the equal submissions can have used."""
+        is_pinned = any(s.command.network_snapshot_id or s.command.idempotency_key for s in equals)
+        may_be_old = is_pinned or any(s.is_coordinator_behind for s in equals)
+        start_ms = 0 if may_be_old else equals[0].started_ms
+        return site.snapshot.get_possible_values(start_ms, "acknowledged_ms")
+
+    def _pins_inactive_roster(self, command):
+        pinned = self._pinned_attempts.get(command.network_snapshot_id)
+        return pinned is not None and pinned.roster != self._model.active_rosters[-1]
+
+    def _is_over_period_cap(self, site_name, policy, submission):
+        """The draws of an attempt that the site has refused do not count as spent."""
+        model, site = self._model, self._model.sites[site_name]
+        attempts = [item for item in model.attempts.values() if site_name in item.snapshots]
+        refused = [x for x in attempts if site_name in x.votes[False] - x.votes[True]]
+        draws = site.recorded_draws.union(
+            *(item.get_draws(site_name) for item in attempts if item not in refused)
+        )
+        cost = site.get_cost({("", query.definition) for query in submission.queries})
+        return policy.period_cap and site.get_cost(draws) + cost > Decimal(policy.period_cap)
 
     def _check_refusal(self, submission):
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
@@ -250,17 +284,25 @@ class Analysts:
             case "data_drift":
                 has_cause = any(self._has_drifted(site, equals[0]) for site in sites)
             case "snapshot_retired":
-                has_cause = len(model.rosters) > 1 or any(
-                    setting.latest for site in sites for setting in site.is_retired.values()
+                has_cause = self._pins_inactive_roster(command) or any(
+                    site.is_retired[name].latest
+                    for site in sites
+                    for name in self._list_usable_snapshots(site, equals)
                 )
             case "site_policy":
                 has_cause = (
                     model.conflicted_numbers
                     or (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
-                    or any(query.schema_version > 1 for query in submission.queries)
                     or any(
-                        policy.period_cap or not is_allowed(policy, query, model.unit)
+                        query.schema_version > site.schema_versions[name]
                         for site in sites
+                        for name in self._list_usable_snapshots(site, equals)
+                        for query in submission.queries
+                    )
+                    or any(
+                        not is_allowed(policy, query, model.unit)
+                        or self._is_over_period_cap(name, policy, submission)
+                        for name, site in zip(refusal.sites, sites, strict=True)
                         for policy in site.policy.get_possible_values(
                             equals[0].started_ms, "acknowledged_ms"
                         )
@@ -268,9 +310,7 @@ class Analysts:
                     )
                 )
             case "stale_schema":
-                has_cause = is_pooled or any(
-                    query.schema_version > 1 for query in submission.queries
-                )
+                has_cause = any(query.schema_version > 1 for query in submission.queries)
             case "idempotency_conflict":
                 has_cause = any(
                     other.command != command

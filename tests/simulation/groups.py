@@ -5,11 +5,13 @@ from random import Random
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
+from stickystats.coordinator.state.supersession import get_source_digest
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.query.identity import get_release_id, get_statistic_id
+from stickystats.query.pricing import get_definition_cost
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
@@ -124,6 +126,29 @@ class ObservedCoordinator(Coordinator):
     models = None
     serves_reads = False
 
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._resolutions = set()
+
+    def flush(self):
+        """Stand in for `server.resolution`. No simulated definition depends on the schema."""
+        admission = self.machine.admission
+        for request in admission.queue.unresolved.values() if self.driver else ():
+            network_id, unit = request.target_network_id, self.models[request.dataset].unit
+            definitions = admission.mechanisms.rebind_definitions(request.definitions, network_id)
+            command = commands.ResolveRequest(
+                request.release_id,
+                network_id,
+                tuple(map(get_source_digest, request.sources)),
+                definitions,
+                tuple(get_definition_cost(item, unit) for item in definitions),
+                request.value_count,
+            )
+            if command not in self._resolutions:
+                self._resolutions.add(command)
+                self.submit(command, lambda _, item=command: self._resolutions.remove(item))
+        return super().flush()
+
     def apply(self, command):
         super().apply(command)
         if self.serves_reads:
@@ -207,6 +232,7 @@ class CoordinatorGroup(Group):
         world.counters["request waiting"] += any(
             not request.attempt for request in machine.state.requests.values()
         )
+        world.counters["request unresolved"] += bool(machine.admission.queue.unresolved)
         if isinstance(entry, commands.StartIncarnation):
             world.counters["attempt numbers skipped"] += bool(entry.highest_attempt)
         elif isinstance(entry, commands.SaveDocumentPart):
