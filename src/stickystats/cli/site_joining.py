@@ -157,7 +157,7 @@ def show_rosters(
     for roster in rosters:
         _print_roster(roster)
     if len(rosters) > 1:
-        print("\nA change is in progress, so a release may name any of these approved rosters.")
+        print("\nA change is in progress or was withdrawn. A release may name any of these.")
 
 
 def describe_approval(approval: Approval) -> dict[str, Any]:

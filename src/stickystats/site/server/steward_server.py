@@ -17,9 +17,15 @@ from stickystats.site.server.methods import DatasetStatus, LedgerEntry, register
 from stickystats.site.server.replica import SiteReplica, wait_for_callback
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.state.administration import OBSOLETE_PUBLICATION
-from stickystats.site.state.commands import PublishSnapshot, ReplaceKeys, StewardCommand
+from stickystats.site.state.commands import (
+    PublishSnapshot,
+    ReplaceKeys,
+    StewardCommand,
+    UpdatePolicy,
+)
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
 from stickystats.site.state.offers import Approval, list_approvals
+from stickystats.site.state.policy_update import select_pooled_roster
 from stickystats.site.state.spending import get_period_spending
 
 LONG_POLL_TIMEOUT_S = 1.0
@@ -98,7 +104,13 @@ class StewardServer:
             await self._apply_command(ReplaceKeys(member), request.actor)
         if isinstance(command := request.command, PublishSnapshot):
             await self._check_store(command)
-        await self._apply_command(request.command, request.actor)
+        elif isinstance(command, UpdatePolicy):
+            machine = await self._replica.read_machine()
+            dataset = machine.administration.get_dataset(command.dataset)
+            reporter = self._replica.wake_participant().reporter
+            offer = reporter.offers.get(command.dataset) if reporter and reporter.offers else None
+            command = select_pooled_roster(dataset, command, offer)
+        await self._apply_command(command, request.actor)
         self._store_sync.request_sync()
         self._drift_monitor.request_check()
         return self._replica.machine.state.event_number

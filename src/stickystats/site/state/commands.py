@@ -137,6 +137,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     requires_purpose: bool | None = None
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
+    allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):

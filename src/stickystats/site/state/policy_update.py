@@ -5,8 +5,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import Policy
-from stickystats.protocol.roster import Roster
+from stickystats.protocol.messages import DatasetOffer, Policy
+from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.schema import decode_schema
 from stickystats.site.state.commands import UpdatePolicy
 from stickystats.site.state.model import Dataset
@@ -93,6 +93,31 @@ def describe_policy(policy: Policy) -> str:
     return text
 
 
+def select_pooled_roster(
+    dataset: Dataset, command: UpdatePolicy, offer: DatasetOffer | None
+) -> UpdatePolicy:
+    """Return the command to log. Raise ValueError if the steward must name its roster.
+
+    Only the coordinator knows that a proposal was withdrawn. If its word selected the roster, it
+    could make a steward trust a dropped site, or replaced keys.
+    """
+    if command.confirmed_roster_id is not None:
+        return replace(command, allows_older_roster=True)
+    offered_ids = list(map(get_roster_id, offer.rosters if offer else ()))
+    is_member = offered_ids and offered_ids[0] in dataset.roster_versions
+    is_withdrawn = is_member and _get_newest_roster_id(dataset) not in offered_ids
+    if isinstance(command.pooled_max_colluding, int) and is_withdrawn:
+        raise ValueError(
+            "the coordinator no longer proposes the newest roster that you have approved; check "
+            "`site roster`, and pass the id of the roster that you trust as --confirm-roster"
+        )
+    return command
+
+
+def _get_newest_roster_id(dataset: Dataset) -> bytes:
+    return max(reversed(dataset.roster_versions), key=dataset.roster_versions.__getitem__)
+
+
 def _update_pooled_setting(
     dataset: Dataset, command: UpdatePolicy, get_roster: Callable[[bytes], Roster]
 ) -> tuple[int | None, bytes | None]:
@@ -106,7 +131,9 @@ def _update_pooled_setting(
         return None, None
     if dataset.unit != "rho":
         raise ValueError(f"pooled output needs a budget in rho, and this one is in {dataset.unit}")
-    roster_id = max(reversed(versions), key=versions.__getitem__)
+    roster_id = _get_newest_roster_id(dataset)
+    if command.allows_older_roster and command.confirmed_roster_id in versions:
+        roster_id = command.confirmed_roster_id
     if command.confirmed_roster_id is None and dataset.has_unconfirmed_roster:
         raise ValueError(
             "a restore took the roster from the coordinator, and pooled output trusts its keys; "
@@ -114,7 +141,7 @@ def _update_pooled_setting(
         )
     if command.confirmed_roster_id not in (None, roster_id):
         raise ValueError(
-            "--confirm-roster is not the newest roster of this site; "
+            "--confirm-roster is not an approved roster of this site; "
             "compare the fingerprints in `site roster` with the other stewards"
         )
     site_count = len(get_roster(roster_id).members)
