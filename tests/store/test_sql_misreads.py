@@ -178,6 +178,7 @@ def test_token_does_not_erase_a_renamed_category_value(load_query):
         ("v IN (SELECT id::DOUBLE::VARCHAR FROM t)", ["0"], "different formats"),
         ("v IN (SELECT v FROM t WHERE id = '0')", [GUID, GUID.upper()], "different formats"),
         ("v = 'female'", ["Female"], r"use lower\(v\)"),
+        ("v = 1e16", ["10000000000000001"], "does not preserve"),
         ("v::DOUBLE > 1000", ["20.000"], "does not preserve"),
         ("([v]::INT[])[1] > 6", ["6.4"], "does not preserve"),
         ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE"], "--decimal-separator"),
@@ -203,6 +204,11 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("v = 'positive'", ["positive", "7.0"]),
         ("replace(v, ',', '.')::DOUBLE > 10", ["10,2", "9,5"]),
         ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE", "2,5 IE"]),
+        ("list_max(v) = 2", pa.array([[2.0, float("nan")], [1.0]])),
+        (
+            "year(v[1]) = 2024",
+            pa.array([[1_704_034_800_000], [0]], pa.list_(pa.timestamp("ms", "Asia/Tokyo"))),
+        ),
         ("epoch(v) = 3600", pa.array([3600, 1], pa.duration("s"))),
         ("hex(v) LIKE 'FF%'", pa.array([b"\xff" * 16, b"\xfe" * 16])),
     ],
@@ -259,3 +265,9 @@ def test_footer_of_a_file_with_one_column_is_checked(load_query):
     assert load_query(sql, {"t.csv": "id\n1\n2\n\n(2 rows affected)\n"}) == [20]
     with pytest.raises(LoadError, match="its footer states 3"):
         load_query(sql, {"t.csv": "id\n1\n2\n\n(3 rows affected)\n"})
+
+
+def test_floats_are_not_formatted_as_codes(load_query):
+    sql = "SELECT id, string_agg(v, '|') AS x FROM t GROUP BY id"
+    with pytest.raises(LoadError, match="apply parse_integer first"):
+        load_query(sql, create_table(pa.array([470.0])), 'type = "codes", pattern = "[0-9.]+"')

@@ -11,7 +11,7 @@ from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_dig
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
-from stickystats.store.ingest.sql.origins import Node, Origins, get_input_columns
+from stickystats.store.ingest.sql.origins import Computed, Node, Origins, get_input_columns
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.text_check import TextChecker
 from stickystats.store.ingest.sql.text_uses import PARSED_TYPES, DependencyTracer, PlanTracer
@@ -99,6 +99,11 @@ class QueryAnalysis:
         """An input under another name was cleaned without knowing the domain of `column`."""
         if column.type not in ("category", "codes"):
             return
+        if column.type == "codes" and Computed.FRACTION in origins:
+            raise LoadError(
+                f"the query converts floats or decimals to codes of {column.name!r}, "
+                "so 470 would become '470.0'; apply parse_integer first, or export them as text"
+            )
         for cleaner in self._get_cleaners(origins):
             location = f"{cleaner.source.name}, column {cleaner.header!r}"
             if cleaner.has_formatted_fraction:

@@ -81,6 +81,8 @@ class ColumnCleaner:
             return array
         if pa.types.is_duration(array.type):
             return array.cast(self.data_type, safe=False)
+        if pa.types.is_timestamp(array.type) and array.type.tz:  # An element of a list.
+            array = pc.local_timestamp(array)
         is_text = is_text_type(array.type)
         if is_text:
             array = pc.utf8_trim_whitespace(convert_to_text(array))
@@ -225,6 +227,8 @@ def _normalize_type(data_type: pa.DataType) -> pa.DataType:
         return pa.list_(_normalize_type(data_type.value_type))
     if pa.types.is_duration(data_type):
         return pa.duration("us")
+    if pa.types.is_timestamp(data_type):
+        return pa.timestamp(data_type.unit)
     return pa.string() if is_text_type(data_type) else data_type
 
 

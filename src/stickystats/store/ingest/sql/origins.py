@@ -95,7 +95,7 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
     if function in ("as_text", "error"):
         return Origins([Computed.DECLARED_TEXT] if function == "as_text" else [])
     if node.get("type") == "OPERATOR_CAST":
-        return origins | _get_cast_origins(get_element_type(get_type(children[0]))["id"])
+        return origins | _get_cast_origins(get_element_type(get_type(children[0])))
     if function == "struct_extract":
         return _append_to_columns(operands[0], "field_names", str(constants[1]).lower())
     is_splitting = _SPLITTING_FUNCTION.fullmatch(function)
@@ -112,7 +112,10 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
     return origins if _PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
 
 
-def _get_cast_origins(type_name: str) -> Origins:
+def _get_cast_origins(data_type: Node) -> Origins:
+    type_name = data_type["id"]
+    if type_name == "DECIMAL" and not data_type["type_info"].get("scale"):
+        return Origins([Computed.INTEGER])
     patterns = {
         Computed.INTEGER: r"\w*INT(EGER)?",
         Computed.FRACTION: "FLOAT|DOUBLE|DECIMAL",

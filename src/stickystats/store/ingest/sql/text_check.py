@@ -123,6 +123,9 @@ class TextChecker:
                 is_changed = True
             elif type_name in ("FLOAT", "DOUBLE"):
                 is_changed = "." not in readings or bool(re.search(r"[^-+.\deE]", text))
+                is_changed |= text.isdigit() and int(text) > 2 ** (
+                    24 if type_name == "FLOAT" else 53
+                )
             else:
                 is_changed = not number or len(number["fraction"]) > scale
             if is_changed:
