@@ -6,7 +6,7 @@
 answer out of those, and after a drop a release can be saved without a charge.
 
 **Fix.** Each publication writes one record under the hash of its definitions, as pooled ones did already. After
-an upgrade, each log entry indexes 64 old catalogue entries, until none is left.
+an upgrade, the leader has the old catalogue indexed, 64 releases per log entry.
 
 **Test.** `tests/coordinator/test_earlier.py`.
 

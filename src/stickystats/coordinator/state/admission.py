@@ -1,7 +1,7 @@
 """Admission: the one order in which requests meet budgets, quotas, rotations and rosters.
 
-No entry visits every open request. One that concerns them all starts a *sweep*, of which each later
-entry but an admission applies one step. The leader logs `ContinueSweeps` until none is left.
+No entry visits every open request. One that concerns them all starts a *sweep*, and applies its
+first step. The leader logs a `ContinueSweeps` for each further step.
 """
 
 from stickystats.coordinator.state.archive import (
@@ -251,8 +251,12 @@ class Admission:
         self.supersession.start_sweep(dataset_name)
         self.retry_waiting(dataset_name)
 
-    def continue_sweeps(self) -> None:
+    def continue_sweeps(self, *, only_new: bool) -> None:
+        """A replica applies many entries at once, so only `ContinueSweeps` takes later steps."""
         for name, dataset in self._state.datasets.items():
+            running = dataset.supersession_sweep or dataset.retry_sweep
+            if only_new and running is not None and running.next_sequence:
+                continue
             self.supersession.continue_sweep(name)
             if dataset.supersession_sweep is not None:
                 continue

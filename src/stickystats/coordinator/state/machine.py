@@ -79,12 +79,11 @@ class CoordinatorMachine:
         # Only the entries of a release's own course are known to leave the caches valid.
         if not isinstance(entry, commands.CloseBatch | commands.CloseAttempt):
             self.admission.clear_caches()
-        self._continue_sweeps()
+        self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
 
-    def _continue_sweeps(self) -> None:
-        index_legacy_releases(self.state, self.archive)
+    def _continue_sweeps(self, *, only_new: bool) -> None:
         superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
-        self.admission.continue_sweeps()
+        self.admission.continue_sweeps(only_new=only_new)
         if any(item.proposed_roster_id and not item.supersession_sweep for item in superseding):
             self._refresh_datasets()
 
@@ -116,6 +115,7 @@ class CoordinatorMachine:
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
+                index_legacy_releases(self.state, self.archive)
             case commands.SkipAttempts():
                 self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:
