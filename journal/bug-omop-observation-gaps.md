@@ -19,4 +19,5 @@ persons and 32 constructed definitions of diagnoses, visits and measurements. Wi
 all 32 were equal. With up to three periods, the 14 accepted ones were equal, and 18 were refused.
 
 **Cost.** The estimate of 67% holds only with that column. The transcribed samples were not at hand, so the share
-without it is unknown. `observation_period` needs its end date. The load has one more join, which was not timed.
+without it is unknown. `observation_period` needs its end date. On the public sample, which has no periods, the
+fingerprint is unchanged, and `validate_sources` takes 50 to 59 s of CPU time instead of 49 to 50 s (three runs each).
