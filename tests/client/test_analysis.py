@@ -75,7 +75,7 @@ def test_sampling_error_alone_gives_the_wilson_interval():
     result = create_result(fields, [[7 * 10**8, 3 * 10**8, 5]])
     only = {"smoker": [False, True]}
     table = result.get_proportions("smoker", True, only=only, sampling_error=True)
-    expected = stats.binomtest(3 * 10**8, 10**9).proportion_ci(method="wilson")
+    expected = stats.binomtest(3 * 10**8, 10**9).proportion_ci(method="wilsoncc")
     assert (table["low"][0], table["high"][0]) == pytest.approx(expected, abs=1e-11)
     assert table.includes_sampling_error and "sampling error" in table.interval_note
     assert "noise only" in result.get_proportions("smoker").interval_note

@@ -67,9 +67,9 @@ class Analysis:
             -1, *(axis.cell_count for axis in statistic.axes), statistic.values_per_cell
         )
 
-    def get_totals(self, grouping: Grouping, sampling_error: bool = False) -> Table:
+    def get_totals(self, grouping: Grouping) -> Table:
         groups = self._sum_groups(grouping)
-        counts = derived.estimate_counts(groups.sums[:, 0], groups.noise, sampling_error)
+        counts = derived.estimate_counts(groups.sums[:, 0], groups.noise)
         measure = self._statistic.measure
         title = f"rows with a value of {measure.column}" if measure else "rows"
         return _build_table(title, groups, counts, is_additive=True)
@@ -179,6 +179,8 @@ class Analysis:
         grouping: Grouping,
     ) -> Table:
         """`contrast` is "difference" or "ratio". Disjoint cells have independent noise."""
+        if proportion is not None and (isinstance(proportion, str) or len(proportion) != 2):
+            raise ValueError(f"{proportion=} must be a pair of an axis and its cells")
         by, only = grouping.get("by", ()), grouping.get("only", {})
         other_names = [*([by] if isinstance(by, str) else by), *only, *(proportion or ())[:1]]
         if axis_name in other_names:
@@ -189,25 +191,46 @@ class Analysis:
         if proportion and not self._resolve_cells(*proportion):
             raise ValueError(f"{proportion=} selects no cell")
 
-        def measure_group(cells: Selection) -> Table:
-            group: Grouping = {**grouping, "only": {**only, axis_name: cells}}
-            if proportion:
-                return self.get_proportions(*proportion, sampling_error, group)
-            if self._statistic.measure:
-                return self.get_moments("mean", sampling_error, group)
-            return self.get_totals(group, sampling_error)
-
-        tables = list(map(measure_group, selections))
-        combine = contrasts.estimate_ratio if contrast == "ratio" else contrasts.estimate_difference
+        (table, first_operand), (_, second_operand) = (
+            self._measure_group(
+                proportion, sampling_error, {**grouping, "only": {**only, axis_name: cells}}
+            )
+            for cells in selections
+        )
+        combine = contrasts.divide_operands if contrast == "ratio" else contrasts.subtract_operands
+        estimates = combine(first_operand, second_operand)
         values = [
             Column(name, _convert_values(array, is_integer=False))
-            for name, array in zip(
-                INTERVAL_COLUMNS, combine(*map(_read_estimates, tables)), strict=True
-            )
+            for name, array in zip(INTERVAL_COLUMNS, estimates, strict=True)
         ]
         names = " against ".join(self._join_labels(axis_name, cells) for cells in (first, second))
-        title = f"{contrast} in {tables[0].title}; {axis_name}: {names}"
-        return Table(title, tables[0].labels, values, sampling_error)
+        title = f"{contrast} in {table.title}; {axis_name}: {names}"
+        return Table(title, table.labels, values, sampling_error)
+
+    def _measure_group(
+        self, proportion: tuple[str, Selection] | None, sampling_error: bool, grouping: Grouping
+    ) -> tuple[Table, contrasts.Operand]:
+        """Return the proportions, means or counts on one side of a difference or ratio."""
+        groups = self._sum_groups(grouping, proportion[0] if proportion else None)
+        counts, count_noise = derived.convert_to_counts(groups.sums, groups.noise)
+        totals, measure = counts.sum(axis=1), self._statistic.measure
+        if proportion:
+            table = self.get_proportions(*proportion, sampling_error, grouping)
+            part_size = len(self._resolve_cells(*proportion))
+            weights = [0.0, 1.0]
+            radii = list(map(count_noise.get_radius, (counts.shape[1] - part_size, part_size)))
+        elif measure:
+            table = self.get_moments("mean", sampling_error, grouping)
+            # A mean's two sums weigh the clamps. A variance's third sum weighs their midpoint.
+            clamp = measure.lower / 10**measure.scale, measure.upper / 10**measure.scale
+            weights = np.linspace(*clamp, self._statistic.values_per_cell).tolist()
+            radii = [groups.noise.get_radius(1)] * len(weights)
+        else:
+            estimates = derived.estimate_count_operands(totals, count_noise, sampling_error)
+            return self.get_totals(grouping), contrasts.Operand(estimates)
+        estimates = _read_estimates(table)
+        margins = derived.get_ratio_margins(estimates.estimate, totals, weights, radii)
+        return table, contrasts.Operand(estimates, margins, weights[0], weights[-1])
 
     def _join_labels(self, axis_name: str, indexes: Sequence[int]) -> str:
         labels = self._axes[self._get_axis_index(axis_name)].display_labels
@@ -267,8 +290,9 @@ class Analysis:
         label_indexes: dict[object, int] = {
             label: index for index, label in reversed(list(enumerate(labels)))
         }
-        if axis.column is None:
+        if axis.labels[-1] is None:
             label_indexes[None] = len(labels) - 1
+        if axis.column is None:
             label_indexes.update({key: i for i in range(len(labels)) for key in (i, str(i))})
         if None in label_indexes:
             label_indexes.setdefault("null", label_indexes[None])

@@ -6,6 +6,8 @@ from typing import NotRequired, TypedDict
 
 import msgspec
 
+from stickystats.client.columns import NULL_LABEL, make_unique
+
 NO_CASE_LABEL = "otherwise"
 
 Label = str | None
@@ -30,7 +32,12 @@ class ResultAxis(msgspec.Struct, frozen=True):
 
     @property
     def display_labels(self) -> list[Label]:
-        return self.labels if self.column else [*self.labels[:-1], NO_CASE_LABEL]
+        """The label of the null or no-case cell gets `_` appended if a value has that label."""
+        if self.column and (self.labels[-1] is not None or NULL_LABEL not in self.labels):
+            return self.labels
+        value_labels = self.labels[:-1]
+        names = [*set(filter(None, value_labels)), NULL_LABEL if self.column else NO_CASE_LABEL]
+        return [*value_labels, make_unique(names)[-1]]
 
 
 class EncodedSite(msgspec.Struct, gc=False):

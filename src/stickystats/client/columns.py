@@ -9,6 +9,7 @@ from typing import NamedTuple, Self
 Value = str | int | float | datetime.date | None
 
 MAX_HEADING_LENGTH = 400
+NULL_LABEL = "null"
 
 
 class Column(NamedTuple):
@@ -77,7 +78,7 @@ def shorten_text(text: str, max_length: int) -> str:
 
 
 def format_label(label: Value) -> str:
-    return "null" if label is None else str(label)
+    return NULL_LABEL if label is None else str(label)
 
 
 def format_value(value: Value) -> str:

@@ -4,9 +4,58 @@ Each side of an interval implies a variance on that side, and the variances add.
 of variance estimates recovery (MOVER). For symmetric intervals, the ratio's is Fieller's.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from numpy.typing import NDArray
 
 from stickystats.privacy.intervals import Estimates, FloatArray
+
+
+class Operand(NamedTuple):
+    """`estimates` are clipped to [`minimum`, `maximum`], and `noise_margins` are not."""
+
+    estimates: Estimates
+    noise_margins: FloatArray | float = 0.0
+    minimum: float = -np.inf
+    maximum: float = np.inf
+
+    def spans_range(self) -> NDArray[np.bool_]:
+        widths = self.estimates.high - self.estimates.low
+        return np.isclose(widths, self.maximum - self.minimum, atol=0.0)
+
+    def restore_margins(self) -> Estimates:
+        """A clipped side is short although the error on that side is not, so it is extended."""
+        estimate, low, high = self.estimates
+        return Estimates(
+            estimate,
+            np.minimum(low, estimate - self.noise_margins),
+            np.maximum(high, estimate + self.noise_margins),
+        )
+
+
+def subtract_operands(first: Operand, second: Operand) -> Estimates:
+    difference = estimate_difference(first.restore_margins(), second.restore_margins())
+    difference = _include_extremes(difference, np.subtract, first, second)
+    lowest, highest = first.minimum - second.maximum, first.maximum - second.minimum
+    return Estimates(*np.clip(difference, lowest, highest))
+
+
+def divide_operands(first: Operand, second: Operand) -> Estimates:
+    ratio = estimate_ratio(first.restore_margins(), second.restore_margins())
+    ratio = _include_extremes(ratio, np.divide, first, second)
+    return Estimates(*np.maximum(ratio, 0.0)) if min(first.minimum, second.minimum) >= 0 else ratio
+
+
+def _include_extremes(
+    contrast: Estimates, operator: np.ufunc, first: Operand, second: Operand
+) -> Estimates:
+    """An interval that spans its whole range implies no variance, so combine the bounds there."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        extremes = [operator(a, b) for a in first.estimates[1:] for b in second.estimates[1:]]
+    is_unknown = first.spans_range() | second.spans_range()
+    bounds = [contrast.low, contrast.high, *np.where(is_unknown, extremes, contrast.estimate)]
+    return Estimates(contrast.estimate, np.min(bounds, axis=0), np.max(bounds, axis=0))
 
 
 def estimate_difference(first: Estimates, second: Estimates) -> Estimates:

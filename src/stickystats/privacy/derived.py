@@ -19,6 +19,8 @@ from stickystats.privacy.tails import get_sum_margin
 _NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)
 # Below this row count, a sample's own standard deviation is too unreliable for an interval.
 _MIN_NORMAL_ROW_COUNT = 30
+# In rows. Without it, a score interval covers less than 95% where a few rows have the outcome.
+_CONTINUITY_CORRECTION = 0.5
 
 
 class Noise(NamedTuple):
@@ -49,13 +51,26 @@ def convert_to_counts(sums: FloatArray, noise: Noise) -> tuple[FloatArray, Noise
     return sums.sum(axis=-1) / noise.sensitivity, noise.repeat(sums.shape[-1])
 
 
-def estimate_counts(sums: FloatArray, noise: Noise, sampling_error: bool = False) -> Estimates:
-    """Return whole, unclipped row counts. Their sampling error is Poisson's."""
+def estimate_counts(sums: FloatArray, noise: Noise) -> Estimates:
+    """Return whole, unclipped row counts."""
     counts, noise = convert_to_counts(sums, noise)
-    margin: FloatArray | float = get_sum_margin(*noise) / noise.sensitivity
-    if sampling_error:
-        margin = np.hypot(margin, _NORMAL_QUANTILE * np.sqrt(np.maximum(counts, 0) + 1))
+    margin = get_sum_margin(*noise) / noise.sensitivity
     return Estimates(np.rint(counts), np.floor(counts - margin), np.ceil(counts + margin))
+
+
+def estimate_count_operands(counts: FloatArray, noise: Noise, sampling_error: bool) -> Estimates:
+    """Return counts for a difference or ratio, with Poisson's score interval as sampling error.
+
+    An integer margin of 0 would imply no variance, so the noise is bounded by its radius.
+    """
+    below = above = np.zeros_like(counts)
+    if sampling_error:
+        observed, offset = np.maximum(counts, 0.0), _NORMAL_QUANTILE / 2
+        lowest = np.sqrt(np.maximum(observed - _CONTINUITY_CORRECTION, 0.0) + offset**2) - offset
+        highest = np.sqrt(observed + _CONTINUITY_CORRECTION + offset**2) + offset
+        below, above = observed - lowest**2, highest**2 - observed
+    radius = noise.get_radius(1)
+    return Estimates(counts, counts - np.hypot(radius, below), counts + np.hypot(radius, above))
 
 
 def estimate_remaining_counts(sums: FloatArray, noise: Noise) -> Estimates:
@@ -81,26 +96,42 @@ def estimate_proportions(
 
     A proportion p is accepted if (part - p * total)**2 is at most
     ((1 - p) * part_radius)**2 + (p * rest_radius)**2 + z**2 * total * p * (1 - p).
-    This is Fieller's interval without the last (sampling) term, and Wilson's with it alone.
+    This is Fieller's interval without the last (sampling) term, and Wilson's with it alone. The
+    sampling term comes with a continuity correction.
     """
     totals = np.where(totals > 0, totals, np.nan)
-    rests, part_term, rest_term = totals - parts, part_radius**2, rest_radius**2
+    part_term, rest_term = part_radius**2, rest_radius**2
     sampling_term = _NORMAL_QUANTILE**2 * totals * sampling_error
     leading = totals**2 - part_term - rest_term
     leading = np.where(leading > 0, leading + sampling_term, np.nan)
-    center = parts * totals - part_term + sampling_term / 2
-    # The discriminant is expanded, because its two products cancel for large totals.
-    discriminant = part_term * (rests**2 - rest_term) + rest_term * parts**2
-    discriminant += sampling_term * (parts * rests + sampling_term / 4)
-    root = np.sqrt(np.maximum(discriminant, 0.0))
-    estimate = np.clip(parts / totals, 0.0, 1.0)
-    low, high = (center - root) / leading, (center + root) / leading
+
+    def solve_bound(sign: int) -> FloatArray:
+        corrected = parts + sign * _CONTINUITY_CORRECTION * sampling_error
+        rests = totals - corrected
+        center = corrected * totals - part_term + sampling_term / 2
+        # The discriminant is expanded, because its two products cancel for large totals.
+        discriminant = part_term * (rests**2 - rest_term) + rest_term * corrected**2
+        discriminant += sampling_term * (corrected * rests + sampling_term / 4)
+        bound: FloatArray = (center + sign * np.sqrt(np.maximum(discriminant, 0.0))) / leading
+        return bound
+
+    estimate, low, high = np.clip(parts / totals, 0.0, 1.0), solve_bound(-1), solve_bound(1)
     # An interval outside [0, 1] would be clipped to one point, so it keeps its half-width.
-    low, high = (
-        np.where(low >= 1, 1 - root / leading, low),
-        np.where(high <= 0, root / leading, high),
-    )
+    half_width = np.abs(high - low) / 2
+    low, high = np.where(low >= 1, 1 - half_width, low), np.where(high <= 0, half_width, high)
     return intervals.clip_interval(estimate, low, high, 1.0)
+
+
+def get_ratio_margins(
+    ratios: FloatArray, totals: FloatArray, weights: Sequence[float], radii: Sequence[float]
+) -> FloatArray:
+    """Return the unclipped noise margins of weighted averages, to first order.
+
+    Each ratio is sum(weight * term) / total, where the terms have the noise radii `radii`.
+    """
+    variances = (np.subtract.outer(ratios, weights) * radii) ** 2
+    margins: FloatArray = np.sqrt(variances.sum(axis=-1)) / np.where(totals > 0, totals, np.nan)
+    return margins
 
 
 def estimate_quantiles(
@@ -159,12 +190,23 @@ def estimate_moments(
     # The correction makes the normal quantile Student's, with the divisor count - 1.
     scale = _NORMAL_QUANTILE * (1 + 2 / row_counts) / np.sqrt(row_counts)
     spread = np.where(row_counts < _MIN_NORMAL_ROW_COUNT, width / 2, deviations.high)
+
+    def get_mean_margin(clamp_distance: FloatArray) -> FloatArray:
+        # A sample can lack the rare rows at a clamp. A mean that they move by m has a variance
+        # that is larger by up to m * clamp_distance, as in Wilson's interval.
+        shift = scale**2 * clamp_distance / 2
+        margin: FloatArray = shift + np.hypot(shift, scale * spread)
+        return margin
+
     # The fourth moment is not released. It is at most the variance times the largest squared
     # deviation, which bounds a standard deviation's standard error by distance / (2 sqrt(count)).
-    distance = np.maximum(means.high, width - means.low)
+    # The upper bound uses its own variance in that product, since the sample's can be 0.
+    below = scale * np.maximum(means.high, width - means.low) / 2
+    above = below + np.hypot(below, deviations.estimate) - deviations.estimate
+    mean_margins = get_mean_margin(means.estimate), get_mean_margin(width - means.estimate)
     return (
-        _widen_interval(means, scale * spread, width),
-        _widen_interval(deviations, scale * distance / 2, width / 2),
+        _widen_interval(means, *mean_margins, width),
+        _widen_interval(deviations, below, above, width / 2),
     )
 
 
@@ -175,11 +217,13 @@ def _expand_points(estimates: Estimates, maximum: float) -> Estimates:
     return Estimates(estimate, np.where(is_point, 0.0, low), np.where(is_point, maximum, high))
 
 
-def _widen_interval(estimates: Estimates, margin: FloatArray, maximum: float) -> Estimates:
-    """Add an independent error of half-width `margin` to each side, in quadrature."""
+def _widen_interval(
+    estimates: Estimates, below: FloatArray, above: FloatArray, maximum: float
+) -> Estimates:
+    """Add an independent error with the margins `below` and `above`, in quadrature."""
     estimate, low, high = estimates
     low, high = (
-        estimate - np.hypot(estimate - low, margin),
-        estimate + np.hypot(high - estimate, margin),
+        estimate - np.hypot(estimate - low, below),
+        estimate + np.hypot(high - estimate, above),
     )
     return intervals.clip_interval(estimate, low, high, maximum)
