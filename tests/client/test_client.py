@@ -3,6 +3,7 @@
 import io
 import itertools
 import json
+import multiprocessing
 import socket
 import subprocess
 import sys
@@ -15,6 +16,7 @@ import pytest
 import zstandard
 
 from stickystats import Cases, Client, Count, Edges, Histogram, Mean, Release
+from stickystats.cli.output import print_estimate, print_json
 from stickystats.client import connections, errors, failover
 from stickystats.client.statistics import encode_request
 
@@ -362,3 +364,51 @@ def test_compressed_response_is_decoded_and_a_damaged_one_is_retried(start_serve
     assert pool.send_request("GET", "/", deadline_s=float("inf")).body == document
     assert [headers["Accept-Encoding"] for _, headers, _ in server.requests] == ["zstd"] * 4
     pool.close_connections()
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_failed_poll_keeps_the_release_id(start_server, status):
+    code = "unavailable" if status == 503 else "rate_limited"
+    responses = [build_pending("site-01"), build_problem(status, code, {"Retry-After": "9999"})]
+    server = start_server(*responses, *responses)
+    with pytest.raises(errors.ReleasePending) as timeout:
+        Client([server.url], "secret", timeout_s=600, retry_timeout_s=900).count("patients", rho=1)
+    with pytest.raises(errors.ApiError, match="release aa is pending") as failure:
+        Client([server.url], "secret").count("patients", rho=1)
+    assert timeout.value.release_id == failure.value.release_id == "aa"
+
+
+def test_expired_connection_is_not_a_failed_attempt(start_server, monkeypatch):
+    # The server closes each connection after one response, without announcing that.
+    monkeypatch.setattr(ScriptedHandler, "handle", ScriptedHandler.handle_one_request)
+    with Client([start_server(SAVED, SAVED).url], "secret", timeout_s=0) as client:
+        assert client.count("patients", rho=1) == client.count("patients", rho=1)
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
+def test_forked_child_does_not_inherit_a_held_lock_or_a_connection(start_server):
+    server = start_server(SAVED, SAVED, SAVED)
+    client = Client([server.url], "secret")
+    client.get_release("aa")
+    child = multiprocessing.get_context("fork").Process(target=client.get_release, args=["aa"])
+    with client._pool._endpoints[0]._lock:
+        child.start()
+    child.join(20)
+    child.kill()
+    assert child.exitcode == 0
+    client.get_release("aa")
+    assert len(server.client_ports) == 2
+
+
+def test_estimate_keeps_its_warnings(start_server, capsys):
+    warning = {"code": "matches_nobody", "detail": "the filter can match nobody"}
+    statistic = {"definition": {}, "description": "count", "cost": "1", "is_charged": False}
+    statistic |= {"margin": 1, "site_margin": 1, "cell_count": 1, "warnings": [warning]}
+    body = {"id": "aa", "snapshot": "bb", "saved": False, "unit": "rho", "cost": "1"}
+    body |= {"statistics": [statistic], "refusals": [], "earlier": None}
+    client = Client([start_server((200, body, {})).url], "secret")
+    estimate = client.estimate("patients", [Count(rho=1)])
+    print_json(estimate)
+    assert json.loads(capsys.readouterr().out) == body
+    print_estimate(estimate)
+    assert warning["detail"] in capsys.readouterr().out

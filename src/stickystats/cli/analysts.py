@@ -42,11 +42,13 @@ def _format_total(total: Decimal | None) -> str:
 
 
 def _parse_quota(assignments: Sequence[str]) -> dict[str, str | None]:
-    quota = {}
+    quota: dict[str, str | None] = {}
     for assignment in assignments:
         dataset, separator, amount = assignment.partition("=")
         if not separator:
             raise typer.BadParameter(f"expected DATASET=AMOUNT, got {assignment!r}")
+        if dataset in quota:
+            raise typer.BadParameter(f"dataset {dataset!r} has more than one quota")
         quota[dataset] = _parse_total(amount)
     return quota
 

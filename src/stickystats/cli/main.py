@@ -3,10 +3,12 @@
 import gc
 import os
 import sys
+from collections import Counter
 from importlib import import_module
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperCommand, TyperOption
 
 from stickystats.cli.messages import print_error
 
@@ -24,6 +26,27 @@ COMMAND_MODULES = {
 }
 # The commands of these modules are at the top level.
 TOP_LEVEL_MODULES = ("requests", "releases", "demo")
+CLIENT_MODULES = ("requests", "releases", "derive", "analysts")
+
+
+class _StrictCommand(TyperCommand):
+    """Refuses a repeated option that takes one value. The parser would keep only the last."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        _, _, parameters = self.make_parser(ctx).parse_args(list(args))
+        for option, count in Counter(parameters).items():
+            is_repeated = count > 1 and isinstance(option, TyperOption) and not option.is_flag
+            if is_repeated and not option.multiple:
+                ctx.fail(f"{option.opts[0]} takes one value, and was given {count} times")
+        return super().parse_args(ctx, args)
+
+
+def _import_app(module_name: str) -> typer.Typer:
+    app: typer.Typer = import_module(f"stickystats.cli.{module_name}").app
+    if module_name in CLIENT_MODULES:
+        for command in app.registered_commands:
+            command.cls = _StrictCommand
+    return app
 
 
 def create_app(command: str | None = None) -> typer.Typer:
@@ -32,13 +55,13 @@ def create_app(command: str | None = None) -> typer.Typer:
     app.callback()(_handle_global_options)
     if command not in COMMAND_MODULES:
         for module_name in TOP_LEVEL_MODULES:
-            module_app = import_module(f"stickystats.cli.{module_name}").app
+            module_app = _import_app(module_name)
             app.add_typer(module_app)
             if command and any(item.name == command for item in module_app.registered_commands):
                 return app
     for name, module_name in COMMAND_MODULES.items():
         if command == name or command not in COMMAND_MODULES:
-            app.add_typer(import_module(f"stickystats.cli.{module_name}").app, name=name)
+            app.add_typer(_import_app(module_name), name=name)
     return app
 
 

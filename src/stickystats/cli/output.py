@@ -46,5 +46,8 @@ def print_estimate(estimate: ReleaseEstimate) -> None:
     if estimate.earlier is not None:
         print("The answer on an earlier snapshot is saved, and free:")
         print(format_value(f"stickystats show {estimate.earlier.id}"))
+    for index, statistic in enumerate(estimate.statistics):
+        for warning in statistic.warnings:
+            print(format_value(f"Warning for statistics[{index}]: {warning.detail}"))
     for refusal in estimate.refusals:
         print(format_value(f"It would be refused: {refusal.code}: {refusal.detail}"))

@@ -199,7 +199,7 @@ def request_release(
         raise InvalidRequest(f"the request file is invalid: {error}") from None
     options = replace(
         options,
-        snapshot=options.snapshot or request.snapshot,
+        snapshot=request.snapshot if options.snapshot is None else options.snapshot,
         purpose=options.purpose or request.purpose,
         output_kind=options.output_kind or request.output,
     )

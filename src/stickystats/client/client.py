@@ -9,16 +9,19 @@ import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Self, TypeVar, Unpack
+from typing import Any, Self, SupportsIndex, TypeVar, Unpack
 from urllib.parse import quote, urlencode
 
 import msgspec
 
+from stickystats.client.arguments import check_duration, check_text, convert_argument
 from stickystats.client.columns import format_value
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.endpoint import Response
 from stickystats.client.errors import (
     ConfigurationError,
+    InvalidRequest,
+    RateLimited,
     ReleasePending,
     Unavailable,
     UnsupportedFormat,
@@ -96,6 +99,7 @@ class Client:
         self.retry_timeout_s = retry_timeout_s
         self.on_progress = on_progress
         self.purpose = purpose
+        self._check_options()
 
     @classmethod
     def from_config(cls, path: str | os.PathLike[str] | None = None, **options: Any) -> Self:
@@ -103,7 +107,7 @@ class Client:
 
         `options` are the constructor's keyword arguments, and override the file.
         """
-        path = path or os.environ.get(CONFIG_VARIABLE)
+        path = os.environ.get(CONFIG_VARIABLE) if path is None else path
         if not path:
             raise ConfigurationError(
                 f"no client configuration: give the path of client.toml, or set {CONFIG_VARIABLE}"
@@ -126,9 +130,10 @@ class Client:
 
     def pin_snapshot(self, dataset: str, snapshot: str | None = None) -> Self:
         """Return a client whose requests on `dataset` use `snapshot` (default: the current one)."""
-        snapshot = snapshot or self.get_dataset(dataset).snapshot
+        snapshot = self.get_dataset(dataset).snapshot if snapshot is None else snapshot
         if snapshot is None:
             raise Unavailable(f"dataset {dataset!r} has no snapshot until every site publishes")
+        check_text("snapshot", snapshot)
         pinned = copy.copy(self)
         pinned._pinned_snapshots = {**self._pinned_snapshots, dataset: snapshot}
         return pinned
@@ -188,8 +193,11 @@ class Client:
 
         `output="pooled"` releases only the totals over the sites, with far less noise.
         """
-        snapshot = snapshot or self._pinned_snapshots.get(dataset)
-        body = encode_request(dataset, statistics, snapshot, purpose or self.purpose, output)
+        snapshot = self._select_snapshot(dataset, snapshot)
+        purpose = self.purpose if purpose in (None, "") else purpose
+        body = encode_request(dataset, statistics, snapshot, purpose, output)
+        if idempotency_key is not None:
+            _check_idempotency_key(idempotency_key)
         # Without a key, a retry after a rotation would resolve a new snapshot and pay again. A
         # pinned request is idempotent by itself, and needs no log write if it is a repeat.
         if idempotency_key is None and snapshot is None:
@@ -206,7 +214,7 @@ class Client:
         output: Output | None = None,
     ) -> ReleaseEstimate:
         """Return the cost, margins and expected refusals of `release`, without charging."""
-        snapshot = snapshot or self._pinned_snapshots.get(dataset)
+        snapshot = self._select_snapshot(dataset, snapshot)
         body = encode_request(dataset, statistics, snapshot, self.purpose, output)
         return self._call_api("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
 
@@ -214,6 +222,12 @@ class Client:
         self, text: str = "", *, dataset: str | None = None, limit: int = 50
     ) -> list[CatalogueEntry]:
         """Return up to `limit` saved releases whose descriptions match `text`, newest first."""
+        if not isinstance(text, str):
+            raise InvalidRequest(f"text must be a string, got {text!r}")
+        if dataset is not None:
+            check_text("dataset", dataset)
+        if not isinstance(limit, SupportsIndex) or limit < 0:
+            raise InvalidRequest(f"limit must be a non-negative integer, got {limit!r}")
         entries: list[CatalogueEntry] = []
         before: int | None = None
         while len(entries) < limit:
@@ -253,7 +267,7 @@ class Client:
         """A dataset that `quota` omits has the default quota, and one with `None` has no limit."""
         fields = {
             "name": name,
-            "quota": dict(quota or {}),
+            "quota": {} if quota is None else dict(quota),
             "is_administrator": is_administrator,
             "expires_at": expires_at,
         }
@@ -295,10 +309,24 @@ class Client:
         """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
         return self._call_api("DELETE", _build_path("analysts", name, "token"), Analyst)
 
+    def _check_options(self) -> None:
+        """The options are attributes, so a caller can change them between calls."""
+        check_duration("retry_timeout_s", self.retry_timeout_s)
+        if self.timeout_s is not None:
+            check_duration("timeout_s", self.timeout_s)
+        if not (self.on_progress is None or callable(self.on_progress)):
+            raise ConfigurationError(f"on_progress must be callable, got {self.on_progress!r}")
+
+    def _select_snapshot(self, dataset: str, snapshot: str | None) -> str | None:
+        return self._pinned_snapshots.get(dataset) if snapshot is None else snapshot
+
     def _fetch_roster(self, roster_id: str) -> bytes:
         return msgspec.json.encode(self.get_roster(roster_id))
 
     def _call_api(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
+        self._check_options()
+        if not isinstance(fields, msgspec.Raw):
+            fields = convert_argument("body", fields)
         response = self._pool.send_request(
             method,
             path,
@@ -317,21 +345,34 @@ class Client:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> Release:
+        self._check_options()
         deadline_s = math.inf if self.timeout_s is None else time.monotonic() + self.timeout_s
         wait_s = FIRST_WAIT_S
+        pending: Pending | None = None
         reported: Pending | None = None
         while True:
             now_s = time.monotonic()
             wait_s = max(0.0, min(wait_s, deadline_s - now_s))
-            response = self._pool.send_request(
-                method,
-                f"{path}?wait={wait_s:.3f}",
-                body,
-                headers=headers,
-                wait_s=wait_s,
-                deadline_s=min(deadline_s, now_s + self.retry_timeout_s),
-                is_hedged=True,
-            )
+            retry_deadline_s = now_s + self.retry_timeout_s
+            try:
+                response = self._pool.send_request(
+                    method,
+                    f"{path}?wait={wait_s:.3f}",
+                    body,
+                    headers=headers,
+                    wait_s=wait_s,
+                    deadline_s=min(deadline_s, retry_deadline_s),
+                    is_hedged=True,
+                )
+            except (Unavailable, RateLimited) as error:
+                if pending is None:
+                    raise
+                # The release is durable. Without its id, the caller could only request it again.
+                timeout = ReleasePending(pending.id, pending.waiting_for)
+                if deadline_s <= max(retry_deadline_s, time.monotonic()):
+                    raise timeout from error
+                error.release_id, error.args = pending.id, (f"{error}; {timeout}",)
+                raise
             if response.status == 200:
                 return Release(response.body, self._fetch_roster)
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
@@ -345,7 +386,15 @@ class Client:
             wait_s = POLL_WAIT_S
 
 
+def _check_idempotency_key(key: str) -> None:
+    check_text("idempotency_key", key)
+    if not (key.isascii() and key.isprintable()):
+        raise InvalidRequest(f"idempotency_key must be printable ASCII, got {key!r}")
+
+
 def _build_path(*segments: str) -> str:
+    for segment in segments:
+        check_text(f"the name or id in /v1/{segments[0]}", segment)
     return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
 
 

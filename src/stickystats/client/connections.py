@@ -8,7 +8,7 @@ import ssl
 import time
 from collections.abc import Mapping, Sequence
 
-from stickystats.client.endpoint import Endpoint, Request, Response
+from stickystats.client.endpoint import Endpoint, ExpiredConnection, Request, Response
 from stickystats.client.errors import ApiError, ConfigurationError, Unavailable, decode_problem
 from stickystats.client.failover import Failover
 
@@ -61,10 +61,16 @@ class ConnectionPool:
         timeout_s, backoff_s = INITIAL_RESPONSE_TIMEOUT_S, MIN_BACKOFF_S
         while True:
             failures: list[tuple[str, Exception]] = []
+            reconnected_endpoints: set[Endpoint] = set()
             retry_after_s = 0.0
             failover = Failover(self._get_endpoint_order(), request, wait_s, is_hedged)
             while result := failover.wait_for_result(timeout_s):
                 endpoint, response = result
+                is_expired = isinstance(response, ExpiredConnection)
+                if is_expired and endpoint not in reconnected_endpoints:
+                    reconnected_endpoints.add(endpoint)
+                    failover.untried_endpoints.append(endpoint)
+                    continue
                 if isinstance(response, Exception):
                     if not isinstance(response, OSError | http.client.HTTPException):
                         raise response

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 from stickystats.client.errors import ConfigurationError
 from stickystats.runtime.config import is_loopback
@@ -40,6 +41,10 @@ class Request(NamedTuple):
 _PROBE = Request("GET", "/readyz", None, {})
 
 
+class ExpiredConnection(ConnectionError):
+    """A reused connection was closed by its peer. That says nothing about the coordinator."""
+
+
 class Endpoint:
     """One coordinator and its idle connections."""
 
@@ -59,8 +64,8 @@ class Endpoint:
         self._path_prefix = parts.path.rstrip("/")
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._close_count = 0
-        self._process_id = os.getpid()
         self._lock = threading.Lock()
+        _ENDPOINTS.add(self)
         self._context: ssl.SSLContext | None = None
         if parts.scheme == "https":
             try:
@@ -76,6 +81,7 @@ class Endpoint:
     ) -> Response:
         """If `accept_headers` returns False, close the connection and return an empty body."""
         connection, close_count = self._take_connection(), self._close_count
+        is_reused = connection.sock is not None
         try:
             connection.timeout = timeout_s
             if connection.sock is not None:
@@ -87,9 +93,11 @@ class Endpoint:
                 connection.close()
                 return Response(reply.status, reply.headers, b"")
             response = Response(reply.status, reply.headers, _read_body(reply))
-        except BaseException:
+        except BaseException as error:
             connection.close()
             self.close_connections()
+            if is_reused and isinstance(error, ConnectionError | ssl.SSLError):
+                raise ExpiredConnection(str(error)) from error
             raise
         with self._lock:
             is_current = close_count == self._close_count
@@ -116,17 +124,30 @@ class Endpoint:
             while self._idle_connections:
                 self._idle_connections.pop().close()
 
+    def reset_after_fork(self) -> None:
+        """A thread of the parent may hold the lock, and the parent still reads the sockets."""
+        self._lock = threading.Lock()
+        self.close_connections()
+
     def _take_connection(self) -> http.client.HTTPConnection:
-        if self._process_id != os.getpid():
-            # Two processes on one inherited socket would read each other's responses.
-            self.close_connections()
-            self._process_id = os.getpid()
         with self._lock:
             if self._idle_connections:
                 return self._idle_connections.pop()
         if self._context is None:
             return http.client.HTTPConnection(self._host, self._port)
         return http.client.HTTPSConnection(self._host, self._port, context=self._context)
+
+
+_ENDPOINTS: WeakSet[Endpoint] = WeakSet()
+
+
+def _reset_endpoints() -> None:
+    for endpoint in _ENDPOINTS:
+        endpoint.reset_after_fork()
+
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
+    os.register_at_fork(after_in_child=_reset_endpoints)
 
 
 def _read_body(reply: http.client.HTTPResponse) -> bytes:

@@ -47,6 +47,7 @@ class ApiError(ClientError):
 
     code = "error"
     earlier: EarlierRelease | None = None  # Of a refusal, if the request has a saved answer.
+    release_id: str | None = None  # Of an accepted release whose poll failed.
 
     def __init__(self, detail: str, status: int = 0, sites: Sequence[str] = ()) -> None:
         super().__init__(detail)

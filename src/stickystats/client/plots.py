@@ -19,6 +19,7 @@ MAX_FOREST_ROWS = 1000
 MAX_BARS = 60
 MAX_SERIES = 10
 MAX_TICKS = 12
+DATE_TICK_COUNT = 5
 MAX_LABEL_LENGTH = 48
 MAX_TITLE_LENGTH = 90
 WIDTH_INCHES = 8.0
@@ -175,7 +176,7 @@ def _draw_forest(axes: "Axes", table: TableData) -> None:
     if table.is_additive:
         _format_count_axis(axes.xaxis)
     elif isinstance(table.values[1].values[0], datetime.date):
-        axes.xaxis_date()
+        _format_date_axis(axes)
     else:
         axes.ticklabel_format(axis="x", useOffset=False)
 
@@ -206,6 +207,18 @@ def _label_cells(axis: "Axis", name: str, labels: Sequence[str], **options: obje
     step = -(-len(labels) // MAX_TICKS)
     axis.set_ticks(range(0, len(labels), step), labels[::step], minor=False, **options)
     axis.set_label_text(name)
+
+
+def _format_date_axis(axes: "Axes") -> None:
+    """Matplotlib fails on an axis limit or a tick outside the years 1 to 9999."""
+    dates = import_optional("matplotlib.dates")
+    first, last = dates.date2num([datetime.date.min, datetime.date.max])
+    low, high = axes.set_xlim(*np.clip(axes.get_xlim(), first, last))
+    if min(low - first, last - high) > high - low:
+        axes.xaxis_date()  # Its locator looks up to one axis length beyond each limit.
+        return
+    ticks = np.unique(np.linspace(np.ceil(low), np.floor(high), DATE_TICK_COUNT).round())
+    axes.set_xticks(ticks, [time.date().isoformat() for time in dates.num2date(ticks, "UTC")])
 
 
 def _format_count_axis(axis: "Axis") -> None:

@@ -2,17 +2,18 @@
 
 import html
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import msgspec
 
+from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult
-from stickystats.client.columns import Column, Value
+from stickystats.client.columns import Column, Value, make_unique
 from stickystats.client.errors import ConfigurationError, UnsupportedFormat
 from stickystats.client.resources import Verification
-from stickystats.client.result import Estimate, Result
+from stickystats.client.result import CASES_AXIS_NAME, Estimate, Result
 from stickystats.client.statistics import Output
 from stickystats.client.tables import Table
 
@@ -44,6 +45,13 @@ class _Document(_Version):
     roster: str
     sites: list[Site]
     statistics: list[EncodedResult]
+
+
+class _LabelKey(NamedTuple):
+    """Distinguishes the sites and the cases axis from data columns with their names."""
+
+    is_generated: bool
+    name: str
 
 
 class Release:
@@ -108,6 +116,7 @@ class Release:
 
     def to_pandas(self, per_site: bool = False) -> "pandas.DataFrame":
         """Return one row per statistic and cell, or with `per_site` per cell and site."""
+        per_site = read_flag("per_site", per_site)
         tables = [
             result.to_site_table() if per_site else result.to_table() for result in self.statistics
         ]
@@ -150,22 +159,27 @@ class Release:
         return self._fetch_roster(self.roster)
 
     def _join_tables(self, tables: list[Table]) -> Table:
-        label_names = dict.fromkeys(name for table in tables for name in _get_label_columns(table))
+        label_columns = list(map(_get_label_columns, self.statistics, tables))
         indexes: list[Value] = []
         kinds: list[Value] = []
-        labels: dict[str, list[Value]] = {name: [] for name in label_names}
+        labels: dict[_LabelKey, list[Value]] = {key: [] for own in label_columns for key in own}
+        keys = sorted(labels)  # Data columns come first, and keep their names.
+        names = dict(zip(keys, make_unique([key.name for key in keys]), strict=True))
         values: list[list[Value]] = [[] for _ in tables[0].values]
         for index, (result, table) in enumerate(zip(self.statistics, tables, strict=True)):
             indexes += [index] * len(table)
             kinds += [result.kind] * len(table)
-            own_labels = _get_label_columns(table)
-            for name, column in labels.items():
-                column += own_labels.get(name) or [""] * len(table)
+            for key, column in labels.items():
+                column += label_columns[index].get(key) or [""] * len(table)
             for column, (_, own_values) in zip(values, table.values, strict=True):
                 column += own_values
         return Table(
             self._describe_release(),
-            [Column(*item) for item in [("statistic", indexes), ("kind", kinds), *labels.items()]],
+            [
+                Column("statistic", indexes),
+                Column("kind", kinds),
+                *(Column(names[key], column) for key, column in labels.items()),
+            ],
             [
                 Column(own.name, column)
                 for own, column in zip(tables[0].values, values, strict=True)
@@ -173,8 +187,10 @@ class Release:
         )
 
 
-def _get_label_columns(table: Table) -> dict[str, Any]:
-    return {name: column.values for name, column in zip(table.header, table.labels, strict=False)}
+def _get_label_columns(result: Result, table: Table) -> dict[_LabelKey, Sequence[Value]]:
+    keys = [_LabelKey(axis.column is None, axis.column or CASES_AXIS_NAME) for axis in result.axes]
+    keys += [_LabelKey(True, column.name) for column in table.labels[len(keys) :]]
+    return {key: column.values for key, column in zip(keys, table.labels, strict=True)}
 
 
 def _split_document(document: bytes) -> tuple[bytes, dict[bytes, msgspec.Raw]]:

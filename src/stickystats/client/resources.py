@@ -56,6 +56,13 @@ class Dataset(msgspec.Struct, frozen=True):
     pooled_max_colluding: int | None = None  # `None` until every site allows pooled output.
 
 
+class EstimateWarning(msgspec.Struct, frozen=True):
+    """A likely mistake in a valid statistic."""
+
+    code: str
+    detail: str
+
+
 class StatisticEstimate(msgspec.Struct, frozen=True, omit_defaults=True):
     """`cost` is in the budget's unit. A margin is the half-width of the 95% noise interval."""
 
@@ -65,6 +72,8 @@ class StatisticEstimate(msgspec.Struct, frozen=True, omit_defaults=True):
     is_charged: bool
     margin: int | float | None
     site_margin: int | float | None
+    cell_count: int
+    warnings: list[EstimateWarning]
     epsilon: Decimal | None = None
     rho: Decimal | None = None
 

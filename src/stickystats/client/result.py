@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Unpack
 
 import msgspec
 
+from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult, Grouping, Label, Selection
 from stickystats.client.columns import Column, expand_labels, make_unique
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
@@ -114,7 +115,7 @@ class Result:
         values = [
             Column(name, [getattr(cell, name) for cell in self.pooled]) for name in INTERVAL_COLUMNS
         ]
-        if include_sites:
+        if read_flag("include_sites", include_sites):
             self._check_site_values()
             sites = self._encoded.sites
             values += [Column(name, _decode_values(site.values)) for name, site in sites.items()]
@@ -134,7 +135,7 @@ class Result:
         return self.get_totals(**grouping)
 
     def to_pandas(self, per_site: bool = False) -> "pandas.DataFrame":
-        return (self.to_site_table() if per_site else self.to_table()).to_pandas()
+        return self.get_plot_table(read_flag("per_site", per_site)).to_pandas()
 
     def plot(self, per_site: bool | None = None) -> "Figure":
         """Plot the pooled cells, or a forest plot of the sites (the default without axes)."""
@@ -142,7 +143,7 @@ class Result:
 
     def get_plot_table(self, per_site: bool | None) -> Table:
         is_per_site = bool(self._encoded.sites) and not self.axes if per_site is None else per_site
-        return self.to_site_table() if is_per_site else self.to_table()
+        return self.to_site_table() if read_flag("per_site", is_per_site) else self.to_table()
 
     def get_totals(self, **grouping: Unpack[Grouping]) -> Table:
         """Return row counts. For a mean or variance, they count the rows that have a value."""
@@ -164,7 +165,7 @@ class Result:
     ) -> Table:
         """Return the share of `cells` (default: of each cell) of `axis`, within each group."""
         derive = self._analysis.get_proportions
-        return self._derive_table(derive, grouping, axis, cells, sampling_error)
+        return self._derive_table(derive, grouping, axis, cells, sampling_error=sampling_error)
 
     def get_quantiles(
         self,
@@ -176,18 +177,24 @@ class Result:
     ) -> Table:
         """Return quantiles of the non-null values that lie within the edges of `axis`."""
         derive = self._analysis.get_quantiles
-        return self._derive_table(derive, grouping, axis, probabilities, sampling_error)
+        return self._derive_table(
+            derive, grouping, axis, probabilities, sampling_error=sampling_error
+        )
 
     def get_means(self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]) -> Table:
         """Return means of the clamped values, from a mean or a variance."""
-        return self._derive_table(self._analysis.get_moments, grouping, "mean", sampling_error)
+        return self._derive_table(
+            self._analysis.get_moments, grouping, "mean", sampling_error=sampling_error
+        )
 
     def get_standard_deviations(
         self, *, sampling_error: bool = False, **grouping: Unpack[Grouping]
     ) -> Table:
         """Return standard deviations of the clamped values, from a variance."""
         derive = self._analysis.get_moments
-        return self._derive_table(derive, grouping, "standard deviation", sampling_error)
+        return self._derive_table(
+            derive, grouping, "standard deviation", sampling_error=sampling_error
+        )
 
     def get_difference(
         self,
@@ -203,8 +210,10 @@ class Result:
 
         With `proportion`, another axis and some of its cells, compare the share of those cells.
         """
-        arguments = ("difference", axis, (first, second), proportion, sampling_error)
-        return self._derive_table(self._analysis.compare_groups, grouping, *arguments)
+        arguments = ("difference", axis, (first, second), proportion)
+        return self._derive_table(
+            self._analysis.compare_groups, grouping, *arguments, sampling_error=sampling_error
+        )
 
     def get_ratio(
         self,
@@ -217,13 +226,16 @@ class Result:
         **grouping: Unpack[Grouping],
     ) -> Table:
         """As `get_difference`, but divide. The bounds are `None` if the divisor may be zero."""
-        arguments = ("ratio", axis, (first, second), proportion, sampling_error)
-        return self._derive_table(self._analysis.compare_groups, grouping, *arguments)
+        arguments = ("ratio", axis, (first, second), proportion)
+        return self._derive_table(
+            self._analysis.compare_groups, grouping, *arguments, sampling_error=sampling_error
+        )
 
     def _derive_table(
-        self, derive: Callable[..., Table], grouping: Grouping, *arguments: object
+        self, derive: Callable[..., Table], grouping: Grouping, *arguments: object, **flags: bool
     ) -> Table:
-        if grouping.get("per_site"):
+        arguments += tuple(read_flag(name, value) for name, value in flags.items())
+        if read_flag("per_site", grouping.get("per_site", False)):
             self._check_site_values()
         table = replace(derive(*arguments, grouping), subset=self._describe_subset(grouping))
         if grouping.get("per_site"):

@@ -1,11 +1,20 @@
 """The statistics of a release request, and their JSON form. The server validates them."""
 
 import datetime
+import math
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Any, Literal, NotRequired, TypedDict
 
 import msgspec
+
+from stickystats.client.arguments import convert_argument
+from stickystats.query.units import MAX_SCALE
+
+# A float with no more significant digits than these has no rounding error to remove.
+_MAX_LITERAL_DIGITS = 12
+# A larger first edge is a sentinel, and not the start from which the others were computed.
+_MAX_START_MAGNITUDE = 1e4
 
 Number = int | float | str | Decimal
 Output = Literal["sites", "pooled"]
@@ -80,20 +89,34 @@ class Variance(_Moment, frozen=True):
 Statistic = Count | Histogram | Mean | Variance | Mapping[str, Any]
 
 
-def _convert_array(value: Any) -> Any:
-    """Convert a range, a NumPy array or a NumPy scalar for the JSON encoder."""
-    if isinstance(value, range):
-        return list(value)
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    raise TypeError(f"a request cannot contain a value of type {type(value).__name__}")
+def _round_edges(edges: list[Any]) -> list[Any]:
+    """Remove the rounding error of computed floats, which the server would round up to a unit.
+
+    Each step of `np.arange` or of a running sum adds up to one ulp of error.
+    """
+    start = edges[0] if isinstance(edges[0], float) else 0.0
+    first_magnitude = min(abs(start), _MAX_START_MAGNITUDE)
+    rounded = list(edges)
+    for index, edge in enumerate(edges):
+        if isinstance(edge, float) and edge != float(f"{edge:.{_MAX_LITERAL_DIGITS}g}"):
+            tolerance = 2 * (index + 1) * math.ulp(max(abs(edge), first_magnitude))
+            candidates = (round(edge, places) for places in range(MAX_SCALE + 1))
+            rounded[index] = next((x for x in candidates if abs(x - edge) <= tolerance), edge)
+    return rounded
 
 
-def _convert_statistic(statistic: Statistic) -> dict[str, Any]:
-    fields = dict(msgspec.to_builtins(statistic, enc_hook=_convert_array))
-    if "by" in fields:
-        axes = fields["by"] if isinstance(fields["by"], list | tuple) else [fields["by"]]
-        fields["by"] = [{"column": axis} if isinstance(axis, str) else axis for axis in axes]
+def _convert_axis(axis: Any) -> Any:
+    if isinstance(axis, str):
+        return {"column": axis}
+    if isinstance(axis, dict) and isinstance(edges := axis.get("edges"), list) and edges:
+        return axis | {"edges": _round_edges(edges)}
+    return axis
+
+
+def _convert_statistic(index: int, statistic: Statistic) -> Any:
+    fields = convert_argument(f"statistics[{index}]", statistic)
+    if isinstance(fields, dict) and (axes := fields.get("by")) is not None:
+        fields["by"] = list(map(_convert_axis, axes if isinstance(axes, list) else [axes]))
     return fields
 
 
@@ -104,11 +127,7 @@ def encode_request(
     purpose: str | None,
     output: Output | None = None,
 ) -> bytes:
-    request = {
-        "dataset": dataset,
-        "snapshot": snapshot,
-        "purpose": purpose,
-        "output": output,
-        "statistics": [_convert_statistic(statistic) for statistic in statistics],
-    }
-    return msgspec.json.encode({key: value for key, value in request.items() if value is not None})
+    fields = {"dataset": dataset, "snapshot": snapshot, "purpose": purpose, "output": output}
+    request = {key: convert_argument(key, item) for key, item in fields.items() if item is not None}
+    request["statistics"] = [_convert_statistic(*item) for item in enumerate(statistics)]
+    return msgspec.json.encode(request)

@@ -11,6 +11,7 @@ import msgspec
 
 from stickystats.client.columns import TableData, Value, format_label, format_value
 from stickystats.client.errors import import_optional
+from stickystats.client.rounding import format_interval_row
 
 if TYPE_CHECKING:
     import pandas
@@ -112,7 +113,10 @@ class Table(TableData):
     def _format_columns(self, max_rows: int | None) -> list[list[str]]:
         labels = [list(map(format_label, column.values[:max_rows])) for column in self.labels]
         values = [column.values[:max_rows] for column in self.values]
-        return [format_column(column) for column in (*labels, *values)]
+        if not any(float in map(type, column) for column in values[: len(INTERVAL_COLUMNS)]):
+            return [format_column(column) for column in (*labels, *values)]
+        rows = map(format_interval_row, zip(*values, strict=True))
+        return [*map(format_column, labels), *map(list, zip(*rows, strict=True))]
 
     def _describe_rows(self, max_rows: int | None) -> str:
         if max_rows is not None and len(self) > max_rows:

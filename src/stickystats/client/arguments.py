@@ -1,0 +1,54 @@
+"""Checks and converts a caller's arguments, so that no invalid one acts as a default."""
+
+import math
+from collections.abc import Mapping
+from numbers import Real
+from typing import Any
+
+import msgspec
+
+from stickystats.client.errors import ConfigurationError, InvalidRequest
+
+
+def convert_argument(name: str, value: Any) -> Any:
+    """Return `value` as JSON values. The encoder would write NaN as null, which means absent."""
+    if value is None or type(value) in (str, int, bool):
+        return value
+    if isinstance(value, msgspec.Struct):
+        config = value.__struct_config__
+        tag = {config.tag_field: config.tag} if config.tag_field else {}
+        fields = msgspec.structs.asdict(value)
+        value = {**tag, **{key: item for key, item in fields.items() if item is not None}}
+    if isinstance(value, Mapping):
+        return {str(key): convert_argument(f"{name}.{key}", item) for key, item in value.items()}
+    if getattr(value, "ndim", 0) > 0:
+        value = list(value.__array__())  # Its items keep their dtype.
+    if isinstance(value, list | tuple | range | set | frozenset):
+        return [convert_argument(f"{name}[{index}]", item) for index, item in enumerate(value)]
+    try:
+        if value != value or value in (math.inf, -math.inf):  # The first is true for NaT too.
+            raise InvalidRequest(f"{name} must not be {value}")
+        if not hasattr(value, "dtype"):
+            return msgspec.to_builtins(value)
+        # A float32 stands for its shortest decimal, not for its exact binary value.
+        scalar = float(str(value)) if value.dtype.kind == "f" else value.tolist()
+        return msgspec.to_builtins(scalar)
+    except (TypeError, ValueError, ArithmeticError):
+        raise InvalidRequest(f"{name} must not have type {type(value).__name__}") from None
+
+
+def check_text(name: str, value: object) -> None:
+    if not (isinstance(value, str) and value):
+        raise InvalidRequest(f"{name} must be a non-empty string, got {value!r}")
+
+
+def check_duration(name: str, value: object) -> None:
+    if not isinstance(value, Real) or not float(value) >= 0:
+        raise ConfigurationError(f"{name} must be a non-negative number of seconds, got {value!r}")
+
+
+def read_flag(name: str, value: object) -> bool:
+    """NaN and "false" are true in a condition, so only a boolean or None is accepted."""
+    if value not in (None, False, True):
+        raise ValueError(f"{name} must be True or False, got {value!r}")
+    return bool(value)

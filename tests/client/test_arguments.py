@@ -1,0 +1,138 @@
+"""An invalid argument is an error, and never acts as a default."""
+
+import json
+from decimal import Decimal
+from math import inf, nan
+
+import numpy as np
+import pandas as pd
+import pytest
+from typer.testing import CliRunner
+
+from stickystats import Client, Count, Edges, Histogram
+from stickystats.cli.main import create_app
+from stickystats.client.connections import ConnectionPool
+from stickystats.client.errors import ConfigurationError, InvalidRequest
+from stickystats.client.statistics import encode_request
+from tests.support.results import EXACT, create_result
+
+URLS = ["http://127.0.0.1:1"]
+
+
+class RequestSent(Exception):
+    """Holds the body of a request in place of sending it."""
+
+
+@pytest.fixture(autouse=True)
+def client(monkeypatch):
+    def raise_body(pool, method, path, body=None, **options):
+        raise RequestSent(body and json.loads(body))
+
+    monkeypatch.setattr(ConnectionPool, "send_request", raise_body)
+    return Client(URLS, "secret")
+
+
+def encode_statistic(statistic):
+    return json.loads(encode_request("patients", [statistic], None, None))["statistics"][0]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [nan, inf, np.float32(nan), np.datetime64("NaT", "D"), pd.NaT, pd.NA, Decimal("NaN")],
+    ids=repr,
+)
+def test_missing_value_is_refused_in_every_argument(client, value):
+    for call in (
+        lambda: client.count("patients", where=value, rho=1),
+        lambda: client.count("patients", epsilon=value, rho=1),
+        lambda: client.count("patients", rho=1, output=value),
+        lambda: client.mean("patients", "age", upper=value, rho=1),
+        lambda: client.mean("patients", "age", by=value, rho=1),
+        lambda: client.release("patients", [{"kind": "count", "where": value, "rho": 1}]),
+        lambda: client.release("patients", [Count(rho=1)], snapshot=value),
+        lambda: client.release("patients", [Count(rho=1)], idempotency_key=value),
+        lambda: client.estimate("patients", [Count(where=value, rho=1)]),
+        lambda: client.pin_snapshot("patients", value),
+        lambda: client.search(value),
+        lambda: client.search(dataset=value),
+        lambda: client.search(limit=value),
+        lambda: client.get_analyst(value),
+        lambda: client.create_analyst("rina", {"patients": value}),
+        lambda: client.create_analyst("rina", expires_at=value),
+        lambda: client.replace_token("rina", expires_at=value),
+        lambda: client.set_quota("rina", {"patients": value}),
+        lambda: client.update_quota("rina", {"patients": value}),
+        lambda: client.set_default_quota("patients", value),
+    ):
+        with pytest.raises(InvalidRequest):
+            call()
+
+
+def test_false_value_is_not_an_absent_one(client):
+    with pytest.raises(TypeError):
+        client.create_analyst("rina", 0)
+    with pytest.raises(InvalidRequest):
+        client.pin_snapshot("patients", "")
+    with pytest.raises(RequestSent) as sent:
+        client.release("patients", [Count(rho=1)], snapshot="")
+    assert sent.value.args[0]["snapshot"] == ""
+
+
+@pytest.mark.parametrize("name", ["timeout_s", "retry_timeout_s", "on_progress"])
+@pytest.mark.parametrize("value", [nan, -1, "5"])
+def test_invalid_option_is_refused(name, value):
+    with pytest.raises(ConfigurationError, match=name):
+        Client(URLS, "secret", **{name: value})
+
+
+@pytest.mark.parametrize("name", ["sampling_error", "per_site"])
+@pytest.mark.parametrize("value", [nan, 2, "false"])
+def test_invalid_flag_is_refused(name, value):
+    result = create_result({"kind": "histogram", "by": [{"column": "sex"}], **EXACT}, [1, 2, 3])
+    with pytest.raises(ValueError, match=name):
+        result.get_proportions("sex", **{name: value})
+
+
+@pytest.mark.parametrize("key", ["study\u20131", "a\nb", ""])
+def test_invalid_idempotency_key_is_refused(client, key):
+    with pytest.raises(InvalidRequest, match="idempotency_key"):
+        client.release("patients", [Count(rho=1)], idempotency_key=key)
+
+
+def test_null_axes_stay_null():
+    assert encode_statistic({"kind": "count", "by": None})["by"] is None
+
+
+@pytest.mark.parametrize(
+    "edges",
+    [
+        np.arange(18.5, 20.1, 0.3),
+        np.arange(-3, 3, 0.1),
+        np.arange(100, 299, 0.01),
+        np.linspace(4, 14, 101),
+        np.cumsum([0.1] * 500),
+        pd.Series([19.4, 19.7], dtype="float32"),
+    ],
+)
+def test_computed_edges_have_no_rounding_error(edges):
+    (axis,) = encode_statistic(Histogram(Edges("bmi", edges)))["by"]
+    assert axis["edges"] == [round(float(edge), 2) for edge in edges]
+
+
+def test_literal_edges_are_unchanged():
+    edges = [-1e18, 0.25, 1.00000000001, 123456789012.5, 2**60 + 1]
+    assert encode_statistic(Histogram(Edges("size", edges)))["by"][0]["edges"] == edges
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("count patients --where age>64 --where age<80 --rho 1", "takes one value"),
+        ("count patients --rho 1 --rho=2", "takes one value"),
+        ("derive totals saved.json --statistic 0 --statistic 1", "takes one value"),
+        ("analyst quota rina patients=1 patients=none", "more than one quota"),
+    ],
+)
+def test_repeated_value_is_a_usage_error(line, message):
+    result = CliRunner().invoke(create_app(line.split()[0]), line.split())
+    assert result.exit_code == 2 and message in result.output
