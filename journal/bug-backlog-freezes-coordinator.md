@@ -19,6 +19,17 @@
 An index of the waiting requests by what blocks them was rejected: one refund of budget can still decide all
 of them, so the entry needs a bound anyway.
 
+**What failed.** At first every entry advanced a running sweep. A step takes 4 to 9 ms at 40 sites, and a
+replica applies up to 512 entries at once. Now only the sweep's own entries take its later steps. These are
+single runs at 40 sites of 3 replicas, with 6,100 pending requests, and with quotas and a budget running out.
+The machine was shared, at a load average of 60 to 110 on 32 cores, so not all of the difference need be the change's.
+
+| End of the outage | Longest time without a read, and elections, before | After |
+|---|---|---|
+| The site returns | 13.3 s, 6 | 1.5 s, 0 |
+| It is dropped | 9.0 s, 3 | 2.0 s, 0 |
+| It returns after another site's retirement | 0.7 s, 0 | Not repeated |
+
 **Test.** `tests/coordinator/test_bounded_work.py` counts lines per entry at 60 and 6,000 pending releases.
 Three of seven simulator seeds use sweeps of one request per entry. The fault checker fails a run in which
 saved releases are unreadable for 5 s with no fault at the coordinator.
