@@ -2,6 +2,7 @@
 
 import csv
 import json
+from contextlib import contextmanager
 from decimal import Decimal
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -36,6 +37,18 @@ def write_rows(path):
         header = ("id", "age", "ward", "last visit", "bmi", "sex", "diagnoses")
         csv.writer(file).writerows([header, *rows])
     return path
+
+
+@contextmanager
+def change_source(network):
+    """Every site is drifted until the context exits."""
+    path = network.sources["site-01"]
+    content = path.read_bytes()
+    path.write_bytes(content + b"\n")
+    try:
+        yield
+    finally:
+        path.write_bytes(content)
 
 
 def get_charged(network):

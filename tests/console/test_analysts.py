@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from playwright.sync_api import expect
 
 from tests.console.dataset import MARKUP
@@ -110,6 +111,50 @@ def test_administrator_stays_signed_in_with_a_new_token(page, network):
     expect(page.locator(".token")).to_have_text(response["token"])
     page.get_by_role("link", name="Network").click()
     expect(page.get_by_role("heading", name="Pending releases")).to_be_visible()
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_new_token_keeps_the_exact_expiry(page, network, is_revoked):
+    name, expiry = f"limited-{is_revoked}", "2100-06-15T01:00:00Z"
+    create_analyst(network, name=name, expires_at=expiry)
+    if is_revoked:
+        assert network.call_api("DELETE", f"/v1/analysts/{name}/token").status == 200
+    sign_in(page, f"{network.url}/#/analysts", network.token)
+    get_button(page, f"New token: {name}").click()
+    get_button(page, "Replace token").click()
+    expect(page.locator(".token")).to_be_visible()
+    assert fetch_analyst(network, name)["token_expires_at"] == expiry
+
+
+def test_expired_token_is_not_replaced_until_an_expiry_is_chosen(page, network):
+    create_analyst(network, name="lapsed")
+    expired = {"token_state": "expired", "token_expires_at": "2020-06-15T12:00:00Z"}
+    body = {"analysts": [fetch_analyst(network, "lapsed") | expired]}
+    page.route("**/v1/analysts", lambda route: route.fulfill(json=body))
+    sign_in(page, f"{network.url}/#/analysts", network.token)
+    get_button(page, "New token: lapsed").click()
+    get_button(page, "Replace token").click()
+    expect(page.get_by_role("alert")).to_contain_text("has passed")
+    page.get_by_role("dialog").get_by_label("Token valid through").fill("2100-06-15")
+    get_button(page, "Replace token").click()
+    expect(page.locator(".token")).to_be_visible()
+    assert fetch_analyst(network, "lapsed")["token_expires_at"].startswith("2100-06-1")
+
+
+def test_token_that_arrives_after_sign_out_is_not_shown(page, network):
+    sign_in(page, f"{network.url}/#/analysts", network.token)
+    page.evaluate("""() => {
+      const { fetch } = window;
+      window.fetch = (url, options) => options.method !== "POST" ? fetch(url, options) :
+        new Promise((resolve) => (window.sendResponse = (body) => resolve(Response.json(body))));
+    }""")
+    page.get_by_label("Name").fill("late")
+    get_button(page, "Create").click()
+    get_button(page, "Sign out").click()
+    page.evaluate("sendResponse({ name: 'late', token: 'secret' })")
+    enter_token(page, create_analyst(network, name="successor", is_administrator=True))
+    expect(page.get_by_role("row", name="successor")).to_be_visible()
+    assert page.locator(".token").count() == 0
 
 
 def test_token_is_confirmed_after_a_restore(page, network, tmp_path):

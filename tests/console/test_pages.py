@@ -4,10 +4,10 @@ import re
 
 from playwright.sync_api import expect
 
-from tests.console.dataset import MARKUP, get_charged
+from tests.console.dataset import MARKUP, change_source, get_charged
 from tests.support.api import build_count, create_analyst
 from tests.support.browser import get_button, sign_in
-from tests.support.network import run_command
+from tests.support.network import run_command, wait_until
 
 # Returns the elements that extend past the window, or hide content behind a horizontal scroll bar.
 FIND_OVERFLOWS = """() => [...document.querySelectorAll("body *")]
@@ -47,6 +47,42 @@ def test_catalogue_finds_an_id_and_a_filter_as_typed(page, network):
     expect(page.get_by_role("status")).to_have_text("0 releases")
 
 
+def test_catalogue_explains_text_that_it_cannot_parse(page, network):
+    release_id = network.request_release([build_count(65)]).json()["id"]
+    sign_in(page, f"{network.url}/#/catalogue", network.token)
+    for text, expected_message in (
+        ("age ≥ 65", "not a valid filter"),
+        (release_id[:8], "needs 12 to 64 digits"),
+        ("agee >= 65", "did you mean 'age'?"),
+    ):
+        page.get_by_label("Search").fill(text)
+        expect(page.get_by_role("status")).to_contain_text(expected_message)
+
+
+def test_catalogue_omits_the_negation_of_a_filter(page, network):
+    where = "has_code(diagnoses, 'I10*')"
+    for text in (where, f"NOT {where}"):
+        assert network.request_release([build_count(0) | {"where": text}]).status == 200
+    sign_in(page, f"{network.url}/#/catalogue", network.token)
+    page.get_by_label("Search").fill(where)
+    expect(page.get_by_role("status")).to_have_text("1 release")
+    expect(page.locator(".entry")).not_to_contain_text("NOT")
+
+
+def test_network_shows_a_block_and_drift(page, network):
+    token = create_analyst(network, name="blocked")
+    options = ("--dataset", "patients", "--block", "blocked")
+    run_command("site", "policy", network.directory / "site-01", *options)
+    sign_in(page, f"{network.url}/#/network", token)
+    row = page.get_by_role("row", name=re.compile("^site-01"))
+    expect(row).to_contain_text("blocks blocked")
+    with change_source(network):
+        assert network.request_release([build_count(91)]).json()["code"] == "data_drift"
+        expect(row.locator(".badge")).to_have_text("Data drift")
+    wait_until(lambda: network.request_release([build_count(91)]).status == 200)
+    expect(row.locator(".badge")).to_have_text("Up")
+
+
 def test_network_shows_what_is_spent_and_left(page, network):
     token = create_analyst(network, quota={"patients": "0.3"})
     assert network.request_release([build_count(1, "0.28")], token=token).status == 200
@@ -62,6 +98,7 @@ def test_network_shows_what_is_spent_and_left(page, network):
 def test_outage_shows_in_health_and_pending_releases(page, network):
     sign_in(page, network.url, network.token)
     page.get_by_label("Where").fill("age = 44")
+    wait_for_estimate(page)
     network.kill_node("site-02-r1")
     try:
         page.get_by_role("button", name="Release", exact=True).click()

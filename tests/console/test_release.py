@@ -37,6 +37,13 @@ def fetch_result(network, document):
         return client.get_release(document["id"]).statistics[0]
 
 
+def check_interval(text, expected):
+    """`text` ends with an interval that contains `expected`, and is at most 20% wider."""
+    low, high = map(float, text.split()[-3::2])
+    assert low <= expected["low"] < expected["high"] <= high
+    assert high - low <= 1.2 * (expected["high"] - expected["low"])
+
+
 def serve_document(page, document):
     """Reload the page with `document` in place of the saved one."""
     page.route(
@@ -110,8 +117,25 @@ def test_sites_have_the_intervals_that_the_client_gives(page, network):
         column.values[2:] for column in fetch_result(network, document).to_site_table().values
     )
     get_button(page, "Sites for male").click()
-    expected_texts = [f"{low:.3f} to {high:.3f}" for low, high in zip(lows, highs, strict=True)]
-    expect(page.locator(".sites td:nth-child(5)")).to_have_text(expected_texts)
+    cells = page.locator(".sites td:nth-child(5)")
+    expect(cells).to_have_count(2)
+    for text, low, high in zip(cells.all_text_contents(), lows, highs, strict=True):
+        check_interval(text, {"low": low, "high": high})
+
+
+def test_narrow_interval_contains_the_signed_one(page, network):
+    statistic = {"kind": "mean", "column": "age", "lower": 98, "upper": 99, "rho": "0.5"}
+    (cell,) = open_release(page, network, statistic)["statistics"][0]["pooled"]
+    check_interval(page.get_by_text("Mean, 95% interval").inner_text(), cell)
+    assert cell["low"] < float(page.locator(".cost").inner_text()) < cell["high"]
+
+
+@pytest.mark.parametrize(
+    ("axes", "selector"), [([], ".mean .hint"), ([{"column": "sex"}], ".cells td:nth-child(3)")]
+)
+def test_mean_of_a_variance_has_its_interval(page, network, axes, selector):
+    (result,) = open_release(page, network, VARIANCE | {"by": axes})["statistics"]
+    check_interval(page.locator(selector).first.inner_text(), result["pooled"][0]["mean"])
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,18 @@
 """The console over TLS, while coordinator replicas stop or pause."""
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.api import wait_until_ready
-from tests.support.browser import get_button, sign_in, submit_request, wait_for_estimate
+from tests.support.api import create_analyst, wait_until_ready
+from tests.support.browser import (
+    enter_token,
+    get_button,
+    sign_in,
+    submit_request,
+    wait_for_estimate,
+)
 from tests.support.network import run_command, wait_until
 
 
@@ -20,6 +28,16 @@ def wait_for_replica_origins(network):
 
     wait_until_ready(network, *network.urls)
     wait_until(lambda: all(map(lists_all_origins, network.urls)))
+
+
+def count_saved_origins(network):
+    paths = network.directory.glob("coordinator/*/*/replica-origins.json")
+    return sum(len(json.loads(path.read_bytes())) for path in paths)
+
+
+def start_replicas(network, *names):
+    for name in names:
+        run_command("cluster", "up", network.directory, "--node", name)
 
 
 @pytest.mark.parametrize(("fault", "age"), [("pause_node", 21), ("kill_node", 22)])
@@ -39,9 +57,76 @@ def test_page_continues_with_another_replica(page, network, fault, age):
         page.get_by_label("Name").fill(fault)
         get_button(page, "Create").click()
         expect(page.get_by_role("row", name=fault)).to_be_visible()
+        page.set_viewport_size({"width": 390, "height": 500})
+        get_button(page, "Dismiss").click()
+        get_button(page, f"New token: {fault}").click()
+        get_button(page, "Replace token").click()
+        expect(page.get_by_role("status")).to_contain_text("Replaced")
+        banner_box = page.locator("#banner").bounding_box()
+        assert page.locator(".token").bounding_box()["y"] >= banner_box["y"] + banner_box["height"]
     finally:
         network.resume_node(name)
         run_command("cluster", "up", network.directory)
+    expect(page.locator("#banner")).to_be_empty()
+
+
+@pytest.mark.parametrize(
+    ("name", "action", "accept_text"),
+    [("ada", "Edit quota: ada, patients", "Save"), ("alan", "Revoke: alan", "Revoke token")],
+)
+def test_cancelled_change_is_not_sent_to_another_replica(page, network, name, action, accept_text):
+    wait_for_replica_origins(network)
+    create_analyst(network, name=name)
+    sign_in(page, f"{network.url}/#/analysts", network.token)
+    # A change hangs until `failChange()`, after which the page would fail over.
+    page.evaluate("""() => {
+      const { fetch } = window;
+      window.changeCount = 0;
+      window.fetch = (url, options) => {
+        if (!["PATCH", "DELETE"].includes(options.method)) return fetch(url, options);
+        changeCount++;
+        return new Promise((_, reject) => (window.failChange = reject));
+      };
+    }""")
+    get_button(page, action).click()
+    get_button(page, accept_text).click()
+    get_button(page, "Cancel").click()
+    page.evaluate("failChange()")
+    assert page.evaluate("changeCount") == 1
+    expect(page.get_by_role("status")).to_contain_text("may still take effect")
+
+
+def test_restarted_replicas_know_the_origins_of_stopped_ones(page, network):
+    wait_for_replica_origins(network)
+    first_name, *other_names = network.urls
+    wait_until(lambda: count_saved_origins(network) == 9)
+    network.kill_node(*network.urls)
+    try:
+        start_replicas(network, first_name)
+        page.goto(f"{network.url}/#/network")
+        expect(page.get_by_label("Token", exact=True)).to_be_visible()
+        network.kill_node(first_name)
+        start_replicas(network, *other_names)
+        wait_until_ready(network, *other_names)
+        enter_token(page, network.token)
+        expect(page.get_by_role("heading", name="Pending releases")).to_be_visible()
+    finally:
+        run_command("cluster", "up", network.directory)
+
+
+def test_page_learns_of_replicas_that_were_unknown_when_it_loaded(page, network):
+    wait_for_replica_origins(network)
+    origins = " ".join(sorted(network.urls.values()))
+    body = network.call_api("GET", "/").body.decode().replace(origins, network.url)
+    page.route(
+        f"{network.url}/", lambda route: route.fulfill(body=body, content_type="text/html"), times=1
+    )
+    page.goto(network.url)
+    element = page.locator("meta[name=replica-origins]")
+    expect(element).to_have_attribute("content", network.url)
+    enter_token(page, network.token)
+    expect(element).to_have_attribute("content", origins)
+    wait_for_estimate(page)
 
 
 def test_stale_data_is_marked_while_every_replica_is_paused(page, network):

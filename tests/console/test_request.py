@@ -8,8 +8,8 @@ import pytest
 from playwright.sync_api import expect
 
 from stickystats.protocol.document_verification import verify_document
-from tests.console.dataset import MARKUP, WARDS, get_charged
-from tests.support.api import create_analyst, fetch_roster
+from tests.console.dataset import MARKUP, WARDS, change_source, get_charged
+from tests.support.api import build_count, create_analyst, fetch_roster
 from tests.support.browser import (
     download_csv,
     download_file,
@@ -91,7 +91,8 @@ def test_measure_by_cases(page, network, kind):
     assert (result["definition"]["kind"], result["definition"]["upper"]) == (kind, "100")
     cell = result["pooled"][0]
     expected_value = cell.get("standard_deviation", cell)["estimate"]
-    expect(page.locator(".cells tbody tr").first).to_contain_text(f"{expected_value:.2f}")
+    text = page.locator(".cells tbody tr").first.locator(".number:not(.hint)").last.inner_text()
+    assert float(text) == pytest.approx(expected_value, abs=0.00501)
     expect(page.locator(".cells tbody tr").last).to_contain_text("otherwise")
     assert float(download_csv(page)[0]["estimate"]) == cell["estimate"]
 
@@ -153,6 +154,7 @@ def test_each_error_is_shown_at_its_field(page, network):
         ("Expected rows per cell", "", "Enter the rows that you expect"),
         ("Expected rows per cell", "2.5", "Enter a whole number"),
         ("Lower clamp", "130", "Enter a lower clamp below 120, not 130."),
+        ("Upper clamp", "-2", "Enter an upper clamp above 0, not -2."),
         ("Upper clamp", "99.5", "use 99 or 100"),
     ):
         control = page.get_by_label(label).last
@@ -165,6 +167,41 @@ def test_each_error_is_shown_at_its_field(page, network):
     expect_field_error(page, "Cases", "Case 2: ")
     page.get_by_label("Value").last.press("Enter")
     expect(page.get_by_label("Cases")).to_be_focused()
+
+
+def test_small_margin_and_repeated_axis_are_named(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Value").fill("0.5")
+    expect_field_error(page, "Value", "Enter a margin of at least 1.")
+    page.get_by_label("Value").fill("50")
+    page.get_by_label("Kind").select_option("histogram")
+    wait_for_estimate(page)
+    get_button(page, "Add axis").click()
+    page.get_by_label("Group by").last.select_option("ward")
+    expect_field_error(page, "Group by", "is on two axes")
+
+
+def test_passing_through_options_changes_no_other_field(page, network):
+    sign_in(page, network.url, network.token)
+    for kind in ("histogram", "mean"):
+        page.get_by_label("Kind").select_option(kind)
+    assert read_request(page)["statistics"][0]["by"] == []
+    get_button(page, "Add axis").click()
+    page.get_by_label("Group by").select_option("age")
+    for label, text in (("Edges", "0, 33, 77"), ("Upper clamp", "90"), ("Value", "0.7")):
+        page.get_by_label(label).fill(text)
+    request = read_request(page)
+    for label, option in (
+        ("Group by", "bmi"),
+        ("Column", "bmi"),
+        ("Accuracy", "rho"),
+        ("Kind", "histogram"),
+    ):
+        control = page.get_by_label(label)
+        original_option = control.input_value()
+        control.select_option(option)
+        control.select_option(original_option)
+        assert read_request(page) == request
 
 
 def test_clamp_does_not_outlive_its_column(page, network):
@@ -226,6 +263,20 @@ def test_release_is_reopened_in_the_form(page, network):
     get_button(page, "Replace").click()
     get_button(page, "Open release").click()
     assert wait_for_release(page, network)["id"] == release_id
+
+
+def test_refused_request_is_explained_and_its_draft_is_protected(page, network):
+    saved_id = network.request_release([build_count(3)]).json()["id"]
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("age = 71")
+    wait_for_estimate(page)
+    with change_source(network):
+        get_button(page, "Release").click()
+        expect(page.get_by_role("heading", name="Refused request")).to_be_visible()
+    expect(page.get_by_text("Nothing was charged")).to_be_visible()
+    page.evaluate(f"location.hash = '#/releases/{saved_id}'")
+    get_button(page, "Edit as new request").click()
+    expect(page.get_by_role("dialog")).to_contain_text("Replace your draft?")
 
 
 def test_refusal_and_share_follow_a_change_of_the_quota(page, network):

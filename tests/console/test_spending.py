@@ -1,5 +1,7 @@
 """Nothing is charged that the analyst does not see in the form."""
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
@@ -32,6 +34,16 @@ def start_retries(page, network, where, failing_pattern="**/v1/**"):
     page.route(failing_pattern, lambda route: route.abort())
     get_button(page, "Release").click()
     expect(page.get_by_role("status")).to_contain_text("Retrying until you cancel or edit")
+
+
+def submit_edit(page, label, text):
+    """Edit and submit in one task, so that the estimate on display precedes the edit."""
+    script = """(control, text) => {
+      control.value = text;
+      control.dispatchEvent(new Event("input", { bubbles: true }));
+      control.form.requestSubmit();
+    }"""
+    page.get_by_label(label).evaluate(script, text)
 
 
 CANCELLATIONS = {
@@ -76,6 +88,63 @@ def test_enter_directly_after_an_edit_releases_the_edited_request(page, network)
     expect(page.get_by_role("heading", name="count where age = 15")).to_be_visible()
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_cost_above_the_one_on_display_needs_a_confirmation(page, network, is_saved):
+    if is_saved:
+        network.request_release([{"kind": "count", "where": "age >= 50", "margin": 100}])
+    descriptions = list_descriptions(network)
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("age >= 50")
+    wait_for_estimate(page)
+    cost = page.locator(".cost").inner_text().split()[0]
+    assert (cost == "0") == is_saved
+    submit_edit(page, "Value", "10")
+    expect(page.get_by_role("dialog")).to_contain_text(f"The cost has risen from {cost},")
+    assert list_descriptions(network) == descriptions
+
+
+def test_click_directly_after_the_confirmation_opens_is_ignored(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("age = 1 AND age = 2")
+    wait_for_estimate(page)
+    # No timer fires, so the second click follows the first at once on any machine.
+    page.evaluate("() => { window.setTimeout = () => 0; }")
+    get_button(page, "Release").click()
+    box = page.get_by_role("button", name="Spend").bounding_box()
+    page.mouse.click(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
+    assert page.locator("dialog[open]").count() == 1
+    expect(get_button(page, "Cancel")).to_be_focused()
+
+
+def test_cells_that_must_be_empty_need_a_confirmation(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Kind").select_option("histogram")
+    for where, column, label, text, expected_subject in (
+        ("", "", "Cases", "age < 18\nage < 10", "case 2"),
+        ("age >= 65", "", "Cases", "age < 18", "case 1"),
+        ("", "age", "Edges", "200, 300", "the edges of 'age'"),
+    ):
+        page.get_by_label("Where").fill(where)
+        page.get_by_label("Group by").select_option(column)
+        page.get_by_label(label).fill(text)
+        wait_for_estimate(page)
+        get_button(page, "Release").click()
+        expect(page.get_by_role("dialog")).to_contain_text(f"Statistic 1: {expected_subject}")
+        page.keyboard.press("Escape")
+        expect(get_button(page, "Cancel sending")).to_have_count(0)
+
+
+def test_retries_of_a_request_are_copies_of_one_call(page, network):
+    requests = []
+    page.on("request", lambda item: item.url.endswith("?wait=0") and requests.append(item))
+    start_retries(page, network, "age = 18", "**/v1/releases?wait=0")
+    page.unroute_all(behavior="ignoreErrors")
+    wait_for_release(page, network)
+    call_ids = [request.headers["call-id"] for request in requests]
+    assert len(call_ids) > 1
+    assert call_ids == [f"{call_ids[0][:32]}.{number}" for number in range(len(call_ids))]
+
+
 def test_enter_in_a_list_or_in_the_filter_releases_nothing(page, network):
     descriptions = list_descriptions(network)
     sign_in(page, network.url, network.token)
@@ -113,12 +182,7 @@ def test_doubtful_filters_are_explained_before_spending(page, network):
     get_button(page, "Release").click()
     expect(page.get_by_role("dialog")).to_contain_text("can match nobody")
     get_button(page, "Cancel").click()
-    # In one task, so that no estimate is on display when the form is submitted.
-    page.get_by_label("Where").evaluate("""(control) => {
-      control.value = "has_code(diagnoses, 'I10')";
-      control.dispatchEvent(new Event("input", { bubbles: true }));
-      control.form.requestSubmit();
-    }""")
+    submit_edit(page, "Where", "has_code(diagnoses, 'I10')")
     expect(page.get_by_role("dialog")).to_contain_text("write 'I10*'")
 
 
@@ -139,6 +203,14 @@ def test_saved_release_is_not_charged_again_unseen_after_a_rotation(page, networ
     assert wait_for_release(page, network) == document
 
 
+def approve_offer(directory):
+    def list_offers():
+        return json.loads(run_command("site", "offers", directory, "--json").stdout)
+
+    (offer,) = wait_until(list_offers)
+    run_command("site", "approve", directory, offer["digest"], "--budget", "epsilon=1")
+
+
 def test_new_dataset_breaks_no_page_and_charges_no_other_dataset(page, network, tmp_path):
     descriptions = list_descriptions(network)
     sign_in(page, network.url, network.token)
@@ -156,6 +228,10 @@ def test_new_dataset_breaks_no_page_and_charges_no_other_dataset(page, network, 
     expect(page.get_by_label("Where")).to_have_value("age = 17")
     page.get_by_role("link", name="Network").click()
     expect(page.get_by_text("have yet to approve this dataset")).to_be_visible()
+    for site in network.sites:
+        approve_offer(network.directory / site)
+    expect(page.get_by_text("site-01, site-02 have yet to publish a snapshot")).to_be_visible()
+    expect(page.get_by_text("have yet to approve")).to_have_count(0)
     page.get_by_role("link", name="Analysts").click()
     expect(page.get_by_label("Quota for cohort (epsilon)")).to_be_visible()
     expect(get_button(page, "Edit default: cohort")).to_be_visible()

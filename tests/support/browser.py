@@ -71,6 +71,7 @@ def wait_for_release(page, network):
 
 
 def submit_request(page, network):
+    wait_for_estimate(page)
     get_button(page, "Release").click()
     return wait_for_release(page, network)
 

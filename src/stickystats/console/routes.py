@@ -56,7 +56,12 @@ async def _get_page(request: web.Request) -> web.Response:
     policy = f"{_CONTENT_SECURITY_POLICY}; connect-src 'self' {origins}"
     return web.Response(
         body=page.body.replace(b"REPLICA_ORIGINS", escape(origins).encode()),
-        headers={**_HEADERS, "Content-Security-Policy": policy, "Content-Type": page.content_type},
+        headers={
+            **_HEADERS,
+            "Content-Security-Policy": policy,
+            "Content-Type": page.content_type,
+            "Replica-Origins": origins,
+        },
     )
 
 

@@ -290,6 +290,7 @@ class Status(Message, frozen=True, tag=2):
     event_number: Number = 0  # The site's latest.
     schema_range: SchemaRange | None = None
     lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
+    drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

@@ -43,6 +43,8 @@ def resolve_cost(
         margin *= row_count / _get_sum_weight(statistic)
         if margin < 1:
             raise InvalidRequest(f"margin is too small for expected_count={row_count}")
+    elif margin < 1:
+        raise InvalidRequest(f"margin={float(margin):.15g} must be at least 1")
     honest_count = None
     if statistic.pooled is not None:
         unit, honest_count = "rho", statistic.pooled.honest_site_count

@@ -1,9 +1,10 @@
-"""Likely mistakes in a valid statistic. They follow from its definition alone, never from rows."""
+"""Likely mistakes in a valid statistic. They follow from public data alone, never from rows."""
 
 from collections.abc import Iterator
 
 import msgspec
 
+from stickystats.query.empty_cells import EmptyCellFinder
 from stickystats.query.predicate import FALSE, HasCode, Or, iterate_leaves
 from stickystats.query.statistic import CasesAxis, Statistic
 
@@ -13,13 +14,14 @@ class StatisticWarning(msgspec.Struct, frozen=True):
     detail: str
 
 
-def iterate_warnings(statistic: Statistic) -> Iterator[StatisticWarning]:
+def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[StatisticWarning]:
     cases = [case for axis in statistic.axes if isinstance(axis, CasesAxis) for case in axis.cases]
     conditions = {"the filter": statistic.where}
     conditions |= {f"case {number}": case for number, case in enumerate(cases, 1)}
-    if name := next((name for name, item in conditions.items() if item == FALSE), None):
+    name = next((name for name, item in conditions.items() if item == FALSE), None)
+    if name := name or finder.describe_empty_cells(statistic):
         yield StatisticWarning(
-            "matches_nobody", f"{name} can match nobody, so its answer would be noise alone"
+            "matches_nobody", f"{name} can match nobody, so that answer would be noise alone"
         )
     leaves = iterate_leaves(Or(tuple(conditions.values())))
     if codes := [code for leaf in leaves if isinstance(leaf, HasCode) for code in leaf.codes]:

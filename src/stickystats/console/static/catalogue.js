@@ -1,6 +1,7 @@
 // The catalogue page: saved releases, which cost nothing to read.
 
 import { waitForDelay, waitForJson } from "./api/calls.js";
+import { rewordMessage, splitLocation } from "./request/messages.js";
 import {
   createBadge,
   createButton,
@@ -23,6 +24,7 @@ let lastVisit = null; // {key, search, scrollY}, for the history entry whose sta
 /** The results of one search, which are fetched a page at a time. */
 class CatalogueSearch {
   releases = [];
+  fallbackReason = null; // Why the text is searched as words, unless it has the form of an id.
   #before = "";
   #parameterNames;
 
@@ -58,7 +60,11 @@ class CatalogueSearch {
       const page = await waitForJson(`/v1/releases?${new URLSearchParams(parameters)}`, { signal });
       if (name !== "id" || page.releases.length) return page;
     } catch (error) {
-      if (name !== "where" || error.code !== "invalid_request") throw error;
+      if (error.code !== "invalid_request") throw error;
+      if (name !== "where") throw new Error(this.fallbackReason ?? error.message);
+      this.fallbackReason = /^[0-9a-f]{4,}$/i.test(this.text)
+        ? `A release id needs 12 to 64 digits, not ${this.text.length}.`
+        : `This is not a valid filter. ${rewordMessage(splitLocation(error.message).cause)}`;
     }
     this.#parameterNames.shift();
     return this.#fetchMatches(limit, signal);
@@ -87,6 +93,7 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
   const placeholder = "Filter, release id or words";
   const text = createInput({ type: "search", maxlength: 2000, placeholder, oninput });
   const dataset = createSelect([["", "All"], ...datasets.map(({ name }) => name)], { oninput });
+  const note = createElement("div.optional");
   const list = createElement("ul.entries");
   const status = createElement("div.hint", { role: "status" });
   const moreButton = createButton("Show older releases", () => loadPage(0));
@@ -100,7 +107,14 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
 
   function showCount() {
     const suffix = search.isComplete ? "" : " so far";
-    status.textContent = formatCount(search.releases.length, "release") + suffix;
+    const { releases, fallbackReason } = search;
+    if (fallbackReason && !releases.length) {
+      const message = `${fallbackReason} No description${suffix} has these words either.`;
+      setChildren(status, createElement("p.notice.warning", {}, message));
+    } else {
+      status.textContent = formatCount(releases.length, "release") + suffix;
+      setChildren(note, fallbackReason && createHint(`Searched as words. ${fallbackReason}`));
+    }
     moreButton.hidden = search.isComplete;
   }
 
@@ -122,6 +136,7 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
   function startSearch(delayMs) {
     search = new CatalogueSearch(text.value, dataset.value);
     moreButton.hidden = true;
+    setChildren(note);
     setChildren(list);
     loadPage(delayMs);
   }
@@ -131,7 +146,7 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
   setChildren(
     container,
     createHeading("Catalogue", "Saved releases, newest first. Reading one is free."),
-    createElement("section.card", {}, createElement("div.row", {}, fields), list, footer),
+    createElement("section.card", {}, createElement("div.row", {}, fields), note, list, footer),
   );
   text.value = history.state?.text ?? "";
   dataset.value = history.state?.dataset ?? "";

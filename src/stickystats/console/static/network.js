@@ -1,6 +1,7 @@
 // The network page: the caller's quotas, each site's health and budget, and pending releases.
 
 import { watchResources } from "./api/calls.js";
+import { formatSentence } from "./request/messages.js";
 import { renderAccount } from "./ui/accounts.js";
 import {
   createBadge,
@@ -19,6 +20,7 @@ const PATHS = ["/v1/me", "/v1/datasets", "/v1/sites", "/v1/pending"];
 function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
   const limits = [
     policy?.is_paused && "paused",
+    policy?.blocked_analysts.length && `blocks ${policy.blocked_analysts.join(", ")}`,
     policy?.statistic_cap && `${policy.statistic_cap} per statistic`,
     policy?.period_cap && `${policy.period_cap} per ${formatCount(policy.period_days, "day")}`,
     policy?.forbidden_columns.length && `forbids ${policy.forbidden_columns.join(", ")}`,
@@ -28,13 +30,20 @@ function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
   return limits.filter(Boolean).join("; ") || "–";
 }
 
+function renderHealth({ name, is_drifted: isDrifted }, upSites) {
+  if (!upSites.has(name)) return createBadge("Down", "bad");
+  if (!isDrifted) return createBadge("Up", "good");
+  const hint = createHint("Its source files changed, so it refuses new releases.");
+  return [createBadge("Data drift", "bad"), hint];
+}
+
 function renderSites({ unit, sites }, upSites) {
   const { approximate } = sites[0];
   const describeEpsilon = ({ charged_epsilon, total_epsilon }) =>
     `${formatRounded(charged_epsilon)} spent of ${formatRounded(total_epsilon)}`;
   const rows = sites.map((site) => [
     site.name,
-    upSites.has(site.name) ? createBadge("Up", "good") : createBadge("Down", "bad"),
+    renderHealth(site, upSites),
     site.snapshot ?? "not published",
     site.as_of ?? "–",
     renderAccount(site.budget),
@@ -47,14 +56,14 @@ function renderSites({ unit, sites }, upSites) {
 }
 
 function renderDataset(dataset, quota, upSites) {
-  const { name, unit, sites } = dataset;
-  if (!sites.length) {
-    return createCard(name, createHint("The sites' stewards have yet to approve this dataset."));
-  }
+  const { name, unit, sites, unavailable_reason: reason } = dataset;
+  const notice = reason && createElement("p.notice.warning", {}, formatSentence(reason));
+  if (!sites.length) return createCard(name, notice);
   const upCount = sites.filter((site) => upSites.has(site.name)).length;
   const quotaTitle = createElement("strong", {}, `Your quota (${unit})`);
   return createCard(
     name,
+    notice,
     createHint(
       `${upCount} of ${formatCount(sites.length, "site")} up. A new release needs all of them.`,
     ),

@@ -55,6 +55,7 @@ class Link:
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
+    drifted_datasets: tuple[str, ...] = ()
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
     min_round_trip_ms: float = math.inf
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
@@ -103,7 +104,7 @@ class Link:
             self.leader_nonce, self.leader_since_ms = status.leader_nonce, now_ms
         self.peer, self.term, self.charged = peer, status.term, status.charged
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
-        self.last_attempt = status.last_attempt
+        self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.replicas[peer] = None
         return True

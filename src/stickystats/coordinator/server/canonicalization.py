@@ -24,7 +24,7 @@ from stickystats.runtime.memory import pause_garbage_collection
 MAX_INLINE_BODY_BYTES = 32 << 10
 MAX_INLINE_STEPS = 10_000
 
-_decode_schema = lru_cache(maxsize=16)(decode_schema)
+decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 _encode_source = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
 
 
@@ -68,7 +68,7 @@ def _has_margin(request: ReleaseRequest) -> bool:
 def _define_request(
     request: ReleaseRequest, schema: bytes, pooling: Pooling, max_step_count: int
 ) -> CanonicalRequest:
-    arguments = (request, _decode_schema(schema), pooling, max_step_count)
+    arguments = (request, decode_cached_schema(schema), pooling, max_step_count)
     try:
         pairs, spelling_error = define_statistics(*arguments), ""
     except UnmatchableCode as error:

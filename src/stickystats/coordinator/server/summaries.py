@@ -6,11 +6,12 @@ from typing import Any
 
 import msgspec
 
-from stickystats.coordinator.server.canonicalization import CanonicalRequest
+from stickystats.coordinator.server.canonicalization import CanonicalRequest, decode_cached_schema
 from stickystats.coordinator.server.search import Search
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
+from stickystats.query.empty_cells import EmptyCellFinder
 from stickystats.query.margins import get_margin
 from stickystats.query.request_format import format_statistic
 from stickystats.query.statistic_codec import decode_statistic
@@ -69,7 +70,9 @@ def summarize_releases(
     return [summarize_release(definitions, search) for definitions in releases]
 
 
-def forecast_statistic(definition: bytes, site_count: int, expected_count: int | None) -> Forecast:
+def forecast_statistic(
+    definition: bytes, site_count: int, expected_count: int | None, finder: EmptyCellFinder
+) -> Forecast:
     """The site margin of a mean is that of a site with an equal share of `expected_count`."""
     statistic = decode_statistic(definition)
     row_count = None if expected_count is None else Fraction(expected_count)
@@ -81,13 +84,16 @@ def forecast_statistic(definition: bytes, site_count: int, expected_count: int |
         format_amount(statistic.cost.amount),
         get_margin(statistic, site_count, row_count),
         None if statistic.pooled else get_margin(statistic, 1, site_row_count),
-        list(iterate_warnings(statistic)),
+        list(iterate_warnings(statistic, finder)),
     )
 
 
-def forecast_request(request: CanonicalRequest, site_count: int) -> list[Forecast]:
+def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) -> list[Forecast]:
+    finder = EmptyCellFinder(decode_cached_schema(schema))
     pairs = zip(request.definitions, request.expected_counts, strict=True)
-    return [forecast_statistic(definition, site_count, count) for definition, count in pairs]
+    return [
+        forecast_statistic(definition, site_count, count, finder) for definition, count in pairs
+    ]
 
 
 def format_request(entry: CatalogueEntry) -> dict[str, Any]:

@@ -69,6 +69,9 @@ class Reporter:
             event_number=state.event_number,
             schema_range=self.schema_fetcher.get_next_range(),
             lost_revocation_ids=self._lost_revocation_ids,
+            drifted_datasets=tuple(
+                name for name, item in state.datasets.items() if item.drifted_hosts
+            ),
         )
 
     def receive(

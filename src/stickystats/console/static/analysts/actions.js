@@ -1,72 +1,85 @@
-// An administrator's changes. Each asks in a dialog, and resolves to a message if it was made.
+// An administrator's changes. Each asks in a dialog, and resolves to a message or to null.
 
 import { callApi, fetchJson } from "../api/calls.js";
 import { adoptToken } from "../api/session.js";
-import { showDialog } from "../ui/dialog.js";
 import { createHint } from "../ui/dom.js";
+import { confirmChange } from "./changes.js";
 import { createQuotaField, DEFAULT_QUOTA, describeDefaultQuota, editQuota } from "./quotas.js";
 import { createExpiryField, removeToken, showToken } from "./tokens.js";
 
 const getPath = (name, resource) => `/v1/analysts/${encodeURIComponent(name)}/${resource}`;
 
-export async function changeQuota({ name, quota }, dataset, signal) {
+export function changeQuota({ name, quota }, dataset, pageSignal) {
   const { total, is_default: isDefault } = quota[dataset.name];
   const placeholder = describeDefaultQuota(dataset);
-  const isSaved = await editQuota({
+  const dialog = {
     title: `Quota of ${name}`,
     hint: "Leave the field empty to follow the default quota.",
     field: createQuotaField(dataset, isDefault ? DEFAULT_QUOTA : total, placeholder),
-    saveQuota: (value) =>
-      callApi(getPath(name, "quota"), { method: "PATCH", body: { [dataset.name]: value } }),
-    signal,
-  });
-  return isSaved && `Saved the quota of ${name}.`;
+    saveQuota: (value, signal) =>
+      callApi(getPath(name, "quota"), { method: "PATCH", body: { [dataset.name]: value }, signal }),
+    signal: pageSignal,
+  };
+  return editQuota(dialog, `Saved the quota of ${name}.`);
 }
 
-export async function changeDefaultQuota(dataset, signal) {
+export function changeDefaultQuota(dataset, pageSignal) {
   const { total, is_automatic: isAutomatic } = dataset.default_quota;
   const path = `/v1/datasets/${encodeURIComponent(dataset.name)}/default-quota`;
-  const isSaved = await editQuota({
+  const dialog = {
     title: "Default quota",
     hint: "Leave the field empty for 1% of the smallest site budget.",
     field: createQuotaField(dataset, isAutomatic ? DEFAULT_QUOTA : total, "Automatic"),
-    saveQuota: (value) =>
+    saveQuota: (value, signal) =>
       value === DEFAULT_QUOTA
-        ? callApi(path, { method: "DELETE" })
-        : callApi(path, { method: "PUT", body: { total: value } }),
-    signal,
-  });
-  return isSaved && `Saved the default quota for ${dataset.name}.`;
+        ? callApi(path, { method: "DELETE", signal })
+        : callApi(path, { method: "PUT", body: { total: value }, signal }),
+    signal: pageSignal,
+  };
+  return editQuota(dialog, `Saved the default quota for ${dataset.name}.`);
 }
 
-export async function replaceToken({ name, token_expires_at }, isCaller, signal) {
+export function replaceToken({ name, token_expires_at }, isCaller, pageSignal) {
   const expiry = createExpiryField(token_expires_at);
-  const onAccept = async () => {
-    const body = { expires_at: expiry.readExpiry() };
-    const call = fetchJson(getPath(name, "token"), { method: "POST", body, isRepeatable: false });
-    showToken(await (isCaller ? adoptToken(call) : call));
+  const dialog = {
+    title: `New token for ${name}`,
+    content: [createHint("The current token will stop working."), expiry.element],
+    acceptText: "Replace token",
+    // The call is sent once. Cancel does not abort it, since only its response has the token.
+    onAccept: async () => {
+      const body = { expires_at: expiry.readExpiry() };
+      const call = fetchJson(getPath(name, "token"), { method: "POST", body, isRepeatable: false });
+      showToken(await (isCaller ? adoptToken(call) : call));
+    },
+    signal: pageSignal,
   };
-  const content = [createHint("The current token will stop working."), expiry.element];
-  const dialog = { title: `New token for ${name}`, acceptText: "Replace token", content };
-  return (await showDialog({ ...dialog, onAccept, signal })) && `Replaced the token of ${name}.`;
+  return confirmChange(dialog, `Replaced the token of ${name}.`);
 }
 
-export async function revokeToken({ name }, signal) {
-  const onAccept = async () => {
-    await callApi(getPath(name, "token"), { method: "DELETE" });
-    removeToken(name);
+export function revokeToken({ name }, pageSignal) {
+  const dialog = {
+    title: `Revoke the token of ${name}`,
+    content: createHint("It will stop working at once."),
+    acceptText: "Revoke token",
+    onAccept: async (signal) => {
+      await callApi(getPath(name, "token"), { method: "DELETE", signal });
+      removeToken(name);
+    },
+    signal: pageSignal,
   };
-  const content = createHint("It will stop working at once.");
-  const dialog = { title: `Revoke the token of ${name}`, acceptText: "Revoke token", content };
-  return (await showDialog({ ...dialog, onAccept, signal })) && `Revoked the token of ${name}.`;
+  return confirmChange(dialog, `Revoked the token of ${name}.`);
 }
 
-export async function confirmToken({ name }, signal) {
-  const onAccept = () => callApi(getPath(name, "token/confirm"), { method: "POST" });
-  const content = createHint(
-    "The coordinator was restored from a backup, which lacks any later revocation. Confirm this " +
-      "token only if it was not revoked or replaced since then.",
-  );
-  const dialog = { title: `Confirm the token of ${name}`, acceptText: "Confirm token", content };
-  return (await showDialog({ ...dialog, onAccept, signal })) && `Confirmed the token of ${name}.`;
+export function confirmToken({ name }, pageSignal) {
+  const dialog = {
+    title: `Confirm the token of ${name}`,
+    content: createHint(
+      "The coordinator was restored from a backup, which lacks any later revocation. Confirm " +
+        "this token only if it was not revoked or replaced since then.",
+    ),
+    acceptText: "Confirm token",
+    onAccept: (signal) => callApi(getPath(name, "token/confirm"), { method: "POST", signal }),
+    signal: pageSignal,
+  };
+  return confirmChange(dialog, `Confirmed the token of ${name}.`);
 }

@@ -87,6 +87,7 @@ class AnalystsPage {
   #finishChange(message) {
     if (!message) return;
     setChildren(this.#notice, createElement("p.notice", { role: "status" }, message));
+    this.#notice.scrollIntoView({ block: "nearest" });
     this.#pollController.abort();
   }
 
@@ -139,7 +140,7 @@ class AnalystsPage {
     ];
     const token = [
       createBadge(...TOKEN_BADGES[state]),
-      expiry && createHint(`Valid until ${formatTime(expiry)}`),
+      expiry && state !== "revoked" && createHint(`Valid until ${formatTime(expiry)}`),
     ];
     return [name, analyst.is_administrator ? "Administrator" : "Analyst", token, spending, actions];
   }

@@ -1,8 +1,8 @@
 // The fields and the dialog for a quota: an amount, null for no limit, or DEFAULT_QUOTA.
 
-import { showDialog } from "../ui/dialog.js";
 import { createElement, createHint } from "../ui/dom.js";
 import { createField, createInput, readNumber } from "../ui/fields.js";
+import { confirmChange } from "./changes.js";
 
 export const DEFAULT_QUOTA = "default";
 
@@ -30,8 +30,8 @@ export function createQuotaField({ name, unit }, quota, placeholder) {
 }
 
 /** Always saves the value on display, even if unedited: the server's may have changed since. */
-export function editQuota({ title, hint, field, saveQuota, signal }) {
-  const onAccept = () => saveQuota(field.readQuota());
+export function editQuota({ title, hint, field, saveQuota, signal }, successMessage) {
+  const onAccept = (dialogSignal) => saveQuota(field.readQuota(), dialogSignal);
   const content = [field.element, createHint(hint)];
-  return showDialog({ title, content, acceptText: "Save", onAccept, signal });
+  return confirmChange({ title, content, acceptText: "Save", onAccept, signal }, successMessage);
 }

@@ -1,7 +1,8 @@
 // New tokens, and the field for a token's expiry.
 
 import { createButton, createElement, setChildren } from "../ui/dom.js";
-import { createField, createInput } from "../ui/fields.js";
+import { createField, createInput, FieldError } from "../ui/fields.js";
+import { formatTime } from "../ui/format.js";
 
 /** The server shows a token once, so this list outlives the page, until the user signs out. */
 export const tokenList = createElement("div.stack.compact.optional");
@@ -36,21 +37,28 @@ export function showToken({ name, token }) {
   );
   removeToken(name);
   tokenList.append(notice);
-  notice.scrollIntoView({ block: "nearest" });
+  notice.scrollIntoView({ block: "center" });
 }
 
-/** The token expires at the end of the chosen local day. `expiry` is the current one, if any. */
+/**
+ * `expiry` is the previous token's, if any, and stays exact unless the user chooses another date.
+ * The token then expires at the end of that local day.
+ */
 export function createExpiryField(expiry) {
-  const formatDate = (date) => date.toLocaleDateString("sv"); // YYYY-MM-DD
-  const value = new Date(expiry) > new Date() && formatDate(new Date(expiry));
-  const input = createInput({
-    type: "date",
-    min: formatDate(new Date()),
-    max: "9998-12-31",
-    value,
-  });
-  return {
-    element: createField("Token valid through (optional)", input),
-    readExpiry: () => (input.value ? new Date(`${input.value}T23:59:59`).toISOString() : undefined),
-  };
+  const value = expiry && new Date(expiry).toLocaleDateString("sv"); // YYYY-MM-DD
+  const isPast = (time) => new Date(time) <= new Date();
+  let isEdited = false;
+  const oninput = () => (isEdited = true);
+  const input = createInput({ type: "date", max: "9998-12-31", value, oninput });
+
+  function readExpiry() {
+    if (!input.value) return undefined;
+    const isKept = input.value === value && !(isEdited && isPast(expiry));
+    const time = isKept ? expiry : new Date(`${input.value}T23:59:59`).toISOString();
+    if (!isPast(time)) return time;
+    const advice = "Choose a later date, or clear the field for a token that never expires.";
+    throw new FieldError(input, `${formatTime(time)} has passed. ${advice}`);
+  }
+
+  return { element: createField("Token valid through (optional)", input), readExpiry };
 }

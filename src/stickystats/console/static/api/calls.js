@@ -1,14 +1,15 @@
 // Calls to the API: errors, failover, retries and polling.
 
 import { callReplica, getOrigins, reportAnswer, reportOutage } from "./replicas.js";
-import { getToken, isCurrentToken, signOut } from "./session.js";
+import { getSessionSignal, getToken, isCurrentToken, signOut } from "./session.js";
 
 const RETRY_DELAY_MS = 1000;
 const POLL_INTERVAL_MS = 2000;
 
 class ApiError extends Error {
-  constructor({ code, detail, earlier }) {
+  constructor({ status, code, detail, earlier }) {
     super(detail);
+    this.status = status;
     this.code = code;
     this.earlier = earlier;
     this.isTransient = code === "unavailable" || code === "rate_limited";
@@ -21,38 +22,54 @@ async function readError({ status, blob }) {
   return new ApiError(isProblem ? JSON.parse(await blob.text()) : fallback);
 }
 
+/** Yields the `Call-Id` of each copy of one call. The coordinator applies at most one of them. */
+export function* createCallIds() {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  const id = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  for (let copyNumber = 0; ; copyNumber++) yield `${id}.${copyNumber}`;
+}
+
+const addSessionSignal = (signal) => AbortSignal.any([getSessionSignal(), signal].filter(Boolean));
+
 /**
  * Returns {status, blob} from the first replica that is available. A call that is not
- * `isRepeatable` goes to one replica only. Throws ApiError, or the reason of an aborted `signal`.
+ * `isRepeatable` goes to one replica only. A caller that retries a change passes the same `callIds`.
+ * Throws ApiError, or an AbortError after `signal` aborts or the user signs out.
  */
 export async function callApi(path, options = {}) {
-  const { method, body, signal, isRepeatable = true } = options;
+  const { method, body, isRepeatable = true, callIds = createCallIds() } = options;
+  const signal = addSessionSignal(options.signal);
   const token = getToken();
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const request = { method, headers, signal, body: JSON.stringify(body) };
   const detail = isRepeatable
     ? "The coordinator cannot be reached."
     : "The coordinator did not answer. The change may still take effect.";
+  const origins = getOrigins().slice(0, isRepeatable ? undefined : 1);
   let error = new ApiError({ code: "unavailable", detail });
-  for (const origin of getOrigins().slice(0, isRepeatable ? undefined : 1)) {
+  for (const origin of origins) {
+    headers["Call-Id"] = callIds.next().value;
     const response = await callReplica(origin, path, request);
     if (response) error = response.status < 300 ? null : await readError(response);
     else reportOutage(error);
     if (error?.code === "unavailable") continue;
-    reportAnswer(origin);
+    reportAnswer(origin, origin !== origins[0]);
     if (!error) return response;
     break;
   }
   if (error.code === "unauthenticated") {
-    if (!(await isCurrentToken(token))) return callApi(path, options);
+    const isCurrent = await isCurrentToken(token);
+    signal.throwIfAborted();
+    if (!isCurrent) return callApi(path, options);
     signOut(error);
   }
   throw error;
 }
 
 export async function fetchJson(path, options = {}) {
+  const signal = addSessionSignal(options.signal);
   const text = await (await callApi(path, options)).blob.text();
-  options.signal?.throwIfAborted();
+  signal.throwIfAborted();
   return JSON.parse(text);
 }
 

@@ -2,6 +2,7 @@
 
 const PROBE_INTERVAL_MS = 1000;
 const PROBE_TIMEOUT_MS = 3000;
+const RETURN_INTERVAL_MS = 2000;
 const CALL_TIMEOUT_MS = 300_000;
 
 const listedOrigins = document.querySelector("meta[name=replica-origins]").content.split(" ");
@@ -18,8 +19,9 @@ function announceConnection(error) {
   dispatchEvent(new CustomEvent("connection", { detail }));
 }
 
-export function reportAnswer(origin) {
-  currentOrigin = origin;
+/** Without `isFailover`, the call may have started before the page changed its replica. */
+export function reportAnswer(origin, isFailover) {
+  if (isFailover) currentOrigin = origin;
   announceConnection(null);
 }
 
@@ -35,6 +37,21 @@ function probeReplica(origin) {
     probes.set(origin, probe);
   }
   return probes.get(origin);
+}
+
+// The page returns to its own replica as soon as that is ready.
+setInterval(async () => {
+  if (currentOrigin === location.origin || document.hidden) return;
+  if (await probeReplica(location.origin)) reportAnswer(location.origin, true);
+}, RETURN_INTERVAL_MS);
+
+/** Resolves to whether a reload would let the page call more replicas. Its CSP names them. */
+export async function hasNewOrigins() {
+  if (currentOrigin !== location.origin) return false;
+  const options = { method: "HEAD", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) };
+  const response = await fetch("/", options).catch(() => null);
+  const servedOrigins = response?.headers.get("Replica-Origins")?.match(/\S+/g) ?? [];
+  return servedOrigins.some((origin) => !listedOrigins.includes(origin));
 }
 
 /**

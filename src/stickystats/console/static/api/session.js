@@ -3,6 +3,10 @@
 const TOKEN_KEY = "stickystats.token";
 
 let tokenReplacement = Promise.resolve();
+let sessionController = new AbortController();
+
+/** Returns a signal that aborts at the next sign-out, so that no call outlives its user. */
+export const getSessionSignal = () => sessionController.signal;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
@@ -10,6 +14,8 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 /** Forgets the token. main.js then shows the sign-in form, with `reason` if there is one. */
 export function signOut(reason) {
   sessionStorage.removeItem(TOKEN_KEY);
+  sessionController.abort();
+  sessionController = new AbortController();
   dispatchEvent(new CustomEvent("signout", { detail: reason }));
 }
 

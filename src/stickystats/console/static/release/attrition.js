@@ -2,6 +2,7 @@
 
 import { createChart } from "../ui/chart.js";
 import { createElement, createHint } from "../ui/dom.js";
+import { formatNumber } from "../ui/format.js";
 import { createNumberColumn, createPager, createTable } from "../ui/tables.js";
 import { getAxisName } from "./cells.js";
 import { explainValues, getQuantity } from "./quantity.js";
@@ -17,8 +18,8 @@ export async function renderAttrition({ result: { definition, axes, pooled }, fe
   const { count: removed, remaining } = await fetchIntervals("attrition", sums);
   const chart = createChart(remaining, true);
   const renderCount = ({ estimate, high }) => [
-    quantity.formatValue(estimate),
-    createElement("span.hint", {}, ` ±${quantity.formatValue(high - estimate)}`),
+    formatNumber(estimate),
+    createElement("span.hint", {}, ` ±${formatNumber(high - estimate, 0, "ceil")}`),
   ];
   const renderRow = (index) => [
     createElement("code", {}, labels[index]),

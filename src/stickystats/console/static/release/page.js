@@ -22,6 +22,7 @@ import { ResultView } from "./result.js";
 import { verifyDocument } from "./verification.js";
 
 const POLL_WAIT_S = 2;
+const REFUSED_STATUS = 409;
 
 async function waitForDocument(container, releaseId, signal) {
   const path = `/v1/releases/${releaseId}?wait=${POLL_WAIT_S}`;
@@ -60,10 +61,16 @@ function renderResult(release, index, description, signal) {
   );
 }
 
+/** A request that was sent may still be pending, or have been refused. */
+async function isSaved(releaseId, signal) {
+  if (!releaseId) return false;
+  return (await waitForJson(`/v1/releases?id=${releaseId}`, { signal })).releases.length > 0;
+}
+
 /** Opens the request page with the release's statistics, as they were typed if this tab knows. */
 async function reopenRelease({ id, dataset }, { caller, signal }) {
   let draft = loadDraft(caller.name, dataset);
-  if (draft && !draft.releaseId) {
+  if (draft && !(await isSaved(draft.releaseId, signal))) {
     const content = createHint(`You have a draft for ${dataset} that is not released.`);
     const dialog = { title: "Replace your draft?", content, acceptText: "Replace", signal };
     if (!(await showDialog(dialog))) return;
@@ -111,7 +118,14 @@ export async function showRelease(container, context) {
   if (!/^[0-9a-f]{64}$/i.test(parameter)) {
     throw new Error("A release id has 64 hexadecimal digits.");
   }
-  const blob = await waitForDocument(container, parameter, signal);
+  let blob;
+  try {
+    blob = await waitForDocument(container, parameter, signal);
+  } catch (error) {
+    if (error.status !== REFUSED_STATUS) throw error;
+    const heading = createHeading("Refused request", "Nothing was charged for it.");
+    return setChildren(container, heading, createError(error));
+  }
   const release = await parseDocument(blob);
   const paths = [`/v1/releases?id=${release.id}`, `/v1/rosters/${release.roster}`];
   const [page, roster] = await Promise.all(paths.map((path) => waitForJson(path, { signal })));

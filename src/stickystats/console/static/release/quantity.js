@@ -4,6 +4,7 @@ import { waitForJson } from "../api/calls.js";
 import { createHint } from "../ui/dom.js";
 import { formatNumber } from "../ui/format.js";
 
+const MAX_PLACES = 100; // The limit of Intl.NumberFormat.
 const COUNT = { name: "count", title: "Count" };
 const QUANTITIES = {
   count: COUNT,
@@ -17,9 +18,18 @@ export const INTERVAL_COLUMN = { title: "95% interval", className: "number hint"
 /** A variance is shown as a standard deviation; its CSV file has both. */
 export function getQuantity({ kind, scale = 0 }) {
   const isCount = QUANTITIES[kind] === COUNT;
-  const formatValue = (value) => formatNumber(value, isCount ? 0 : scale + 2);
-  const formatInterval = ({ low, high }) => `${formatValue(low)} to ${formatValue(high)}`;
-  return { ...QUANTITIES[kind], isCount, formatValue, formatInterval };
+  const minPlaces = isCount ? 0 : scale + 2;
+  // The interval's width keeps two significant digits, and its bounds are rounded outwards.
+  const getPlaces = ({ low, high }) =>
+    !isCount && high > low
+      ? Math.min(Math.max(minPlaces, 1 - Math.floor(Math.log10(high - low))), MAX_PLACES)
+      : minPlaces;
+  const formatEstimate = (interval) => formatNumber(interval.estimate, getPlaces(interval));
+  const formatInterval = ({ low, high }) => {
+    const places = getPlaces({ low, high });
+    return `${formatNumber(low, places, "floor")} to ${formatNumber(high, places, "ceil")}`;
+  };
+  return { ...QUANTITIES[kind], isCount, formatEstimate, formatInterval };
 }
 
 /** Explains the negative or undefined estimates among `intervals`, if there are any. */

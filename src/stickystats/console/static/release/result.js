@@ -56,11 +56,19 @@ export class ResultView {
 
   #renderSingleCell() {
     const [quantity, interval] = [this.#quantity, this.#getInterval(0)];
-    const value = createElement("p.cost", {}, quantity.formatValue(interval.estimate));
+    const value = createElement("p.cost", {}, quantity.formatEstimate(interval));
     const caption = `${quantity.title}, 95% interval ${quantity.formatInterval(interval)}`;
+    const { mean } = this.#source.result.pooled[0];
     if (this.#source.result.sites) this.#showSites(0);
     return [
       createElement("div", {}, value, createHint(caption), explainValues(quantity, [interval])),
+      mean &&
+        createElement(
+          "div.mean",
+          {},
+          createElement("strong", {}, quantity.formatEstimate(mean)),
+          createHint(`Mean, 95% interval ${quantity.formatInterval(mean)}`),
+        ),
       this.#siteView,
     ];
   }
@@ -68,21 +76,21 @@ export class ResultView {
   #renderCells(indexes) {
     if (!indexes.length) return createHint("No cell matches.");
     const { definition, pooled, sites } = this.#source.result;
-    const { title, isCount, formatValue, formatInterval } = this.#quantity;
+    const { title, isCount, formatEstimate, formatInterval } = this.#quantity;
     const hasMean = definition.kind === "variance";
     const intervals = indexes.map((index) => this.#getInterval(index));
     const chart = createChart(intervals, isCount);
+    const formatCells = (interval) => [formatEstimate(interval), formatInterval(interval)];
     const rows = indexes.map((cellIndex, rowIndex) => [
       ...getCellLabels(this.#axes, cellIndex),
-      ...(hasMean ? [formatValue(pooled[cellIndex].mean.estimate)] : []),
-      formatValue(intervals[rowIndex].estimate),
-      formatInterval(intervals[rowIndex]),
+      ...(hasMean ? formatCells(pooled[cellIndex].mean) : []),
+      ...formatCells(intervals[rowIndex]),
       ...(sites ? [this.#createSitesButton(cellIndex)] : []),
       chart.drawPoint(intervals[rowIndex]),
     ]);
     const columns = [
       ...this.#axes.map(getAxisName),
-      ...(hasMean ? [createNumberColumn("Mean")] : []),
+      ...(hasMean ? [createNumberColumn("Mean"), INTERVAL_COLUMN] : []),
       createNumberColumn(title),
       INTERVAL_COLUMN,
       ...(sites ? [{ title: "By site", className: "actions" }] : []),

@@ -16,7 +16,7 @@ export async function renderSites({ result, sites, fetchIntervals }, cellIndex) 
   const columns = ["Site", "Snapshot", "As of", valueColumn, INTERVAL_COLUMN, chart.column];
   const renderRow = (index) => {
     const [{ name, snapshot, as_of }, interval] = [sites[index], intervals[index]];
-    const numbers = [quantity.formatValue(interval.estimate), quantity.formatInterval(interval)];
+    const numbers = [quantity.formatEstimate(interval), quantity.formatInterval(interval)];
     return [name, snapshot, as_of ?? "–", ...numbers, chart.drawPoint(interval)];
   };
   return [

@@ -37,7 +37,9 @@ function readEdges(control) {
 function createAxisForm(columns, names, draft, onRemove) {
   const options = [...names, [CASES, "Cases or exclusion steps"]];
   const select = createSelect(options, { oninput: updateFields });
-  const edges = createInput({ class: "code" });
+  const edgesByColumn = new Map([[draft.column, draft.edges]]); // As typed.
+  const oninput = () => edgesByColumn.set(select.value, edges.value);
+  const edges = createInput({ class: "code", oninput });
   const cases = createInput({ class: "code", rows: 3 }, "textarea");
   const edgesField = createField("Edges", edges, "div.field.wide");
   const casesLabel = "Cases, one per line; a row counts in the first that matches";
@@ -47,7 +49,8 @@ function createAxisForm(columns, names, draft, onRemove) {
   function updateFields() {
     casesField.hidden = select.value !== CASES;
     edgesField.hidden = !casesField.hidden || !("min" in columns[select.value]);
-    if (!edgesField.hidden) edges.value = suggestEdges(columns[select.value]).join(", ");
+    if (edgesField.hidden) return;
+    edges.value = edgesByColumn.get(select.value) ?? suggestEdges(columns[select.value]).join(", ");
   }
 
   function readAxis() {
@@ -64,7 +67,6 @@ function createAxisForm(columns, names, draft, onRemove) {
 
   select.value = draft.column ?? CASES;
   updateFields();
-  edges.value = draft.edges ?? edges.value;
   cases.value = draft.cases ?? "";
   const fields = [createField("Group by", select), edgesField, casesField, remove];
   const element = createElement("div.stack.compact", {}, createElement("div.row.axis", {}, fields));
@@ -80,9 +82,23 @@ export function createAxesForm(columns, drafts, onChange) {
   ];
   const axes = [];
   const addButton = createButton("Add axis", () => finishChange(addAxis().select), "quiet");
-  const element = createElement("div.stack.compact", {}, addButton);
+  let defaultAxis = null; // The axis that `setRequired` added, until the user changes any axis.
+  const oninput = () => (defaultAxis = null);
+  const element = createElement("div.stack.compact", { oninput }, addButton);
+
+  function setRequired(isRequired) {
+    if (defaultAxis) removeAxis(defaultAxis);
+    defaultAxis = isRequired && !axes.length ? addAxis() : null;
+  }
+
+  function removeAxis(axis) {
+    axes.splice(axes.indexOf(axis), 1);
+    axis.element.remove();
+    addButton.hidden = false;
+  }
 
   function finishChange(focusedControl) {
+    defaultAxis = null;
     focusedControl.focus();
     onChange();
   }
@@ -90,9 +106,7 @@ export function createAxesForm(columns, drafts, onChange) {
   function addAxis(draft) {
     const column = names.find((name) => !axes.some(({ select }) => select.value === name));
     const axis = createAxisForm(columns, names, draft ?? { column }, () => {
-      axes.splice(axes.indexOf(axis), 1);
-      axis.element.remove();
-      addButton.hidden = false;
+      removeAxis(axis);
       finishChange(addButton);
     });
     axes.push(axis);
@@ -102,5 +116,5 @@ export function createAxesForm(columns, drafts, onChange) {
   }
 
   for (const draft of drafts) addAxis(draft);
-  return { element, axes, addAxis };
+  return { element, axes, setRequired };
 }

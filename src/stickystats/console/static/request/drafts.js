@@ -1,7 +1,7 @@
 // Drafts of requests, kept in the tab's session storage per analyst and dataset.
 //
 // A draft is {output, purpose, statistics, releaseId}, and holds each field's text as typed.
-// `releaseId` is set once it has been released. A field that is absent has its default.
+// `releaseId` is set once it has been sent. A field that is absent has its default.
 
 const getKey = (...names) => `stickystats.draft.${JSON.stringify(names)}`;
 

@@ -27,7 +27,7 @@ export class RequestEditor {
   #signal;
   #statistics;
   #output;
-  #estimate = null; // The estimate on display; null if the form was edited since.
+  #estimate = null; // The estimate on display, which may precede the latest edit; or null.
   #estimateController = new AbortController();
   #estimateTask = null;
   #submission = null;
@@ -111,16 +111,16 @@ export class RequestEditor {
   #handleEdit() {
     this.#cancelSubmission();
     this.#status.querySelector(".bad")?.remove();
-    this.#setEstimate(null, true);
+    this.#setEstimate(this.#estimate, true, true);
     this.#updateEstimate(ESTIMATE_DELAY_MS);
     this.#saveDraft();
   }
 
-  #setEstimate(estimate, canRelease) {
+  #setEstimate(estimate, canRelease, isStale = !estimate) {
     this.#estimate = estimate;
     this.#submitButton.ariaDisabled = String(!canRelease);
-    this.#submitButton.textContent = estimate?.saved ? "Open release" : "Release";
-    this.element.classList.toggle("stale", !estimate);
+    this.#submitButton.textContent = !isStale && estimate.saved ? "Open release" : "Release";
+    this.element.classList.toggle("stale", isStale);
   }
 
   #updateEstimate(delayMs) {

@@ -72,17 +72,25 @@ export function renderCost(estimate, context) {
   ];
 }
 
+export const exceedsCost = (estimate, seenEstimate) =>
+  Number(estimate.cost) > Number(seenEstimate?.cost ?? 0);
+
 /** Returns why a release needs a confirmation. `seenEstimate` is the one on display, or null. */
 export function listConcerns(estimate, seenEstimate, context) {
   const concerns = getShares(estimate, context)
     .filter(({ share }) => share >= CONFIRMED_SHARE)
     .map(({ text }) => `This release spends ${text}.`);
-  if (seenEstimate && Number(estimate.cost) > Number(seenEstimate.cost)) {
-    concerns.push(`The cost has risen from ${seenEstimate.cost}, because the network changed.`);
+  if (exceedsCost(estimate, seenEstimate)) {
+    concerns.push(
+      seenEstimate
+        ? `The cost has risen from ${seenEstimate.cost}, which was on display, to ${estimate.cost}.`
+        : `The cost, ${estimate.cost}, was not yet on display.`,
+    );
   }
   for (const [index, { warnings }] of estimate.statistics.entries()) {
+    const seenWarnings = seenEstimate?.statistics[index]?.warnings ?? [];
     for (const { code, detail } of warnings) {
-      if (code === "matches_nobody" || !seenEstimate) {
+      if (code === "matches_nobody" || !seenWarnings.some((seen) => seen.detail === detail)) {
         concerns.push(formatSentence(`Statistic ${index + 1}: ${detail}`));
       }
     }

@@ -16,7 +16,7 @@ const REWORDINGS = [
   [/^the margin of a \w+ needs `expected_count`.*/s, "enter the rows that you expect in a cell"],
   [/for expected_count=(\d+)/, "for $1 rows per cell; enter a larger margin"],
   [/^expected_count must be an integer/, "enter a whole number"],
-  [/^lower \((.*)\) must be less than upper \((.*)\)/, "enter a lower clamp below $2, not $1"],
+  [/^margin\S* must be at least 1.*/, "enter a margin of at least 1"],
   [/^expected [^;]*'\)'[^;]*, but the expression ends/, "a parenthesis is not closed; add )"],
   [/but found ',' at position \d+$/, "$&; write numbers without commas, such as 10000 or 0.5"],
 ];

@@ -18,8 +18,10 @@ const MEASURE_CONTROLS = ["column", "lower", "upper", "expectedCount"];
 // The control that a message of the API concerns. The first match applies.
 const ERROR_CONTROLS = [
   [/^where\b/, "where"],
+  [/^the clamp|^lower .* must be less than upper/, "clamp"],
   [/^lower\b/, "lower"],
-  [/^upper\b|^the clamp/, "upper"],
+  [/^upper\b/, "upper"],
+  [/`by`|cell count/, "axes"],
   [/^expected_count|`expected_count`/, "expectedCount"],
   [/\b(margin|rho|epsilon)\b/, "amount"],
   [/^/, "kind"],
@@ -31,14 +33,19 @@ export class StatisticForm {
   #columns;
   #axesForm;
   #amountScale = null;
+  #clampColumn;
+  // What was typed before a list changed. Arrow keys select every option that they pass.
+  #amountsByScale = new Map();
+  #clampsByColumn = new Map();
 
   /** `onChange` follows the changes that fire no input event. */
   constructor({ schema: { columns }, unit }, draft, onChange, onRemove) {
     const measureNames = getColumnNames(columns, ["integer", "decimal"]);
+    const kinds = KINDS.slice(0, measureNames.length ? 4 : 2);
     const units = unit === "rho" ? ["rho", "epsilon"] : ["epsilon"];
     const oninput = () => this.#updateFields();
     this.controls = {
-      kind: createSelect(KINDS.slice(0, measureNames.length ? 4 : 2), { oninput }),
+      kind: createSelect(kinds, { oninput: () => this.#changeKind() }),
       column: createSelect(measureNames, { oninput: () => this.#changeColumn() }),
       lower: createInput({ size: 7 }),
       upper: createInput({ size: 7 }),
@@ -54,6 +61,7 @@ export class StatisticForm {
     for (const [name, control] of Object.entries(this.controls)) {
       control.value = draft[name] ?? control.value;
     }
+    this.#clampColumn = this.controls.column.value;
     this.#updateFields();
     this.controls.amount.value = draft.amount ?? this.controls.amount.value;
   }
@@ -84,8 +92,12 @@ export class StatisticForm {
   locateError(message) {
     const { name, index, cause } = splitLocation(message);
     if (name === "by") return this.#axesForm.axes[index].locateError(cause);
-    const [, controlName] = ERROR_CONTROLS.find(([pattern]) => pattern.test(message));
-    return new FieldError(this.controls[controlName], rewordMessage(cause));
+    const control = this.#findErrorControl(message);
+    const [, lower, upper] = cause.match(/^lower \((.*)\) must be less than upper \((.*)\)/) ?? [];
+    if (!lower) return new FieldError(control, rewordMessage(cause));
+    return control === this.controls.lower
+      ? new FieldError(control, `Enter a lower clamp below ${upper}, not ${lower}.`)
+      : new FieldError(control, `Enter an upper clamp above ${lower}, not ${upper}.`);
   }
 
   appendCondition(text) {
@@ -96,12 +108,31 @@ export class StatisticForm {
     where.focus();
   }
 
+  #findErrorControl(message) {
+    const { kind, lower, upper } = this.controls;
+    const [, name] = ERROR_CONTROLS.find(([pattern]) => pattern.test(message));
+    if (name === "clamp") return lower.value.trim() && !upper.value.trim() ? lower : upper;
+    if (name !== "axes") return this.controls[name];
+    const selects = this.#axesForm.axes.map(({ select }) => select);
+    const values = selects.map(({ value }) => value);
+    const repeated = selects.find(({ value }, index) => values.indexOf(value) < index);
+    return repeated ?? selects.at(-1) ?? kind;
+  }
+
   #hasMeasure() {
     return ["mean", "variance"].includes(this.controls.kind.value);
   }
 
+  #changeKind() {
+    this.#axesForm.setRequired(this.controls.kind.value === "histogram");
+    this.#updateFields();
+  }
+
   #changeColumn() {
-    this.controls.lower.value = this.controls.upper.value = "";
+    const { column, lower, upper } = this.controls;
+    this.#clampsByColumn.set(this.#clampColumn, [lower.value, upper.value]);
+    this.#clampColumn = column.value;
+    [lower.value, upper.value] = this.#clampsByColumn.get(column.value) ?? ["", ""];
     this.#updateFields();
   }
 
@@ -110,15 +141,16 @@ export class StatisticForm {
     const hasMeasure = this.#hasMeasure();
     for (const name of MEASURE_CONTROLS) this.controls[name].parentElement.hidden = !hasMeasure;
     this.#axesForm.element.hidden = kind.value === "count";
-    if (kind.value === "histogram" && !this.#axesForm.axes.length) this.#axesForm.addAxis();
     const { min = 0, max = 0 } = this.#columns[column.value] ?? {};
     [lower.placeholder, upper.placeholder] = [min, max];
     // The same number on another scale is a very different cost, so it is not carried over.
     const isInColumnUnits = hasMeasure && accuracy.value === "margin";
     const scale = isInColumnUnits ? `margin of ${column.value}` : accuracy.value;
     if (scale === this.#amountScale) return;
+    this.#amountsByScale.set(this.#amountScale, amount.value);
     this.#amountScale = scale;
-    amount.value = isInColumnUnits ? getTicks(0, max - min, 500)[1] : DEFAULT_AMOUNTS[scale];
+    const defaultAmount = isInColumnUnits ? getTicks(0, max - min, 500)[1] : DEFAULT_AMOUNTS[scale];
+    amount.value = this.#amountsByScale.get(scale) ?? defaultAmount;
   }
 
   #render() {

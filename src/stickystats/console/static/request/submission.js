@@ -1,9 +1,9 @@
 // Sends one release request. This is the only module that spends budget.
 
-import { callApi, fetchJson, retryCall } from "../api/calls.js";
+import { callApi, createCallIds, fetchJson, retryCall } from "../api/calls.js";
 import { showDialog } from "../ui/dialog.js";
 import { createButton, createElement, createHint, createReleaseLink } from "../ui/dom.js";
-import { listConcerns } from "./estimate.js";
+import { exceedsCost, listConcerns } from "./estimate.js";
 import { formatSentence } from "./messages.js";
 
 export const fetchEstimate = (body, signal) =>
@@ -24,6 +24,7 @@ export class Submission {
   #seenEstimate;
   #approvedId = null;
   #sentId = null;
+  #callIds = null;
 
   /** `seenEstimate` is the estimate of `body` that is on display, or null. */
   constructor(body, seenEstimate, pageSignal) {
@@ -72,16 +73,18 @@ export class Submission {
     view.showEstimate(estimate);
     if (estimate.saved) return estimate.id;
     if (estimate.refusals.length && !this.#sentId) return null;
-    if (estimate.id !== this.#approvedId) {
+    if (estimate.id !== this.#approvedId || exceedsCost(estimate, this.#seenEstimate)) {
       const concerns = listConcerns(estimate, this.#seenEstimate, view.getContext());
       if (concerns.length && !(await confirmRelease(estimate, concerns, signal))) return null;
       [this.#approvedId, this.#seenEstimate] = [estimate.id, estimate];
       // With the snapshot pinned, a retry after a rotation is not charged again.
       this.#body = { ...this.#body, snapshot: estimate.snapshot };
+      this.#callIds = createCallIds();
       if (concerns.length) return this.#attemptRelease(view);
     }
     this.#sentId = estimate.id;
-    await callApi("/v1/releases?wait=0", { method: "POST", body: this.#body, signal });
+    const options = { method: "POST", body: this.#body, signal, callIds: this.#callIds };
+    await callApi("/v1/releases?wait=0", options);
     return estimate.id;
   }
 }

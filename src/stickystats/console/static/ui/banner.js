@@ -21,6 +21,9 @@ function renderBanner({ currentOrigin, listedOrigins, error }) {
 }
 
 export function followConnection(banner) {
+  // The banner is sticky, so whatever is scrolled into view must stop below it.
+  const { style } = document.documentElement;
+  new ResizeObserver(() => (style.scrollPaddingTop = `${banner.offsetHeight}px`)).observe(banner);
   addEventListener("connection", ({ detail }) => {
     const content = renderBanner(detail);
     if (banner.textContent !== (content?.textContent ?? "")) setChildren(banner, content);

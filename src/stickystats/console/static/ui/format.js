@@ -2,13 +2,15 @@
 
 const formats = new Map();
 
-export function formatNumber(value, places = 0) {
+export function formatNumber(value, places = 0, roundingMode = "halfExpand") {
   if (value === null) return "undefined";
-  if (!formats.has(places)) {
-    const options = { minimumFractionDigits: places, maximumFractionDigits: places };
-    formats.set(places, new Intl.NumberFormat("en-US", options));
+  const key = `${places} ${roundingMode}`;
+  if (!formats.has(key)) {
+    const digits = { minimumFractionDigits: places, maximumFractionDigits: places };
+    const options = { ...digits, roundingMode, signDisplay: "negative" };
+    formats.set(key, new Intl.NumberFormat("en-US", options));
   }
-  return formats.get(places).format(value);
+  return formats.get(key).format(String(value)); // The double nearest to 0.4 is above 0.4.
 }
 
 const roundedFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });

@@ -159,7 +159,10 @@ class AnalystHandlers:
 
     async def revoke_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
-        return await self._change_analyst(request, SetToken(request.match_info["name"], None))
+        name = request.match_info["name"]
+        # The expiry stays readable, so that a later token can be given the same one.
+        expiry_ms = self._backend.machine.registry.analysts.get_analyst(name).token_expires_ms
+        return await self._change_analyst(request, SetToken(name, None, expiry_ms))
 
     async def confirm_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)

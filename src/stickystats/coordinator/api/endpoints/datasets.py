@@ -1,5 +1,6 @@
 """`/v1/datasets` and `/v1/rosters`."""
 
+from collections import defaultdict
 from contextlib import suppress
 from typing import Any
 
@@ -16,7 +17,7 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultQuota
-from stickystats.coordinator.state.model import Account
+from stickystats.coordinator.state.model import Account, Refused
 from stickystats.privacy.amounts import convert_rho, format_amount
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
@@ -119,6 +120,7 @@ class DatasetHandlers:
         network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
         if network_id is not None:
             schema_version = machine.archive.get_network(network_id).record.schema_version
+        self._backend.host.wake()
         mechanisms = machine.admission.mechanisms
         site_names = machine.archive.get_roster(dataset.roster_id).site_names
         accounts = dataset.accounts
@@ -127,6 +129,7 @@ class DatasetHandlers:
             "unit": dataset.unit,
             "schema": msgspec.Raw(dataset.schemas[schema_version - 1]),
             "snapshot": None if network_id is None else network_id.hex(),
+            "unavailable_reason": self._get_unavailable_reason(name),
             "roster": dataset.roster_id.hex(),
             "pooled_max_colluding": mechanisms.get_max_colluding(dataset.roster_id),
             "default_quota": self._describe_default_quota(name),
@@ -135,6 +138,28 @@ class DatasetHandlers:
                 for site in site_names
             ],
         }
+
+    def _get_unavailable_reason(self, name: str) -> str | None:
+        machine = self._backend.machine
+        dataset = machine.registry.get_dataset(name)
+        try:
+            machine.registry.resolve_network(name, None)
+        except Refused as error:
+            if machine.archive.get_roster(dataset.roster_id).members:
+                return error.refusal.detail
+            sites_by_step: dict[str, list[str]] = defaultdict(list)
+            for site in error.refusal.sites:
+                view = machine.registry.get_view(site, name)
+                if view is None or dataset.proposed_roster_id not in view.roster_ids:
+                    sites_by_step["approve this dataset"].append(site)
+                elif view.current_snapshot is None:
+                    sites_by_step["publish a snapshot"].append(site)
+            reasons = [
+                f"the stewards of {', '.join(sites)} have yet to {step}"
+                for step, sites in sites_by_step.items()
+            ]
+            return "; ".join(reasons) or error.refusal.detail
+        return None
 
     def _describe_default_quota(self, name: str) -> dict[str, Any]:
         machine = self._backend.machine
@@ -151,10 +176,12 @@ class DatasetHandlers:
         dataset, view = registry.get_dataset(dataset_name), registry.get_view(site, dataset_name)
         snapshot = None if view is None else view.snapshots.get(view.current_snapshot or "")
         total = dataset.totals.get(site, 0)
+        link = self._backend.host.application.get_link(site)
         fields: dict[str, Any] = {
             "name": site,
             "snapshot": None if view is None else view.current_snapshot,
             "as_of": None if snapshot is None else snapshot.as_of,
+            "is_drifted": dataset_name in link.drifted_datasets,
             "budget": {"unit": dataset.unit, **describe_account(total, account)},
             "policy": None if view is None else _describe_policy(view.policy, caller),
             "pooled_max_colluding": None if view is None else view.policy.pooled_max_colluding,

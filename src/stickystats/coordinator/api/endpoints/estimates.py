@@ -151,10 +151,12 @@ class EstimateHandlers:
         for _ in range(MAX_SCHEMA_RETRIES):
             command, parsed = await self._parser.build_command(caller, request)
             canonical = parsed.canonical
+            dataset = self._backend.machine.registry.get_dataset(command.dataset)
+            schema = dataset.schemas[parsed.schema_version - 1]
             forecasts = await self._queues.run_job(
                 caller.name,
                 sum(map(len, canonical.definitions)),
-                partial(forecast_request, canonical, command.site_count),
+                partial(forecast_request, canonical, command.site_count, schema),
             )
             machine = self._backend.machine
             if not machine.admission.is_stale(command, machine.admission.resolve_network(command)):

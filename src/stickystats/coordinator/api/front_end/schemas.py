@@ -218,6 +218,7 @@ _NETWORK_SCHEMAS = {
         roster=ID,
         default_quota=get_reference("DefaultQuota"),
         pooled_max_colluding=_allow_null(INTEGER),
+        unavailable_reason=_allow_null(STRING),
         sites=create_array(get_reference("DatasetSite")),
     ),
     "DefaultQuota": create_object(
@@ -239,6 +240,7 @@ _NETWORK_SCHEMAS = {
         name=STRING,
         snapshot=_allow_null(STRING),
         as_of=_allow_null(STRING),
+        is_drifted=BOOLEAN,
         budget=create_object(unit=_UNIT, total=AMOUNT, **_ACCOUNT),
         pooled_max_colluding=_allow_null(INTEGER),
         policy=_allow_null(

@@ -1,0 +1,24 @@
+// The dialog in which an administrator confirms a change.
+
+import { showDialog } from "../ui/dialog.js";
+
+/**
+ * As `showDialog`, where `onAccept` sends the change. Resolves to `successMessage`, to a warning if
+ * the dialog closed while the outcome of a call was unknown, or else to null.
+ */
+export async function confirmChange({ onAccept, ...dialog }, successMessage) {
+  let unansweredCount = 0;
+  const sendChange = async (signal) => {
+    unansweredCount++;
+    try {
+      await onAccept(signal);
+    } catch (error) {
+      if (!signal.aborted && error.code !== "unavailable") unansweredCount--;
+      throw error;
+    }
+  };
+  if (await showDialog({ ...dialog, onAccept: sendChange })) return successMessage;
+  return unansweredCount
+    ? `${dialog.title}: cancelled, but the change was already sent, and may still take effect.`
+    : null;
+}

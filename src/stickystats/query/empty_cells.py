@@ -1,0 +1,59 @@
+"""Finds cells that no row of a schema can be in, although each condition alone can be true."""
+
+from contextlib import suppress
+
+from stickystats.query.errors import TooLarge
+from stickystats.query.predicate import FALSE, And, CategorySet, Compound, Predicate
+from stickystats.query.schema import Schema
+from stickystats.query.sets import build_range_set
+from stickystats.query.simplify import Simplifier
+from stickystats.query.statistic import CasesAxis, EdgesAxis, Statistic
+
+MAX_STEPS = 1_000_000
+
+
+class EmptyCellFinder:
+    """Serves the statistics of one request, and finds nothing after `MAX_STEPS` in total."""
+
+    def __init__(self, schema: Schema) -> None:
+        self._schema = schema
+        self._simplifier = Simplifier(schema, MAX_STEPS)
+
+    def describe_empty_cells(self, statistic: Statistic) -> str | None:
+        """Describe the first case, or whole axis of edges, that must be empty."""
+        with suppress(TooLarge):
+            return self._describe_empty_cells(statistic) if statistic.axes else None
+        return None
+
+    def _describe_empty_cells(self, statistic: Statistic) -> str | None:
+        remaining = self._index_categories(statistic.where)
+        for axis in statistic.axes:
+            if isinstance(axis, EdgesAxis):
+                column = self._schema.get_column(axis.column)
+                ranges = [(axis.edges[0], axis.edges[-1] - 1)]
+                if self._intersect_predicates(remaining, build_range_set(column, ranges)) == FALSE:
+                    return f"the edges of {axis.column!r}, given its bounds and the filter,"
+                counted = build_range_set(column, ranges, axis.has_null_cell)
+                remaining = self._intersect_predicates(remaining, counted)
+            elif isinstance(axis, CasesAxis):
+                for number, case in enumerate(map(self._index_categories, axis.cases), 1):
+                    if self._intersect_predicates(remaining, case) == FALSE:
+                        return f"case {number}, after the filter, the edges and earlier cases,"
+                    unmatched = self._simplifier.negate_predicate(case)
+                    remaining = self._intersect_predicates(remaining, unmatched)
+        return None
+
+    def _intersect_predicates(self, first: Predicate, second: Predicate) -> Predicate:
+        return self._simplifier.simplify_predicate(And((first, second)))
+
+    def _index_categories(self, node: Predicate) -> Predicate:
+        """The inverse of `Simplifier.name_categories`."""
+        self._simplifier.add_steps(1)
+        if isinstance(node, Compound):
+            return type(node)(tuple(map(self._index_categories, node.terms)))
+        if not isinstance(node, CategorySet):
+            return node
+        column = self._schema.get_column(node.column)
+        self._simplifier.add_steps(len(node.values))
+        ranges = [(index, index) for index in map(column.value_indexes.__getitem__, node.values)]
+        return build_range_set(column, ranges, node.includes_null)
