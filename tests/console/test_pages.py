@@ -6,7 +6,7 @@ from playwright.sync_api import expect
 
 from tests.console.dataset import MARKUP, change_source, get_charged
 from tests.support.api import build_count, create_analyst
-from tests.support.browser import get_button, sign_in
+from tests.support.browser import get_button, sign_in, wait_for_estimate
 from tests.support.network import run_command, wait_until
 
 # Returns the elements that extend past the window, or hide content behind a horizontal scroll bar.

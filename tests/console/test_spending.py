@@ -205,7 +205,7 @@ def test_saved_release_is_not_charged_again_unseen_after_a_rotation(page, networ
 
 def approve_offer(directory):
     def list_offers():
-        return json.loads(run_command("site", "offers", directory, "--json").stdout)
+        return json.loads(run_command("site", "offers", directory, "--json").stdout)["offers"]
 
     (offer,) = wait_until(list_offers)
     run_command("site", "approve", directory, offer["digest"], "--budget", "epsilon=1")
