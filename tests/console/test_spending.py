@@ -227,6 +227,9 @@ def test_new_dataset_breaks_no_page_and_charges_no_other_dataset(page, network, 
     page.get_by_label("Dataset").select_option("patients")
     expect(page.get_by_label("Where")).to_have_value("age = 17")
     page.get_by_role("link", name="Network").click()
+    expect(page.get_by_text("has no active roster")).to_be_visible()
+    options = ("--dataset", "cohort", "--add", "site-01", "--add", "site-02")
+    run_command("network", "roster", network.directory / "coordinator", *options)
     expect(page.get_by_text("have yet to approve this dataset")).to_be_visible()
     for site in network.sites:
         approve_offer(network.directory / site)
