@@ -95,3 +95,23 @@ def test_traffic_is_accepted_and_the_caches_stay_bounded(monkeypatch):
             assert check_agreement(validator, definition)
     assert 0 < sum(map(len, validator._terms)) <= 8192
     assert 0 < sum(map(len, validator._templates)) <= 8192
+
+
+def test_large_filter_is_decoded_once_per_release(monkeypatch):
+    decoded_sizes, decode_node = [], validation.PredicateDecoder.decode_canonical_node
+
+    def record_decoding(decoder, encoded, depth):
+        decoded_sizes.append(len(encoded))
+        return decode_node(decoder, encoded, depth)
+
+    monkeypatch.setattr(validation.PredicateDecoder, "decode_canonical_node", record_decoding)
+    definitions = [encode_definition(where={"or": [ADULT] * count}) for count in (1000, 1001)]
+    assert len(VALIDATOR.validate_release(definitions * 24)) == 48
+    assert len(decoded_sizes) == 2
+
+
+@pytest.mark.parametrize("excess_count", [0, 1])
+def test_conditions_of_a_large_filter_and_of_cases_share_their_limit(excess_count):
+    where = {"or": [ADULT] * (limits.MAX_PREDICATE_NODES - 2 + excess_count)}
+    definition = encode_definition(kind="histogram", where=where, by=[{"cases": [ADULT]}])
+    assert check_agreement(VALIDATOR, definition) == (not excess_count)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import socket
 import ssl
 from unittest.mock import Mock
 
@@ -10,7 +11,7 @@ import pytest
 
 from stickystats.cluster.groups import create_site_directory
 from stickystats.runtime.config import load_node_config
-from stickystats.runtime.net import tls
+from stickystats.runtime.net import tls, unauthenticated
 from stickystats.runtime.net.certificates import create_authority
 from stickystats.runtime.net.connection import create_tls_context
 
@@ -124,3 +125,28 @@ def test_connection_ends_at_the_usage_limit_of_its_key(run_session, monkeypatch)
         session.tcp.abort.assert_called_once()
 
     run_session(write_past_limit)
+
+
+def test_incomplete_handshakes_of_the_busiest_address_are_evicted(monkeypatch):
+    monkeypatch.setattr(unauthenticated, "MAX_CONNECTIONS", 4)
+    monkeypatch.setattr(tls, "HANDSHAKE_TIMEOUT_S", 3600)
+
+    async def open_idle_connections():
+        listener = socket.create_server(("127.0.0.1", 0))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server = await tls.create_tls_server(asyncio.Protocol, listener, context)
+        await server.start_serving()
+        streams = [
+            await asyncio.open_connection(*listener.getsockname(), local_addr=(host, 0))
+            for host in ["127.0.0.2", *["127.0.0.1"] * 9]
+        ]
+        for reader, _ in streams[1:7]:
+            await asyncio.wait_for(reader.read(), 60)
+        assert [reader.at_eof() for reader, _ in streams] == [False, *[True] * 6, *[False] * 3]
+        for _, writer in streams:
+            writer.close()
+            await writer.wait_closed()
+        server.close()
+        await server.wait_closed()
+
+    asyncio.run(open_idle_connections())

@@ -15,15 +15,21 @@ from stickystats.privacy.amounts import Cost
 from stickystats.privacy.noise import check_noise_scale
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.predicate import FALSE, TRUE, And, Predicate, iterate_leaves
+from stickystats.query.predicate import FALSE, TRUE, And, Predicate, count_nodes, iterate_leaves
 from stickystats.query.predicate_codec import PredicateDecoder, encode_conjunction
 from stickystats.query.schema import Schema
-from stickystats.query.statistic import Statistic, check_references, check_statistic, get_columns
+from stickystats.query.statistic import (
+    CasesAxis,
+    Statistic,
+    check_references,
+    check_statistic,
+    get_columns,
+)
 from stickystats.query.statistic_codec import DEFINITION_VERSION, decode_statistic
 from stickystats.query.work import check_work_limit, get_aggregation_work, get_filter_work
 
 # Two limits apply to sums over the parts. A definition has fewer patterns, and fewer nodes, than
-# commas. With more commas than this, it is validated whole.
+# commas. With more commas than this, its filter is validated whole, once per release.
 MAX_SPLIT_COMMA_COUNT = min(limits.MAX_CODE_PATTERNS, limits.MAX_PREDICATE_NODES)
 MAX_SPLIT_DEFINITION_BYTES = 32 * 2**10
 MAX_CACHE_KEY_BYTES = 128 * 2**10  # The decoded parts take about 12 times as much.
@@ -48,6 +54,8 @@ class _Filter(msgspec.Struct, gc=False):
 
 
 _NO_FILTER = _Filter(TRUE, _NO_COLUMNS, 0)
+_FALSE_FILTER = _Filter(FALSE, _NO_COLUMNS, 0)
+_LargeFilters = dict[bytes, tuple[_Filter, int]]  # With the number of nodes.
 
 
 class _Conjunction(msgspec.Struct, rename={"terms": "and"}):
@@ -82,7 +90,7 @@ class DefinitionValidator:
         self._costs = _PartCache(_validate_cost)
         self._templates = _PartCache(self._validate_template)
         self._terms = _PartCache(self._validate_term)
-        self._last_filter = (b"false", _Filter(FALSE, _NO_COLUMNS, 0))
+        self._last_filter = (b"false", _FALSE_FILTER)
 
     def validate_release(self, definitions: Sequence[bytes]) -> list[ValidStatistic]:
         """Also checks the limits on the release as a whole. Raises InvalidRequest."""
@@ -91,8 +99,9 @@ class DefinitionValidator:
         if sum(map(len, definitions)) > (max_bytes := limits.MAX_REQUEST_DEFINITION_BYTES):
             raise InvalidRequest(f"definitions exceed {max_bytes} bytes in all")
         results, filter_works, cell_count, work = [], {}, 0, 0
+        large_filters: _LargeFilters = {}
         for definition in definitions:
-            results.append(result := self.validate_definition(definition))
+            results.append(result := self.validate_definition(definition, large_filters))
             cell_count += result.cell_count
             work += result.aggregation_work
             filter_works[result.statistic.where] = result.filter_work
@@ -101,15 +110,15 @@ class DefinitionValidator:
         check_work_limit(work + sum(filter_works.values()))
         return results
 
-    def validate_definition(self, definition: bytes) -> ValidStatistic:
-        """Raises InvalidRequest."""
-        size_bytes = len(definition)
-        if size_bytes <= MAX_SPLIT_COMMA_COUNT or (
-            size_bytes <= MAX_SPLIT_DEFINITION_BYTES
-            and definition.count(b",") <= MAX_SPLIT_COMMA_COUNT
-        ):
+    def validate_definition(
+        self, definition: bytes, large_filters: _LargeFilters | None = None
+    ) -> ValidStatistic:
+        """The definitions of one release share `large_filters`. Raises InvalidRequest."""
+        if len(definition) <= limits.MAX_DEFINITION_BYTES:
             try:
-                return self._validate_parts(definition)
+                return self._validate_parts(
+                    definition, {} if large_filters is None else large_filters
+                )
             except (ValueError, RecursionError, msgspec.MsgspecError):
                 pass  # The error must describe the definition, not a part.
         return self._validate_whole(definition)
@@ -125,7 +134,7 @@ class DefinitionValidator:
             get_filter_work(statistic.where, self.schema),
         )
 
-    def _validate_parts(self, definition: bytes) -> ValidStatistic:
+    def _validate_parts(self, definition: bytes, large_filters: _LargeFilters) -> ValidStatistic:
         body, cost_field, version_field = definition.rsplit(b",", 2)
         if version_field != _VERSION_FIELD:
             raise ValueError("the version is not the last field")
@@ -134,10 +143,13 @@ class DefinitionValidator:
         if has_filter:
             encoded, axes_key, axes = rest.partition(b',"by":')
             template = self._templates[b'%b,"where":false%b%b' % (head, axes_key, axes)]
-            last_filter = self._last_filter
-            if last_filter[0] != encoded:
-                last_filter = self._last_filter = (encoded, self._validate_filter(encoded))
-            where = last_filter[1]
+            if _is_large(definition) and encoded != b"false":
+                where = self._validate_large_filter(encoded, template.statistic, large_filters)
+            else:
+                last_filter = self._last_filter
+                if last_filter[0] != encoded:
+                    last_filter = self._last_filter = (encoded, self._validate_filter(encoded))
+                where = last_filter[1]
         else:
             template, where = self._templates[body], _NO_FILTER
         cost, shape = self._costs[cost_field], template.statistic
@@ -154,6 +166,18 @@ class DefinitionValidator:
     def _validate_template(self, body: bytes) -> ValidStatistic:
         """With rho=1, the noise scale of every valid clamp is valid."""
         return self._validate_whole(b'%b,"rho":"1",%b' % (body, _VERSION_FIELD))
+
+    def _validate_large_filter(
+        self, encoded: bytes, shape: Statistic, large_filters: _LargeFilters
+    ) -> _Filter:
+        if encoded not in large_filters:
+            where = self._validate_term(encoded, depth=1)
+            large_filters[encoded] = (where, count_nodes([where.predicate]))
+        where, node_count = large_filters[encoded]
+        cases = [case for axis in shape.axes if isinstance(axis, CasesAxis) for case in axis.cases]
+        if node_count + count_nodes(cases) > limits.MAX_PREDICATE_NODES:
+            raise ValueError("the filter and the cases have too many conditions")
+        return where
 
     def _validate_filter(self, encoded: bytes) -> _Filter:
         if not encoded.startswith(b'{"and":'):
@@ -175,6 +199,13 @@ class DefinitionValidator:
         check_references(leaves, self.schema)
         columns = frozenset([leaf.column for leaf in leaves])
         return _Filter(predicate, columns, get_filter_work(predicate, self.schema))
+
+
+def _is_large(definition: bytes) -> bool:
+    return len(definition) > MAX_SPLIT_COMMA_COUNT and (
+        len(definition) > MAX_SPLIT_DEFINITION_BYTES
+        or definition.count(b",") > MAX_SPLIT_COMMA_COUNT
+    )
 
 
 def _validate_cost(cost_field: bytes) -> Cost:

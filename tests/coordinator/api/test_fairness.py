@@ -42,3 +42,22 @@ def test_analyst_has_one_running_job_even_after_a_disconnect():
         assert started == ["a", "b", "a", "a"]
 
     asyncio.run(run_scenario())
+
+
+def test_job_that_fails_after_a_disconnect_logs_nothing(caplog):
+    async def run_scenario():
+        job = asyncio.get_running_loop().create_future()
+
+        async def run_job(*arguments, **options):
+            await job
+
+        queues = AnalystQueues(SimpleNamespace(run_job=run_job))
+        caller = asyncio.create_task(queues.run_job("a", 0, None))
+        await run_ready_callbacks()
+        caller.cancel()
+        await run_ready_callbacks()
+        job.set_exception(ValueError("the body is invalid"))
+        await run_ready_callbacks()
+
+    asyncio.run(run_scenario())
+    assert caplog.records == []

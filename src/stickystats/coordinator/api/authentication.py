@@ -29,6 +29,12 @@ def _require_token(token_hash: bytes | None) -> bytes:
     return token_hash
 
 
+def _count_unpaid_tokens(request: ApiRequest) -> int:
+    """The result is negative if a chunked body was shorter than its `prepaid_bytes`."""
+    paid_count = request.prepaid_bytes and 1 + request.prepaid_bytes // BYTES_PER_TOKEN
+    return 1 + len(request.body) // BYTES_PER_TOKEN - paid_count
+
+
 class Authenticator:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
@@ -37,7 +43,7 @@ class Authenticator:
     async def authenticate_caller(self, request: ApiRequest) -> Caller:
         """Take the read barrier for `request`, check its token and apply the rate limit."""
         caller = await self.confirm_token(_require_token(request.token_hash))
-        self._apply_rate_limit(caller, len(request.body))
+        self._apply_rate_limit(caller, _count_unpaid_tokens(request))
         return caller
 
     async def identify_caller(self, request: ApiRequest) -> Caller:
@@ -46,14 +52,15 @@ class Authenticator:
         Before anything is disclosed or changed, the token needs `confirm_token` or a log entry.
         """
         caller = await self._identify_token(_require_token(request.token_hash))
-        self._apply_rate_limit(caller, len(request.body))
+        self._apply_rate_limit(caller, _count_unpaid_tokens(request))
         return caller
 
     async def check_access(self, check: CheckAccess) -> None:
-        """Raise what `identify_caller` would, without using any of the caller's rate limit."""
+        """Raise what `identify_caller` would, and charge the body before it is buffered."""
         caller = await self._identify_token(_require_token(check.token_hash))
-        token_count = self._apply_rate_limit(caller, check.body_size_bytes)
-        self._limiter.refund_tokens(caller.name, token_count)
+        self._apply_rate_limit(caller, 1 + check.body_size_bytes // BYTES_PER_TOKEN)
+        if not check.body_size_bytes:
+            self._limiter.refund_tokens(caller.name, 1)
 
     async def confirm_token(self, token_hash: bytes) -> Caller:
         await self._backend.wait_for_read_barrier()
@@ -81,11 +88,10 @@ class Authenticator:
         name = machine.registry.analysts.check_token(token_hash, get_time_ms())
         return Caller(name, machine.state.analysts[name].is_administrator, token_hash)
 
-    def _apply_rate_limit(self, caller: Caller, body_size_bytes: int) -> int:
-        """Return the number of tokens that were taken."""
+    def _apply_rate_limit(self, caller: Caller, token_count: int) -> None:
         if caller.is_administrator:
-            return 0
-        name, token_count = caller.name, 1 + body_size_bytes // BYTES_PER_TOKEN
+            return
+        name = caller.name
         delay_s = self._limiter.acquire_tokens(name, token_count, self._backend.loop.time())
         if delay_s:
             detail = (
@@ -93,4 +99,3 @@ class Authenticator:
                 f"{REQUEST_BURST}; each {BYTES_PER_TOKEN} bytes of a body count as one more"
             )
             raise Problem("rate_limited", detail, retry_after_s=delay_s)
-        return token_count

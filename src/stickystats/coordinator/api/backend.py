@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from typing import Any
 
 from stickystats.coordinator.api.limits import RateLimiter
@@ -45,6 +46,7 @@ class Backend:
         self._outstanding_barrier_count = 0
         self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
         self._long_polls: set[asyncio.Future[bool]] = set()
+        self._long_poll_counts: Counter[str | None] = Counter()  # By analyst.
 
     @property
     def machine(self) -> CoordinatorMachine:
@@ -97,10 +99,16 @@ class Backend:
         if outcome.refusal is not None:
             raise convert_refusal(outcome.refusal)
 
-    async def wait_for_release_change(self, release_id: bytes, deadline_s: float) -> bool:
-        """Return whether the open release may have ended; `False` ends the long-poll."""
+    async def wait_for_release_change(
+        self, release_id: bytes, deadline_s: float, analyst: str | None
+    ) -> bool:
+        """Return whether the open release may have ended; `False` ends the long-poll.
+
+        An `analyst` (`None` for an administrator) holds no more long-polls than remain free.
+        """
+        own_count = 0 if analyst is None else self._long_poll_counts[analyst]
         timeout_s = deadline_s - self.loop.time()
-        if timeout_s <= 0 or len(self._long_polls) >= MAX_LONG_POLLS:
+        if timeout_s <= 0 or own_count >= MAX_LONG_POLLS - len(self._long_polls):
             return False
         future: asyncio.Future[bool] = self.loop.create_future()
         cancel = self.host.application.watch_release(
@@ -108,10 +116,12 @@ class Backend:
         )
         timer = self.loop.call_later(timeout_s, resolve_future, future, False)
         self._long_polls.add(future)
+        self._long_poll_counts[analyst] += 1
         try:
             return await future
         finally:
             self._long_polls.discard(future)
+            self._long_poll_counts[analyst] -= 1
             timer.cancel()
             cancel()
 

@@ -66,4 +66,6 @@ class AnalystQueues:
         # A disconnect cancels the caller but not the worker, so the job itself holds the lock.
         task = asyncio.create_task(self._pool.run_job(job, is_heavy=is_heavy))
         task.add_done_callback(finish_job)
-        return await asyncio.shield(task)
+        # On Python 3.14, `asyncio.shield` logs the job's exception after a cancellation.
+        await asyncio.wait([task])
+        return task.result()

@@ -57,6 +57,7 @@ class ApiRequest(msgspec.Struct):
     parsed_body: ParsedBody | None = None
     is_body_cached: bool = False
     call: Call | None = None
+    prepaid_bytes: int = 0  # The `body_size_bytes` of this request's `CheckAccess`.
 
 
 class ApiResponse(msgspec.Struct):

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from stickystats.runtime.net.congestion import RESTART_INTERVAL_S, restart_bbr
+from stickystats.runtime.net.unauthenticated import ConnectionGuard, ConnectionLimit
 
 HANDSHAKE_TIMEOUT_S = 15.0
 LISTEN_BACKLOG = 4096
@@ -28,6 +29,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of `protocol` after the handshake.
 
     With `handshake`, this end is the client, and that future gets the outcome of the handshake.
+    The connections of one server share a `limit` on incomplete handshakes.
     """
 
     def __init__(
@@ -36,6 +38,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         context: ssl.SSLContext,
         server_hostname: str | None = None,
         handshake: asyncio.Future[None] | None = None,
+        limit: ConnectionLimit | None = None,
     ) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(
@@ -43,6 +46,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         )
         self._protocol = protocol
         self._handshake = handshake
+        self._limit = limit or ConnectionLimit()
         self._is_established = False
         self._encrypted_bytes = 0
         self._restart_time_s = time.monotonic() + RESTART_INTERVAL_S
@@ -52,9 +56,11 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._tcp = cast(asyncio.Transport, transport)
         error = ConnectionAbortedError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S} s")
-        self._handshake_timer = asyncio.get_running_loop().call_later(
-            HANDSHAKE_TIMEOUT_S, self._abort_with_error, error
-        )
+        address = transport.get_extra_info("peername")  # `None` after a reset.
+        host = address[0] if isinstance(address, tuple) else ""
+        self._guard = ConnectionGuard(self._limit, host, HANDSHAKE_TIMEOUT_S)
+        self._guard.on_abort = lambda: self._abort_with_error(error)
+        self._guard.arm_timer()
         self._continue_handshake()
 
     def data_received(self, data: bytes) -> None:
@@ -84,7 +90,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._tcp.abort()  # The default would first wait for the write buffer to drain.
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._handshake_timer.cancel()
+        self._guard.close()
         error = self._error or exc
         if self._is_established:
             self._protocol.connection_lost(error)
@@ -139,7 +145,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
             self._abort_with_error(error)
             return False
         self._send_pending_records()
-        self._handshake_timer.cancel()
+        self._guard.close()
         self._is_established = True
         self._protocol.connection_made(self)
         if self._handshake is not None and not self._handshake.done():
@@ -160,8 +166,9 @@ async def create_tls_server(
     create_protocol: Callable[[], asyncio.Protocol], stream: socket.socket, context: ssl.SSLContext
 ) -> asyncio.Server:
     """Return a server on the bound `stream`. It listens after `start_serving`."""
+    limit = ConnectionLimit()
     return await asyncio.get_running_loop().create_server(
-        lambda: TlsTransport(create_protocol(), context),
+        lambda: TlsTransport(create_protocol(), context, limit=limit),
         sock=stream,
         backlog=LISTEN_BACKLOG,
         start_serving=False,

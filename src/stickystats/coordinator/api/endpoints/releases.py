@@ -209,11 +209,12 @@ class ReleaseHandlers:
         if (stored := self.cache.get(release_id)) is not None:
             return _create_document_response(caller, release_id, stored)
         waiting_for: list[str] | None = None
+        analyst = None if caller.is_administrator else caller.name
         while isinstance(release := self._backend.machine.get_release(release_id), Request):
             if waiting_for is not None:
                 fields = {"id": release_id.hex(), "status": "pending", "waiting_for": waiting_for}
                 return create_json_response(fields, 202, {"Location": _get_location(release_id)})
-            if not await self._backend.wait_for_release_change(release_id, deadline_s):
+            if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
         if release is None:
             raise Problem("not_found", f"there is no release {release_id.hex()}")

@@ -11,7 +11,7 @@ from stickystats.coordinator.api.front_end.bodies import BodyCache, read_body
 from stickystats.coordinator.api.front_end.documents import DocumentSender
 from stickystats.coordinator.api.front_end.openapi import get_description
 from stickystats.coordinator.api.front_end.replica import ReplicaClient
-from stickystats.coordinator.api.front_end.server import convert_response
+from stickystats.coordinator.api.front_end.server import convert_response, set_authenticated
 from stickystats.coordinator.api.messages import (
     ApiRequest,
     ApiResponse,
@@ -25,6 +25,8 @@ from stickystats.coordinator.state.tokens import hash_token
 from stickystats.query.limits import MAX_BODY_BYTES
 
 CLIENT_CLOSED_STATUS = 499
+ACCESS_CHECK_INTERVAL_S = 60.0
+_PUBLIC_ROUTES = ("GET /healthz", "GET /readyz")
 _RELEASE_REQUEST_ROUTES = ("POST /v1/releases", "POST /v1/estimates")
 
 
@@ -33,13 +35,22 @@ def _read_token_hash(request: web.Request) -> bytes | None:
     return hash_token(token.strip()) if scheme.lower() == "bearer" and token.strip() else None
 
 
+def _get_upload_size(request: web.Request) -> int:
+    """Return the bytes to charge to the rate limit before the body is read; 0 for a small one."""
+    size_bytes = request.content_length
+    if size_bytes is None:
+        size_bytes = request.content.total_bytes if request.content.is_eof() else MAX_BODY_BYTES
+    return 0 if size_bytes <= MAX_INLINE_BODY_BYTES else min(size_bytes, MAX_BODY_BYTES)
+
+
 class RequestForwarder:
     def __init__(self, replica: ReplicaClient) -> None:
         self.bodies = BodyCache()
         self._replica = replica
         self._documents = DocumentSender(replica)
-        # Their small bodies are read without a check. The replica checks every request itself.
-        self._known_token_hashes: set[bytes | None] = set()
+        # By token hash: until when a request with a small body needs no `CheckAccess`.
+        # The replica checks every request itself.
+        self._trust_deadlines_s: dict[bytes | None, float] = {}
 
     async def forward_request(self, route: str, request: web.Request) -> web.StreamResponse:
         token_hash = _read_token_hash(request)
@@ -50,23 +61,31 @@ class RequestForwarder:
         except Problem as problem:
             response = create_problem_response(problem)
         if response.status in (401, 429):
-            self._known_token_hashes.discard(token_hash)
+            self._trust_deadlines_s.pop(token_hash, None)
+        if response.status == 401:
+            set_authenticated(request, False)
         return convert_response(response)
 
     async def _call_replica(
         self, route: str, request: web.Request, token_hash: bytes | None
     ) -> ApiResponse:
-        body = b""
-        if request.body_exists and request.method in ("POST", "PUT", "PATCH"):
-            if (rejection := await self._check_access(request, token_hash)) is not None:
-                return rejection
-            body = await read_body(request)
+        has_body = request.body_exists and request.method in ("POST", "PUT", "PATCH")
+        prepaid_bytes = _get_upload_size(request) if has_body else 0
+        if route not in _PUBLIC_ROUTES:
+            if prepaid_bytes or time.monotonic() >= self._trust_deadlines_s.get(token_hash, 0):
+                response = await self._replica.call_api(CheckAccess(token_hash, prepaid_bytes))
+                if response.status >= 400:
+                    return response
+                self._trust_deadlines_s[token_hash] = time.monotonic() + ACCESS_CHECK_INTERVAL_S
+            set_authenticated(request, True)
+        body = await read_body(request) if has_body else b""
         # Of a repeated parameter, the first value counts.
         query = (
             {name: request.query[name] for name in request.query} if request.query_string else {}
         )
         key = request.headers.get("Idempotency-Key")
         call = ApiRequest(route, token_hash, dict(request.match_info), query, key, body)
+        call.prepaid_bytes = prepaid_bytes
         if (call_id := request.headers.get("Call-Id")) is not None:
             call.call = parse_call(call_id, call)
         if body and route in _RELEASE_REQUEST_ROUTES:
@@ -75,21 +94,6 @@ class RequestForwarder:
         if response.parsed_body is not None:
             self.bodies.add_parsed_body(body, response.parsed_body)
         return response
-
-    async def _check_access(
-        self, request: web.Request, token_hash: bytes | None
-    ) -> ApiResponse | None:
-        """Return the response if the body is not to be read."""
-        size_bytes = request.content_length
-        if size_bytes is None:
-            size_bytes = request.content.total_bytes if request.content.is_eof() else MAX_BODY_BYTES
-        if token_hash in self._known_token_hashes and size_bytes <= MAX_INLINE_BODY_BYTES:
-            return None
-        check = CheckAccess(token_hash, min(size_bytes, MAX_BODY_BYTES))
-        if (response := await self._replica.call_api(check)).status >= 400:
-            return response
-        self._known_token_hashes.add(token_hash)
-        return None
 
 
 def create_application(

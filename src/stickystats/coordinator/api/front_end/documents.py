@@ -62,12 +62,12 @@ class DocumentSender:
         transfer = self._transfers[key]
         transfer.reader_count += 1
         try:
-            body = await asyncio.shield(transfer.document)
-            return await _stream_document(request, body, is_compressed)
+            await asyncio.wait([transfer.document])
+            return await _stream_document(request, transfer.document.result(), is_compressed)
         finally:
             transfer.reader_count -= 1
             if not transfer.reader_count:
-                del self._transfers[key]
+                self._transfers.pop(key).document.cancel()
 
     async def _read_body(self, release_id: bytes, is_compressed: bool) -> bytes:
         response = await self._replica.call_api(ReadDocument(release_id))

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from aiohttp import web
 
-from stickystats.coordinator.api.front_end.listener import Listener, bind_sockets
+from stickystats.coordinator.api.front_end.listener import IDLE_TIMEOUT_S, Listener, bind_sockets
 from stickystats.coordinator.api.messages import ApiResponse
 from stickystats.coordinator.api.responses import (
     PROBLEM_CONTENT_TYPE,
@@ -18,10 +18,10 @@ from stickystats.coordinator.api.responses import (
 )
 from stickystats.runtime.config import ConfigError, NodeConfig, is_loopback
 from stickystats.runtime.net.connection import load_certificate
+from stickystats.runtime.net.unauthenticated import ConnectionGuard
 
 logger = logging.getLogger(__name__)
 
-KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_POLL_INTERVAL_S = 1.0
 
 
@@ -54,7 +54,12 @@ def convert_error_response(request: web.BaseRequest, response: web.Response) -> 
 class _ConnectionHandler(web.RequestHandler):
     """Makes a problem document of every error, including those that no middleware sees."""
 
-    __slots__ = ()
+    __slots__ = ("guard",)
+    guard: ConnectionGuard
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self.guard.close()
+        super().connection_lost(exc)
 
     async def finish_response(
         self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
@@ -65,7 +70,9 @@ class _ConnectionHandler(web.RequestHandler):
             and resp.content_type != PROBLEM_CONTENT_TYPE
         ):
             resp = convert_error_response(request, resp)
-        return await super().finish_response(request, resp, start_time)
+        result = await super().finish_response(request, resp, start_time)
+        self.guard.restart_timer()
+        return result
 
     def handle_error(
         self,
@@ -76,6 +83,15 @@ class _ConnectionHandler(web.RequestHandler):
     ) -> web.StreamResponse:
         # A parser error quotes the offending header, which can be a token, so it is not logged.
         return super().handle_error(request, status, exc if status >= 500 else None, message)
+
+
+def set_authenticated(request: web.BaseRequest, is_authenticated: bool) -> None:
+    """Record whether the latest token on the connection of `request` was valid."""
+    if isinstance(handler := request.protocol, _ConnectionHandler):
+        if is_authenticated:
+            handler.guard.disarm_timer()
+        else:
+            handler.guard.arm_timer()
 
 
 def create_api_tls_context(config: NodeConfig, host: str) -> ssl.SSLContext | None:
@@ -114,15 +130,27 @@ async def serve_application(
     loop, manager = asyncio.get_running_loop(), runner.server
     assert manager is not None
 
-    def create_handler() -> _ConnectionHandler:
-        return _ConnectionHandler(
+    handle_request = manager.request_handler
+
+    async def check_expect_header(request: web.BaseRequest) -> web.StreamResponse:
+        # aiohttp's own refusal precedes every middleware, and fails to encode invalid UTF-8.
+        if not request.headers.get("Expect", "").isascii():
+            raise web.HTTPExpectationFailed(text="Expect must be 100-continue")
+        return await handle_request(request)
+
+    manager.request_handler = check_expect_header
+
+    def create_handler(guard: ConnectionGuard) -> _ConnectionHandler:
+        handler = _ConnectionHandler(
             manager,
             loop=loop,
             logger=logger,
             access_log=None,  # type: ignore[arg-type]  # None is documented, and disables it.
-            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            keepalive_timeout=IDLE_TIMEOUT_S,
             auto_decompress=False,
         )
+        handler.guard = guard
+        return handler
 
     listener = Listener(
         create_handler, create_api_tls_context(config, _get_bind_address(config)[0])
