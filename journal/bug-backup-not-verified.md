@@ -11,3 +11,7 @@ twice and reads the ledger twice. A symbolic link keeps pointing at the replaced
 
 **Test.** `tests/recovery/test_backup.py`, which also fails each sync, rename and file read of a backup and a
 restore in turn.
+
+The first fix missed that a restore now reads `superseded.json`, so a flipped bit there made a verified backup
+unrestorable, as a second independent tester (a model) showed. A damaged file is now ignored, and the verification
+runs the restore's own step on the certificates.

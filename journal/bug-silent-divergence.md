@@ -16,3 +16,6 @@ grows. A log entry per comparison keeps an idle group writing. Hashing the seria
 replicas, because earlier upgrades left harmless differences, such as `source_hosts` and the order of sites in
 a refusal. So each role lists what it compares, and a field outside that list is not checked. A diverged
 replica keeps voting, because its log is right and stopping it would cost the group its fault tolerance.
+
+A second independent tester (a model) found that a restart during a resync reinstated the diverged files, since
+they are intact. The marker of the divergence is now set aside with them.

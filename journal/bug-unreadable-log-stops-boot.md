@@ -13,3 +13,7 @@ start fails and names the file.
 
 The first version kept the checkpoint of the database that it had just set aside, and so served a state
 without its records. The first test caught that.
+
+A second independent tester (a model) showed that refusing every candidate halted a rebooted group with two intact
+logs. The replica now votes once a majority of the group has asked for its pre-vote, which only a replica with a
+readable log does. An unreadable database header or revocation list now counts as damage too.

@@ -83,3 +83,10 @@ def test_admin_key_that_was_lost_with_the_authority_key_is_issued_again(tmp_path
     add_authority(directory)
     credentials.renew_certificates(directory)
     check_group(directory, 2)
+
+
+def test_replica_whose_directory_is_elsewhere_gets_a_new_certificate(tmp_path):
+    create_cluster(tmp_path)
+    shutil.rmtree(tmp_path / "site-01" / "site-01-r2")
+    credentials.renew_certificates(tmp_path / "site-01", "site-01-r2")
+    check_group(tmp_path / "site-01", 2)

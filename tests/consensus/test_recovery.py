@@ -216,3 +216,22 @@ def test_group_with_every_log_unreadable_halts(monkeypatch):
             cluster.restart(name)
     cluster.restart("a")
     assert not cluster.run_until(cluster.get_leader)
+
+
+@pytest.mark.parametrize(("unreadable_names", "has_leader"), [("a", True), ("ab", False)])
+def test_rebooted_group_needs_a_majority_of_readable_logs(
+    monkeypatch, unreadable_names, has_leader
+):
+    def fail_read(self, number):
+        raise DamagedState("cannot read the segment")
+
+    cluster = start_loaded_group()
+    for name, node in cluster.nodes.items():
+        cluster.crash(name)
+        node.disk.lose_power()
+    for name in cluster.nodes:
+        with monkeypatch.context() as patch:
+            if name in unreadable_names:
+                patch.setattr(MemorySegments, "read", fail_read)
+            cluster.start(name)
+    assert bool(cluster.run_until(cluster.get_leader)) == has_leader

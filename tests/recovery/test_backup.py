@@ -100,6 +100,7 @@ def test_restores_on_several_machines_write_equal_checkpoints(network, tmp_path)
 
 def test_restore_replaces_and_revokes_the_certificates_of_the_backup(network, tmp_path):
     directory, copy, path = network.directory / "site-01", tmp_path / "copy", tmp_path / "backup"
+    (directory / "superseded.json").write_text('{"serials": {"admin": ["damaged"]}}')
     backup.create_backup(directory, path, PASSPHRASE)
     network.stop_node("site-01-r1")
     directory.rename(copy)

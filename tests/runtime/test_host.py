@@ -402,3 +402,17 @@ async def test_damaged_record_that_is_read_while_the_state_loads_is_repaired(gro
     group.start("c")
     assert group.hosts["c"].get_state() == "recovering"
     await group.commit([b"after the damage"])
+
+
+@use_group
+async def test_state_that_the_operator_discarded_is_not_reinstated(group):
+    for name in "ab":
+        await group.stop(name)
+    group.hosts["c"].discard_state()
+    with pytest.raises(DamagedState):
+        await group.wait_for_failure("c")
+    for _ in range(2):
+        group.start("c")
+        assert group.hosts["c"].get_status()["last_index"] == 0
+        await asyncio.sleep(0)  # A task that never started would not close its files.
+        await group.stop("c")

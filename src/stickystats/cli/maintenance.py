@@ -63,14 +63,14 @@ def override_quorum(
 ) -> None:
     """Let a halted group resume, by trusting one recovering replica's disk. Can lose data."""
     from stickystats.cluster import override, restart
-    from stickystats.cluster.status import list_nodes
+    from stickystats.cluster.status import list_members
     from stickystats.cluster.tokens import read_token_hash
 
     for status in restart.check_quorum_override(directory, node):
         last_index = status.details.get("last_index", "unknown")
         print(f"{status.name}: {status.state}, last log index {last_index}")
     print(OVERRIDE_RISK.format(name=node))
-    (replica,) = (item for item in list_nodes(directory) if item.name == node)
+    (replica,) = (item for item in list_members(directory) if item.name == node)
     group_directory, token_hash = replica.config_path.parents[1], None
     if replica.config.role == "coordinator":
         print(COORDINATOR_OVERRIDE_RISK)

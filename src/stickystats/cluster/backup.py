@@ -38,7 +38,7 @@ from stickystats.cluster.status import (
     list_nodes,
 )
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
-from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
@@ -107,13 +107,14 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             evict_cached_pages(written_path)
             _extract_files(written_path, passphrase, restored)
             _verify_files(restored, required_index)
+            _renew_replicas(restored, description)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
             raise ClusterError(
                 f"cannot copy {database_path}: {reason}. No backup was written; restart that "
                 "replica, which then verifies its records and replaces damaged ones from a peer"
             ) from error
-        except (ValueError, NoiseKeyMismatch, OutdatedKeys) as error:
+        except (ValueError, UnsupportedFormat, NoiseKeyMismatch, OutdatedKeys) as error:
             reason = str(error).replace(str(work_directory / "group"), str(group_directory))
             raise ClusterError(f"{reason}. No backup was written") from error
     return description
@@ -141,13 +142,7 @@ def restore_backup(
             check_removed_sites(removed_sites, sites := suspend_restored_tokens(work_directory))
             description = msgspec.structs.replace(description, sites=sites)
         confirm(description)
-        for config_path, config in list_members(work_directory):
-            if not config_path.exists():
-                fields: dict[str, Any] = description.addresses.get(config.name, {})
-                create_missing_replica(
-                    config_path.parent, msgspec.structs.replace(config, **fields)
-                )
-        replace_restored_certificates(work_directory, description.time)
+        _renew_replicas(work_directory, description)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
             restored = msgspec.structs.replace(
@@ -171,6 +166,15 @@ def restore_backup(
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description
+
+
+def _renew_replicas(directory: Path, description: Description) -> None:
+    """Give every replica of the extracted backup a directory and a new certificate."""
+    for config_path, config in list_members(directory):
+        if not config_path.exists():
+            fields: dict[str, Any] = description.addresses.get(config.name, {})
+            create_missing_replica(config_path.parent, msgspec.structs.replace(config, **fields))
+    replace_restored_certificates(directory, description.time)
 
 
 def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:

@@ -5,15 +5,20 @@ import logging
 import time
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 import uvloop
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from stickystats.cluster.groups import read_authority, write_credentials
-from stickystats.cluster.status import STATUS_TIMEOUT_S, get_cluster_status, list_nodes
+from stickystats.cluster.groups import create_missing_replica, read_authority, write_credentials
+from stickystats.cluster.status import (
+    STATUS_TIMEOUT_S,
+    get_cluster_status,
+    list_members,
+    list_nodes,
+)
 from stickystats.consensus.errors import check_format_version
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.files import write_private_file
@@ -55,7 +60,7 @@ class _Version(msgspec.Struct):
 class _Superseded(_Version):
     """The serial numbers, in hex and by holder, of the certificates that were replaced."""
 
-    serials: dict[str, list[str]] = {}
+    serials: dict[str, list[Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F]+\Z")]]] = {}
 
 
 def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
@@ -82,6 +87,9 @@ def renew_certificates(group_directory: Path, holder: str | None = None) -> list
         # Otherwise no command could reach such a replica, not even the one that restarts it.
         remedy = "does not trust the new authority; give it authority.pem, and restart it"
         check_running_replicas(group_directory, "newest_authority", remedy)
+    for config_path, config in list_members(group_directory):
+        if config.name == holder and not config_path.exists():
+            create_missing_replica(config_path.parent, config)
     return _issue_certificates(group_directory, holder)
 
 
@@ -196,9 +204,13 @@ def _read_superseded(group_directory: Path) -> _Superseded:
     if not path.exists():
         return _Superseded()
     content = path.read_bytes()
-    version = msgspec.json.decode(content, type=_Version).format
-    check_format_version(str(path), version, SUPERSEDED_FORMAT)
-    return msgspec.json.decode(content, type=_Superseded)
+    try:
+        version = msgspec.json.decode(content, type=_Version).format
+        check_format_version(str(path), version, SUPERSEDED_FORMAT)
+        return msgspec.json.decode(content, type=_Superseded)
+    except ValueError as error:  # A revocation also covers earlier certificates by their time.
+        logger.warning("ignored %s: %s", path, error)
+        return _Superseded()
 
 
 def _is_own_certificate(path: Path, authority: bytes) -> bool:

@@ -30,6 +30,7 @@ class Election:
         self._retry_timeout_ms = raft.settings.retry_timeout_ms
         self._stall_extension_count = 0
         self._has_yielded = False
+        self._candidate_names: set[str] = set()  # Each has asked for a pre-vote, so read its log.
         self._last_won_term: int | None = None
         # Voter name -> trust, while a round is open. A candidate that times out keeps collecting
         # votes during its next pre-vote, so that slow disks cannot starve elections.
@@ -39,6 +40,9 @@ class Election:
     def cancel_campaign(self) -> None:
         self._pre_votes = self._votes = None
         self._has_yielded = False
+
+    def forget_candidate(self, name: str) -> None:
+        self._candidate_names.discard(name)
 
     def postpone(self) -> None:
         self.deadline_ms = self._raft.now_ms + self.timeout_ms * (1 + self._random.random() / 4)
@@ -79,6 +83,8 @@ class Election:
         raft = self._raft
         if not self.suspicion:  # `Selection` repeats its own pre-votes.
             self._schedule_retry()
+        if raft.required_index == UNKNOWN_INDEX:
+            return
         if not self._has_required_entries(*raft.log.get_last_position()):
             return
         self._pre_votes = (self._pre_votes or {}) | {raft.name: raft.is_trusted}
@@ -98,12 +104,14 @@ class Election:
 
     def _has_required_entries(self, last_term: int, last_index: int) -> bool:
         raft = self._raft
-        return raft.required_index != UNKNOWN_INDEX and (
-            last_index >= raft.required_index or last_term > raft.required_term
-        )
+        if raft.required_index == UNKNOWN_INDEX:
+            # This vote counts only with every other. A majority of readable logs has each commit.
+            return raft.quorum.is_reached(dict.fromkeys(self._candidate_names, True))
+        return last_index >= raft.required_index or last_term > raft.required_term
 
     def receive_pre_vote_request(self, sender: str, request: PreVoteRequest) -> None:
         raft = self._raft
+        self._candidate_names.add(sender)
         has_leader = raft.leader is not None or (
             raft.leader_name not in (None, sender)
             and raft.now_ms < self._lease_end_ms

@@ -116,6 +116,7 @@ class Raft:
                 self.leader.request_round()
         else:
             self.disconnected_names.add(name)
+            self.election.forget_candidate(name)
             if name == self.leader_name:
                 self.leader_name = None
                 self.election.record_leader_loss()

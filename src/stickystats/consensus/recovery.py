@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 
 # An overridden replica may have forgotten terms, and two leaders must never share one.
 OVERRIDE_TERM_INCREMENT = 1_000_000
-# The required index after an unreadable log, which may have held any entry. No candidate has it.
+# The required index after an unreadable log, which may have held any entry.
 UNKNOWN_INDEX = 1 << 62
 
 

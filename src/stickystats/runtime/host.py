@@ -24,8 +24,12 @@ from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.runtime.records.scrub import Scrubber
-from stickystats.runtime.reinstatement import can_reinstate_files
-from stickystats.runtime.segment_files import SegmentFiles
+from stickystats.runtime.reinstatement import (
+    DAMAGED_DIRECTORY_NAME,
+    DIVERGENCE_MARKER_NAME,
+    can_reinstate_files,
+)
+from stickystats.runtime.segment_files import SegmentFiles, set_aside_file
 from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.tasks import TaskOwner
@@ -35,7 +39,6 @@ logger = logging.getLogger(__name__)
 
 A = TypeVar("A", bound=Application)
 
-DIVERGENCE_MARKER_NAME = "diverged"
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
 IDLE_CHECK_INTERVAL_S = 15.0
@@ -119,7 +122,9 @@ class Host(Generic[A]):
         self.is_ready: Callable[[], bool] = lambda: True
         self.comparison = self._replica.comparison
         self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
-        if overrides_quorum or not self._replica.raft.log.last_index:
+        if not self._replica.raft.log.last_index and self._divergence_path.exists():
+            set_aside_file(self._divergence_path, config.data_directory / DAMAGED_DIRECTORY_NAME)
+        elif overrides_quorum:
             self._divergence_path.unlink(missing_ok=True)
         self._is_divergence_saved = self._divergence_path.exists()
         if self._is_divergence_saved:
@@ -201,6 +206,7 @@ class Host(Generic[A]):
 
     def discard_state(self) -> None:
         """Restart with the files set aside, to copy the leader's state."""
+        write_private_file(self._divergence_path, b"")  # So that they are never reinstated.
         self._stop_with_error(DivergedState("the operator chose to copy the leader's state"))
 
     def request_checkpoint(self) -> None:

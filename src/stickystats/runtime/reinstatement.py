@@ -24,6 +24,7 @@ from stickystats.store.manifest import sync_path
 
 LOG_DIRECTORY_NAME = "log"
 DAMAGED_DIRECTORY_NAME = "damaged"
+DIVERGENCE_MARKER_NAME = "diverged"  # It is set aside after the files that it describes.
 _UNVERIFIED_NAME = "reinstatement.partial"
 _VERIFIED_NAME = "reinstatement"
 
@@ -85,7 +86,8 @@ def _copy_intact_files(directory: Path) -> bool:
 def _list_candidates(directory: Path) -> dict[str, Path]:
     """Return the newest set-aside database and its log by name, unless they were replaced."""
     damaged_directory = directory / DAMAGED_DIRECTORY_NAME
-    if not damaged_directory.exists() or any((directory / it).exists() for it in MARKER_NAMES):
+    markers = [directory / name for name in (*MARKER_NAMES, DIVERGENCE_MARKER_NAME)]
+    if not damaged_directory.exists() or any(marker.exists() for marker in markers):
         return {}
     segments = (directory / LOG_DIRECTORY_NAME).iterdir()
     if {_is_emptied(path, path.name) for path in segments if path.suffix == SEGMENT_SUFFIX} != {
@@ -100,6 +102,8 @@ def _list_candidates(directory: Path) -> dict[str, Path]:
             path.suffix == SEGMENT_SUFFIX and not _is_emptied(path, name)
         ):
             paths[name] = path
+        if name == DIVERGENCE_MARKER_NAME:
+            newest = {}
         if name == DATABASE_NAME:  # It is moved last.
             if paths.keys() - DATABASE_NAMES:
                 newest = paths

@@ -15,6 +15,7 @@ import msgspec
 
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.connection import Identity
+from stickystats.runtime.segment_files import MEDIA_ERRORS
 
 # Byte 0xC1 starts neither a MessagePack value nor a consensus message.
 REVOCATION_FRAME_PREFIX = b"\xc1revocations 1\n"
@@ -116,11 +117,18 @@ class RevocationStore:
         lists = []
         for directory in self._directories:
             path = directory / f"{group}{LIST_SUFFIX}"
-            if path.exists():
+            error: Exception | None
+            try:
                 verified, error = _parse_lists(path.read_bytes(), authority)
-                lists += verified
-                if error:
-                    logger.warning("ignored a list in %s", path, extra={"reason": error})
+            except FileNotFoundError:
+                continue
+            except OSError as read_error:
+                if read_error.errno not in MEDIA_ERRORS:
+                    raise
+                verified, error = [], read_error
+            lists += verified
+            if error:
+                logger.warning("ignored a list in %s", path, extra={"reason": error})
         self._set_lists(group, _remove_redundant_lists(lists))
 
     def get_revocations(self, group: str) -> Revocations:

@@ -44,7 +44,7 @@ from stickystats.runtime.records.record_blocks import (
     encode_records,
     pack_records,
 )
-from stickystats.runtime.segment_files import set_aside_file
+from stickystats.runtime.segment_files import MEDIA_ERRORS, set_aside_file
 from stickystats.store.manifest import sync_path
 
 T = TypeVar("T")
@@ -63,6 +63,7 @@ VERIFICATION_CHUNK_BYTES = 1 << 20
 # A corrupt cell can change its type, and a misplaced page has valid rows of another table.
 _TYPE_ERRORS = (TypeError, AttributeError, UnicodeDecodeError, msgspec.DecodeError)
 _DATABASE_ERRORS = (sqlite3.Error, CorruptData, *_TYPE_ERRORS)
+_SQLITE_IOERR_CORRUPTFS = sqlite3.SQLITE_IOERR | 33 << 8  # EIO outside a running statement.
 _CORRUPTION_CODES = {
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -164,9 +165,14 @@ class RecordDatabase:
 
     def _check_file_versions(self) -> None:
         """SQLite takes an unknown write or read version for a limit on access, not for damage."""
-        with self._path.open("rb") as file:
-            file.seek(FILE_VERSIONS_OFFSET)
-            versions = tuple(file.read(2))
+        try:
+            with self._path.open("rb") as file:
+                file.seek(FILE_VERSIONS_OFFSET)
+                versions = tuple(file.read(2))
+        except OSError as error:
+            if error.errno in MEDIA_ERRORS:
+                self._raise_damage(str(error))
+            raise
         if versions not in ((), (1, 1), (2, 2)):
             self._raise_damage(f"the header has write and read versions {versions}")
 
@@ -245,7 +251,8 @@ class RecordDatabase:
     def _translate_error(self, error: Exception) -> NoReturn:
         code = getattr(error, "sqlite_errorcode", None)
         is_misuse = isinstance(error, sqlite3.ProgrammingError)
-        if not is_misuse and (code and code & 0xFF) in _CORRUPTION_CODES:
+        is_corrupt = code == _SQLITE_IOERR_CORRUPTFS or (code and code & 0xFF) in _CORRUPTION_CODES
+        if is_corrupt and not is_misuse:
             self._raise_damage(str(error))
         raise OSError(f"cannot use {self._path}: {error}") from error
 
