@@ -31,7 +31,7 @@ from benchmarks.traffic import SHAPE_PERCENTAGES, Request
 from benchmarks.usage import read_memory_mb
 from stickystats.cluster.status import get_cluster_status
 from stickystats.coordinator.api.indexing import BATCH_SIZE
-from stickystats.coordinator.server.search_index import INDEX_NAME, read_end
+from stickystats.coordinator.server.search_index import INDEX_NAME, list_segments
 from stickystats.runtime.records.database import DATABASE_NAME
 from stickystats.runtime.records.record_blocks import decode_row
 
@@ -115,7 +115,10 @@ def wait_for_search_index(session: Session) -> None:
     ]
     paths = [os.path.join(node["data_directory"], INDEX_NAME) for node in nodes]
     duration_s = wait_until(
-        lambda: all(read_end(path)[0] + BATCH_SIZE > newest["number"] for path in paths)
+        lambda: all(
+            max(dict(list_segments(path)), default=0) + BATCH_SIZE > newest["number"]
+            for path in paths
+        )
     )
     log(f"the search index is complete after {duration_s:.0f} s")
 

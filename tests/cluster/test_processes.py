@@ -112,7 +112,7 @@ def test_up_fails_in_a_copy_of_a_running_cluster(directory, tmp_path_factory):
     finally:
         stop_cluster(copy)
     assert result.returncode == 1
-    assert "Address already in use" in result.stderr
+    assert "in use by another copy of this replica" in result.stderr
 
 
 def test_node_run_excludes_a_second_process_and_stops_on_sigterm(directory):

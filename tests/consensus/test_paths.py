@@ -3,10 +3,13 @@
 from dataclasses import replace
 from itertools import product
 from math import inf, nan
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
+from stickystats.consensus import paths
 from stickystats.consensus.interface import Peer
 from stickystats.consensus.paths import PATH_PREFIX, Ping, Pong
 from stickystats.consensus.settings import Settings
@@ -137,3 +140,28 @@ def test_invalid_path_messages_are_ignored(value):
             network.site.nodes[name].replica.receive_from_peer(Peer("coordinator", "a"), payload)
             network.coordinator.nodes[name].replica.receive_from_peer(Peer("site", "a"), payload)
     assert network.count_changes() == {"site": 0, "coordinator": 0}
+
+
+def test_prompt_answer_of_the_leader_retracts_the_reported_delays():
+    raft = SimpleNamespace(name="a", now_ms=0, leader=True, settings=Settings(watches_paths=True))
+    probes = Mock(busy_ms=0, get_leader_link=lambda: None)
+    watcher, leader, follower = paths.Paths(raft, probes), Peer("site", "x"), Peer("site", "y")
+
+    def receive_pong(peer):
+        pong = paths.Pong(raft.now_ms, is_leader=peer == leader)
+        watcher.receive(peer, paths.PATH_PREFIX + msgspec.msgpack.encode(pong))
+
+    def get_reported_delay_ms():
+        payload = watcher.outbox[-1][1].removeprefix(paths.PATH_PREFIX)
+        return msgspec.msgpack.decode(payload, type=paths.Ping).delays_ms["x"]
+
+    for peer in (leader, follower):
+        watcher.set_connected(peer, True)
+    raft.now_ms = 2000
+    watcher.watch_late_groups([])
+    raft.now_ms = 2600
+    receive_pong(follower)
+    watcher.measure_delays()
+    assert get_reported_delay_ms() == 600
+    receive_pong(leader)
+    assert get_reported_delay_ms() == 0

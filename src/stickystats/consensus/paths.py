@@ -56,6 +56,7 @@ class Watch:
     ping_ms: float = -inf
     input_bytes: int = 0
     is_cleared: bool = False
+    has_reported_delays: bool = False
     # By replica: when its last answered ping was sent, and that ping's round trip.
     answers: dict[str, tuple[float, float]] = field(default_factory=dict)
 
@@ -168,6 +169,13 @@ class Paths:
         is_prompt = round_trip_ms <= RATIO * group.min_round_trip_ms + MARGIN_MS
         if is_prompt and pong.is_leader and self._raft.leader:
             watch.is_cleared, watch.end_ms = True, now_ms + CLEARED_DURATION_MS
+            if watch.has_reported_delays:
+                # The site would count the last report at each probe, and one can depose its leader.
+                self._send_ping(
+                    peer.group,
+                    group.connection_times_ms,
+                    dict.fromkeys(group.connection_times_ms, 0),
+                )
 
     def measure_delays(self) -> PathDelays:
         """Send the pings that are due, and return what this replica knows about watched paths."""
@@ -203,6 +211,9 @@ class Paths:
             # This replica's own work delays its connections unevenly, so no path counts as faster.
             min_delay_ms = self._probes.busy_ms
             delays_ms = {it: max(watch.get_delay_ms(it, now_ms), min_delay_ms) for it in times_ms}
-        payload = PATH_PREFIX + msgspec.msgpack.encode(Ping(now_ms, delays_ms))
-        for replica in times_ms if self._raft.leader else settled_names:
-            self.outbox.append((Peer(name, replica), payload))
+        watch.has_reported_delays |= bool(delays_ms)
+        self._send_ping(name, times_ms if self._raft.leader else settled_names, delays_ms)
+
+    def _send_ping(self, name: str, replicas: Collection[str], delays_ms: dict[str, float]) -> None:
+        payload = PATH_PREFIX + msgspec.msgpack.encode(Ping(self._raft.now_ms, delays_ms))
+        self.outbox += [(Peer(name, replica), payload) for replica in replicas]
