@@ -16,10 +16,13 @@ Editing the restored checkpoint would be simpler than a marker, but one restored
 running group would then differ from its peers. The marker holds the backup's chain head, and has no effect
 on any other ledger.
 
+The first version asked only for the datasets in the backup. A backup from the first minute has none, so the
+site now asks for every dataset that it joins later too.
+
 **What cannot be fixed.** The amount is gone, so the steward states it. A site whose disks were all replaced by
 old copies sees only a reboot, and a cheating coordinator can keep its id.
 
-**Tests.** The last three of `tests/site/test_site_restore.py`, and the last of `tests/recovery/test_site_backups.py`.
+**Tests.** The last four of `tests/site/test_site_restore.py`, and the last of `tests/recovery/test_site_backups.py`.
 
 **Cost.** A restored site neither serves nor publishes until it has reached the coordinator. It also asks
 when the coordinator was restored and repaired between the site's backup and its restore; the answer is then 0.

@@ -13,6 +13,15 @@ successor. A site that finds its own MAC on an attempt that it has lost votes ye
 it lacks the rows it postpones, until the steward publishes or retires the snapshot. A MAC is void for an
 attempt that the site knows to be aborted or closed, or a coordinator could collect votes and revive them.
 
+The logged votes also show whether a commit can have been sent. Before, a restore put every inherited attempt
+in doubt, which gave it a reservation beyond the budget, and charged it if no other site could disprove a commit.
+Now that applies only to attempts from before an upgrade or a rollback of the coordinator. The simulator's two
+presets for doubts then reached no refusal in doubt in 200 seeds, so they now treat every attempt as one of those.
+
+Two holes in the first version, found by reading: a delayed prepare could get a no from the site before it
+noticed the rollback, and that no hid the signature; and a former coordinator leader that was elected again
+could present a position that it had never logged, which stopped the restored site a second time.
+
 The site also signs its total. A restore raises the total to what is spent, if a signed total covers that,
 and no further: the coordinator could replay a total that the steward has since lowered.
 

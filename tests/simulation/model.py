@@ -144,6 +144,8 @@ def is_allowed(policy, query, unit):
 class Model:
     """One dataset."""
 
+    are_commits_recorded = True  # The coordinator's log shows whether it can have sent a commit.
+
     def __init__(self, scheduler, counters, unit, quotas):
         self._scheduler, self._counters = scheduler, counters
         self.active_rosters = []  # In order, as of the last entry of the coordinator's log.
@@ -471,7 +473,12 @@ class Model:
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
         if any(map(self._are_lost_rows_withdrawn, saved_attempts)):
             return
-        require(not charged_sites, f"P4: the refused attempt {number} cost {charged_sites}")
+        # With no record and no other site to ask, a site must assume that its values were read.
+        is_undecidable = not self.are_commits_recorded and all(
+            self.sites[site].is_rolled_back for site in attempt.snapshots
+        )
+        is_free = not charged_sites or is_undecidable
+        require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
         for other in saved_attempts:
             has_rollback = any(self.sites[site].is_rolled_back for site in other.snapshots)
             is_vote_lost = has_rollback and not other.is_commit_sent
@@ -502,6 +509,10 @@ class Model:
         )
         is_undecidable = not self.conflicted_numbers.isdisjoint(chain) or any(
             self.attempts[item].is_unanimous() for item in chain & self.attempts.keys()
+        )
+        is_undecidable |= not self.are_commits_recorded and (
+            self._get_dropped_sites(roster) == set(roster.site_names)
+            or (self.sites[site].is_rolled_back and any(read_mechanism(item) for _, item in draws))
         )
         require(is_undecidable, f"P4: {site} paid for attempt {number}, which nobody committed")
         self._counters["undecidable charge kept"] += 1

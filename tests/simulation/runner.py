@@ -3,14 +3,16 @@
 import re
 import traceback
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 from unittest.mock import patch
 
 from stickystats.coordinator.commit import followers, links
 from stickystats.coordinator.state import open_requests
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation
+from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.simulation import Simulation
 
@@ -31,6 +33,16 @@ class Failure(NamedTuple):
         return f"seed {self.seed}: {self.message}\n  replay: {self.replay_command}"
 
 
+@contextmanager
+def assume_unrecorded_commits():
+    """Treat every attempt like one that was open at an upgrade, which a restore puts in doubt."""
+    with (
+        patch.object(CoordinatorState, "may_have_sent_commit", lambda self, request: True),
+        patch.object(Model, "are_commits_recorded", False),
+    ):
+        yield
+
+
 def run_seeds(seeds, preset="swarm", bug_name=None):
     """Return the summed coverage counters of the seeds that passed, and the failures."""
     counters, failures = Counter(), []
@@ -45,6 +57,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
+                    assume_unrecorded_commits() if preset.endswith("doubts") else nullcontext(),
                 ):
                     counters.update(Simulation(seed, preset).run())
             except Exception as error:

@@ -117,7 +117,8 @@ def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     coordinator = HonestCoordinator()
     coordinator.sites["site-b"].submit(UpdatePolicy(DATASET, is_paused=True))
     release_id = coordinator.admit_request(FIRST).release_id
-    coordinator.restart()  # A new leader cannot know whether its predecessor sent a commit.
+    coordinator.application.machine.state.rules_version = 0
+    coordinator.restart()  # After an upgrade, the log does not show whether a commit was sent.
     coordinator.exchange_messages(1000, "site-c")
     coordinator.receive("site-c", messages.Status(1, True, 0, None))
     coordinator.exchange_messages(0, "site-c")

@@ -182,7 +182,7 @@ def test_budget_probe_counts_a_delayed_request_that_competes_with_it(probe_compe
 
 
 def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(probe_competitor):
-    """After a site rollback, no other check requires a cause for a refusal."""
+    """After a site's restore, no other check knows the total that a refusal refers to."""
     run_passing_seeds(range(6), "rollback")
     _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
     assert any("requests fit, but these failed" in failure.message for failure in failures)
@@ -206,6 +206,8 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
         propose(self, entry)
 
     monkeypatch.setattr(Participant, "_propose", propose_after_stale_commit)
+    # The invented attempt number makes the coordinator conclude that it was rolled back too.
+    monkeypatch.setattr(Participant, "_check_coordinator", lambda self, rollback_id: None)
     repair_counts = []
     for seed in range(6):
         charged_sites.clear()
@@ -214,8 +216,7 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
     assert any(repair_counts)
 
 
-def test_successor_can_be_refused_after_a_rolled_back_site_votes_no_and_is_dropped():
-    """The other sites abort the predecessor, so the successor has no yes vote to inherit."""
+def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
     run_passing_seeds([40027974])
 
 

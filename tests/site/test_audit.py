@@ -153,7 +153,8 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
     with closing(sqlite3.connect(path)) as database:
         stored = wait_until(lambda: database.execute(select, [key]).fetchone())
         network.stop_node(name)
-        assert f"{name} was not verified" in run_audit(network, "--verify").stderr
+        result = run_audit(network, "--verify", check=False)
+        assert result.returncode == 1 and f"{name} was not verified" in result.stderr
         block = decode_row(*stored)
         (row,) = (row for row in block.rows if row.key == key)
         row.value = row.value.replace(b"epsilon=1000", b"epsilon=9000")

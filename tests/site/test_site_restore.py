@@ -213,6 +213,22 @@ def test_restored_releases_keep_their_dates_and_audit_records(coordinator, site)
     assert restore_site(coordinator, site) == []
 
 
+def test_position_from_an_earlier_term_does_not_stop_a_restored_site(coordinator, site):
+    backup = save_site(site)
+    assert request_release(coordinator, FIRST) == "saved"
+    coordinator.admit_request(SECOND)
+    coordinator.exchange_messages(1000, silent_site=OTHER_SITE)
+    unlogged_position = coordinator.application.get_link(SITE).position
+    roll_back_site(site, backup)
+    coordinator.restart()
+    restore_site(coordinator, site)
+    coordinator.application.set_leadership(False)
+    coordinator.application.get_link(SITE).position = unlogged_position
+    coordinator.application.set_leadership(True)
+    assert coordinator.application.get_link(SITE).position != unlogged_position
+    assert request_release(coordinator, THIRD) == "saved"
+
+
 def lose_rows(site):
     """Return a list. While it is empty, every scan finds no store."""
     application, publications = site.application, []

@@ -159,3 +159,5 @@ def _verify_chain(client: StewardClient, heads: list[str]) -> None:
     for dataset, charged in result.head.charged.items():
         print(format_value(f"Its charges to {dataset} equal the ledger's: {charged}."))
     print(f"Head: {result.head.sequence}:{result.head.chain_hash.hex()}")
+    if names := ", ".join(result.unreachable_replicas):
+        raise ValueError(f"the verification is incomplete; repeat it once {names} can answer")

@@ -185,6 +185,8 @@ class Coordinator:
         self._start_incarnation(0)
         for link in self._links.values():
             link.last_acknowledgement, link.checked_revocation_ids = None, ()
+            # A site's restore may not cover a position that this replica never logged.
+            link.position = None
             self._skip_site_attempts(link)
         term, followers = self._group.term, Followers(self._group)
         services = LeaderServices(
