@@ -141,6 +141,10 @@ def test_guides_from_scratch(organisations):
         processes.stop_cluster(organisations.machines[0] / "site")
         client.release("patients", [{"kind": "count", "rho": "0.02"}])
 
+        run_steward("Keep the source unchanged", south, HOST=HOSTS[0])
+        write_export(south / "new-export.csv", 5)
+        client.release("patients", [{"kind": "count", "rho": "0.04"}])
+
         run_operator("Add and drop sites", 1, SITE="south")
         assert re.search(r"south +\S+ +dropped", organisations.approve_offer(north))
         run_operator("Remove a site", SITE="south")
