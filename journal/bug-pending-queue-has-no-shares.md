@@ -14,4 +14,5 @@ limits on waiting requests and on keys are gone, since neither costs work per en
 
 **Test.** `tests/coordinator/test_requesters.py`.
 
-**Cost.** The queue can hold 80 MiB, and one analyst at most 32 MiB.
+**Cost.** The queue can hold 80 MiB, and one analyst at most 48 MiB. A first limit of 32 MiB rejected the
+backlog of `tests/integration/test_large_backlog.py`, because bodies now count too.

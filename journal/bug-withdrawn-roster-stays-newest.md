@@ -11,6 +11,10 @@ withdrawn roster, so t = 0 counted as 1, and no command could change that.
 which now accepts any approved roster. Selecting the active roster automatically was rejected: a cheating
 coordinator could claim a withdrawal, and so extend the steward's trust to a dropped site or to leaked keys.
 
+**What failed.** The first fix accepted an older roster after a restore too. That confirmation would have let a
+later command trust a newer roster which the coordinator had substituted; `tests/integration/test_pooled.py`
+caught it. After a restore, only the newest roster can be confirmed.
+
 **Test.** `tests/site/test_withdrawn_roster.py`.
 
 **Cost.** One more option for that steward, until the next roster change.

@@ -93,7 +93,10 @@ def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
 
 
-def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator():
+def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
+    """A lost release is recovered with its charges. Only a refused one leaves charges alone."""
+    assert run_passing_seeds(range(60), "coordinator_restores")["release recovered"]
+    monkeypatch.setitem(PRESETS["coordinator_restores"], "conflict_rate", 0.5)
     assert run_passing_seeds(range(60), "coordinator_restores")["charge repaired"]
 
 

@@ -75,10 +75,10 @@ class OpenRequests:
             raise Refused("unavailable", "the queue of pending releases is full")
 
     def has_space(self, analyst: str, size_bytes: int) -> bool:
-        """An analyst gets at most half of the shared bytes that the others leave."""
+        """An analyst gets at most three quarters of the shared bytes that the others leave."""
         total_bytes = self._total_bytes + size_bytes
         share_bytes = (MAX_OPEN_BYTES - SHARED_OPEN_BYTES) // len(self._state.analysts)
-        limit_bytes = max(SHARED_OPEN_BYTES - total_bytes, share_bytes)
+        limit_bytes = max(3 * (SHARED_OPEN_BYTES - total_bytes), share_bytes)
         own_bytes = self._bytes_by_analyst[analyst] + size_bytes
         return own_bytes <= limit_bytes and total_bytes <= MAX_OPEN_BYTES
 

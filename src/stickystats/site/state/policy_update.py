@@ -132,7 +132,9 @@ def _update_pooled_setting(
     if dataset.unit != "rho":
         raise ValueError(f"pooled output needs a budget in rho, and this one is in {dataset.unit}")
     roster_id = _get_newest_roster_id(dataset)
-    if command.allows_older_roster and command.confirmed_roster_id in versions:
+    # A confirmation clears `has_unconfirmed_roster`, so it must then be of the newest roster.
+    allows_older = command.allows_older_roster and not dataset.has_unconfirmed_roster
+    if allows_older and command.confirmed_roster_id in versions:
         roster_id = command.confirmed_roster_id
     if command.confirmed_roster_id is None and dataset.has_unconfirmed_roster:
         raise ValueError(
@@ -141,7 +143,7 @@ def _update_pooled_setting(
         )
     if command.confirmed_roster_id not in (None, roster_id):
         raise ValueError(
-            "--confirm-roster is not an approved roster of this site; "
+            "--confirm-roster is not the newest roster of this site; "
             "compare the fingerprints in `site roster` with the other stewards"
         )
     site_count = len(get_roster(roster_id).members)
