@@ -121,7 +121,10 @@ def check_site_backup(runbook, network):
     assert "ledger was rolled back" in health
     assert re.search(r'stickystats_is_rolled_back\{group="site-01".*\} 1.0', health)
     wait_until(lambda: "was rolled back" in "".join(network.read_log("site-01-r1")))
-    runbook.run("Restore a site's ledger")
+    # The coordinator was restored after this backup, and its repair left nothing unrecorded.
+    assert "site account" in runbook.run("Restore a site's ledger")
+    options = ("--dataset", "people", "--spent", "epsilon=0")
+    run_command("site", "account", network.directory / "site-01", *options)
     wait_until(lambda: "no intact store of people s1" in runbook.run("Check health"))
     ages.publish_rows(network, "site-01", "s1", 10)
     wait_until(lambda: "no intact store" not in runbook.run("Check health"))

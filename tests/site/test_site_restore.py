@@ -19,7 +19,7 @@ from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.spending import get_period_spending
 from stickystats.steward.audit_check import verify_chain
 from stickystats.steward.audit_report import describe_record, merge_events
-from tests.simulation.attempt_calls import Abort
+from tests.simulation.attempt_calls import Abort, Commit
 from tests.simulation.direct import SITE_NAMES, HonestCoordinator, HonestSite, create_prepare
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_publish_command
 from tests.simulation.restore import run_handler
@@ -136,6 +136,25 @@ def test_restore_keeps_a_later_publication(coordinator, site, later_snapshot, re
     assert (site.dataset.current_snapshot, site.dataset.sources) == (later_snapshot, sources)
     assert site.dataset.snapshots["s1"].is_retired == retire_previous
     assert request_release(coordinator, SECOND) == "saved"
+
+
+@pytest.mark.xfail(strict=True, reason="neither side holds a trace of the change")
+def test_change_that_the_coordinator_never_logged_survives_a_rollback(coordinator, site):
+    backup = save_site(site)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert request_release(coordinator, FIRST) == "site_policy"
+
+
+@pytest.mark.xfail(strict=True, reason="a site cannot tell old copies of all disks from a reboot")
+def test_site_with_old_disks_asks_after_a_restore_of_the_coordinator(coordinator, site):
+    backup = save_site(site)
+    site.send_calls(create_prepare(2, [FIRST]))
+    site.send_calls(Commit(DATASET, 2))
+    roll_back_site(site, backup)
+    coordinator.application.machine.state.rollback_id = b"restored"
+    assert request_release(coordinator, SECOND) == "site_policy"
 
 
 def test_restore_never_leaves_a_retired_snapshot_current(coordinator, site):
