@@ -149,6 +149,15 @@ def test_a_posting_is_read_once_however_many_calls_match_it(count_work, stores, 
     assert present.path_hash != absent.path_hash
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="enough repeats reveal the work on a row's codes"
+)
+def test_a_rows_own_codes_add_no_work(count_work, stores):
+    statistics = create_statistics(SCHEMA, {"kind": "count", "where": "has_code(codes, 'V*')"})
+    absent, present = (count_work(stores[x], statistics) for x in ("ordinary", "unique codes"))
+    assert present.basic_block_count == absent.basic_block_count
+
+
 def test_one_row_adds_one_chunk_to_the_work_at_all_window_offsets_together(count_work, tmp_path):
     """Each value fills whole chunks, so with fixed windows one row would change many zones."""
     schema = create_schema('type = "integer", min = 0, max = 15')
