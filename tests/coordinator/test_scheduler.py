@@ -17,8 +17,8 @@ class Queue:
         self.scheduler, self.backlog = Scheduler(), Backlog()
         self._numbers, self._site_count = count(1), site_count
 
-    def add(self, analyst, value_count=1, supersedes=()):
-        request = Request(b"", "patients", b"", (b"{}",), {}, [Requester(analyst, "")])
+    def add(self, analyst, value_count=1, supersedes=(), definition=b"{}"):
+        request = Request(b"", "patients", b"", (definition,), {}, [Requester(analyst, "")])
         request.attempt = request.attempt_index = next(self._numbers)
         request.value_count, request.supersedes = value_count, list(supersedes)
         self.backlog.add(request)
@@ -74,6 +74,27 @@ def test_heavy_attempts_are_bounded_in_bytes_without_blocking_light_ones(
     heavy = [queue.add(f"analyst-{index}", HEAVY) for index in range(20)]
     light = queue.add("ben")
     assert queue.start_all() == [*heavy[:expected_count], light]
+
+
+def test_large_definitions_reach_even_a_single_site_one_release_at_a_time():
+    queue = Queue(site_count=1)
+    large = [queue.add(f"analyst-{index}", definition=bytes(2**21)) for index in range(12)]
+    light = queue.add("ben")
+    assert queue.start_all() == [large[0], light]
+    queue.close(large[0])
+    assert queue.start_all() == [large[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="a queued heavy attempt keeps the sites' floor from rising")
+def test_light_attempts_never_wait_for_a_queue_of_heavy_ones():
+    queue = Queue()
+    heavy = [queue.add("ana", HEAVY) for _ in range(500)]
+    for index in range(2 * limits.MAX_OVERTAKING_ATTEMPTS):
+        light = queue.add("ben")
+        assert light in queue.start_all()
+        queue.close(light)
+        if index % 100 == 0:
+            queue.close(heavy.pop(0))
 
 
 def test_open_attempt_is_overtaken_a_bounded_number_of_times(monkeypatch):

@@ -7,12 +7,15 @@ import msgspec
 
 from stickystats.coordinator.server.canonicalization import CanonicalRequest
 from stickystats.coordinator.state.commands import Call
+from stickystats.coordinator.state.idempotency import get_request_digest
 from stickystats.query.identity import get_release_id
 from stickystats.query.pooled import read_mechanism
 from stickystats.query.request import Pooling
 
 # A larger document is read with `ReadDocument`, once for all the clients that are receiving it.
 MAX_INLINE_DOCUMENT_BYTES = 128 << 10
+BASE_DEFINITION_BYTES = 32 << 10
+DEFINITION_BYTES_PER_BODY_BYTE = 4
 
 
 class ParsedBody(msgspec.Struct):
@@ -25,6 +28,7 @@ class ParsedBody(msgspec.Struct):
     pooling: Pooling
     canonical: CanonicalRequest
     _release: tuple[bytes, bytes] = (b"", b"")  # The last network snapshot id, and the id on it.
+    _request_digest: bytes = b""
 
     @property
     def is_pooled(self) -> bool:
@@ -36,6 +40,19 @@ class ParsedBody(msgspec.Struct):
             and self.pooling.site_count == pooling.site_count
             and (not self.is_pooled or self.pooling.mechanism == pooling.mechanism)
         )
+
+    def is_expanded(self, body_size_bytes: int) -> bool:
+        """Return whether the definitions are far larger than the body, which the rate limit counts.
+
+        The replica then keeps one copy of them, and neither a call nor a repeat's entry has any.
+        """
+        max_bytes = BASE_DEFINITION_BYTES + DEFINITION_BYTES_PER_BODY_BYTE * body_size_bytes
+        return sum(map(len, self.canonical.definitions)) > max_bytes
+
+    def get_request_digest(self) -> bytes:
+        if not self._request_digest:
+            self._request_digest = get_request_digest(self.dataset, self.canonical.definitions)
+        return self._request_digest
 
     def get_release_id(self, network_snapshot_id: bytes) -> bytes:
         if self._release[0] != network_snapshot_id:

@@ -1,10 +1,12 @@
 """Answers the calls of a replica's front ends, and maps exceptions to problem documents."""
 
 import logging
+from hashlib import sha256
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.endpoints.analysts import AnalystHandlers
 from stickystats.coordinator.api.endpoints.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.endpoints.datasets import DatasetHandlers
@@ -19,6 +21,7 @@ from stickystats.coordinator.api.messages import (
     ApiRequest,
     ApiResponse,
     CheckAccess,
+    ParsedBody,
     Routes,
 )
 from stickystats.coordinator.api.parsing import BodyParser
@@ -30,6 +33,8 @@ from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.runtime.net.transport import Transport
 
 logger = logging.getLogger(__name__)
+
+EXPANDED_BODY_CACHE_BYTES = 16 << 20
 
 
 def _convert_error(error: Exception) -> Problem:
@@ -61,6 +66,8 @@ class Router:
         queues = AnalystQueues(pool)
         parser, waiting_sites = BodyParser(backend, queues), WaitingSites(backend, transport)
         self.releases = ReleaseHandlers(backend, authenticator, waiting_sites, parser)
+        # By the digest of a body. Front ends cache the others; see `ParsedBody.is_expanded`.
+        self.expanded_bodies: SizedCache[bytes, ParsedBody] = SizedCache(EXPANDED_BODY_CACHE_BYTES)
         self.routes: Routes = {
             **self.releases.get_routes(),
             **EstimateHandlers(backend, authenticator, parser, queues).get_routes(),
@@ -72,14 +79,27 @@ class Router:
         }
 
     async def handle_call(self, call: ApiCall) -> ApiResponse:
-        proposed_body = call.parsed_body if isinstance(call, ApiRequest) else None
-        try:
-            response = await self._dispatch_call(call)
-        except Exception as error:
-            response = create_problem_response(_convert_error(error))
-        if isinstance(call, ApiRequest) and call.parsed_body is not proposed_body:
-            response.parsed_body = call.parsed_body
+        if not isinstance(call, ApiRequest) or not call.body:
+            return await self._answer_call(call)
+        digest, size_bytes = sha256(call.body).digest(), len(call.body)
+        if call.parsed_body is None:
+            call.parsed_body = self.expanded_bodies.get(digest)
+            call.is_body_cached = call.parsed_body is not None
+        proposed_body = call.parsed_body
+        response = await self._answer_call(call)
+        if (parsed := call.parsed_body) is not None and parsed is not proposed_body:
+            if parsed.is_expanded(size_bytes):
+                size_bytes += sum(map(len, parsed.canonical.definitions))
+                self.expanded_bodies.put(digest, parsed, size_bytes)
+            else:
+                response.parsed_body = parsed
         return response
+
+    async def _answer_call(self, call: ApiCall) -> ApiResponse:
+        try:
+            return await self._dispatch_call(call)
+        except Exception as error:
+            return create_problem_response(_convert_error(error))
 
     async def _dispatch_call(self, call: ApiCall) -> ApiResponse:
         if isinstance(call, ApiRequest):

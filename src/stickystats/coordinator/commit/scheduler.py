@@ -17,6 +17,8 @@ MAX_ACTIVE_ATTEMPTS = 2048  # Two seconds at 1,000 releases a second.
 MAX_ACTIVE_HEAVY_ATTEMPTS = 256
 # For light and for heavy attempts, each. It is checked before a start, so any attempt can start.
 MAX_ACTIVE_BYTES = 128 * 2**20
+# A site validates definitions on its event loop, in up to 0.3 s per MiB. Checked likewise.
+MAX_ACTIVE_HEAVY_DEFINITION_BYTES = 2**20
 # A larger network has longer rounds, and spreads light attempts over several followers.
 MAX_COUNTED_LIGHT_SITES = 256
 # An analyst may have one heavy attempt active, or this many while no other analyst is present.
@@ -43,6 +45,7 @@ def is_heavy(request: Request) -> bool:
 class _Usage:
     count: int = 0
     size_bytes: int = 0
+    definition_bytes: int = 0
 
 
 class Scheduler:
@@ -82,7 +85,11 @@ class Scheduler:
         if light.count + heavy.count >= MAX_ACTIVE_ATTEMPTS:
             return None
         heavy_limit = 0
-        if heavy.count < MAX_ACTIVE_HEAVY_ATTEMPTS and heavy.size_bytes < MAX_ACTIVE_BYTES:
+        if (
+            heavy.count < MAX_ACTIVE_HEAVY_ATTEMPTS
+            and heavy.size_bytes < MAX_ACTIVE_BYTES
+            and heavy.definition_bytes < MAX_ACTIVE_HEAVY_DEFINITION_BYTES
+        ):
             heavy_limit = 1 if now_ms < self._shared_until_ms else SOLE_ANALYST_HEAVY_ATTEMPTS
             heavy_limit += light.count // LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT
         for analyst, is_heavy_queue in chain(self._find_overdue_queues(now_ms), self._queues):
@@ -123,5 +130,6 @@ class Scheduler:
         usage = self._heavy if is_heavy(request) else self._light
         usage.count += count
         usage.size_bytes += size_bytes
+        usage.definition_bytes += count * request.size_bytes
         if usage is self._heavy:
             self._heavy_counts[request.analyst] += count

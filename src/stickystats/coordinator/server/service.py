@@ -104,7 +104,7 @@ class CoordinatorService:
         self._start_task(resolve_requests(self._backend, self._pool))
         self._start_task(index.run())
         self._start_task(origins.run())
-        self._start_task(clear_idle_caches([router.releases.cache]))
+        self._start_task(clear_idle_caches([router.releases.cache, router.expanded_bodies]))
         self._start_task(trim_heap_periodically())
         try:
             await self._failure

@@ -40,6 +40,14 @@ class Admit(Message, frozen=True, tag=1):
     has_margin: bool = False
 
 
+class BindIdempotencyKey(Message, frozen=True, tag=80):
+    """Stands for the `Admit` of a saved release with a new key. A key that is bound stays so."""
+
+    idempotency_id: bytes
+    request_digest: bytes
+    network_snapshot_id: bytes
+
+
 class ResolveRequest(Message, frozen=True, tag=60):
     """The canonical form of an unresolved request on its new network snapshot.
 
@@ -240,6 +248,7 @@ class FinishRecovery(Message, frozen=True, tag=46):
 
 Command = (
     Admit
+    | BindIdempotencyKey
     | ResolveRequest
     | CreateAnalyst
     | SetQuota

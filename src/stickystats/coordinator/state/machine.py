@@ -10,6 +10,7 @@ from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
 from stickystats.coordinator.state.calls import apply_call
 from stickystats.coordinator.state.earlier import index_legacy_releases
+from stickystats.coordinator.state.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Outcome,
@@ -74,7 +75,9 @@ class CoordinatorMachine:
         self._apply_entry(entry)
         if self.state.rules_version and not rules_version:
             upgrade_state(self.state, self.admission)
-        if isinstance(entry, commands.Submission) and isinstance(entry.command, commands.Admit):
+        if isinstance(entry, commands.Submission) and isinstance(
+            entry.command, commands.Admit | commands.BindIdempotencyKey
+        ):
             return
         # Only the entries of a release's own course are known to leave the caches valid.
         if not isinstance(entry, commands.CloseBatch | commands.CloseAttempt):
@@ -182,6 +185,9 @@ class CoordinatorMachine:
         try:
             if isinstance(command, commands.Admit):
                 return Outcome(self.admission.admit(command))
+            if isinstance(command, commands.BindIdempotencyKey):
+                bind_idempotency_key(self.archive, command)
+                return Outcome()
             if isinstance(command, commands.ResolveRequest):
                 self.admission.supersession.resolve_request(command)
                 return Outcome()

@@ -1,8 +1,10 @@
 """`POST /v1/releases` and `GET /v1/releases/ID`."""
 
 import asyncio
+from collections import defaultdict
 
 import zstandard
+from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
@@ -25,7 +27,8 @@ from stickystats.coordinator.api.responses import Problem, convert_refusal, crea
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
-from stickystats.coordinator.state.commands import Admit, Call
+from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call
+from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
@@ -62,6 +65,7 @@ class ReleaseHandlers:
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
         self._parser = parser
+        self._expanded_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # By analyst.
         self._shedder = LoadShedder(lambda: backend.machine, backend.is_network_up)
         self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)  # Of stored documents.
 
@@ -130,7 +134,7 @@ class ReleaseHandlers:
                 return None
         except (Refused, InvalidRequest):
             return None
-        return await self._submit_command(caller, command, parsed, request.call)
+        return await self._submit_request(caller, command, parsed, request)
 
     async def _admit_request(self, caller: Caller, request: ApiRequest, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
@@ -141,7 +145,7 @@ class ReleaseHandlers:
                     self._discount_repeat(caller, release_id)
                 return release_id
             if (
-                release_id := await self._submit_command(caller, command, parsed, request.call)
+                release_id := await self._submit_request(caller, command, parsed, request)
             ) is not None:
                 return release_id
         raise Problem("unavailable", "the dataset's schema changed during the request")
@@ -149,6 +153,30 @@ class ReleaseHandlers:
     def _discount_repeat(self, caller: Caller, release_id: bytes) -> None:
         if (stored := self.cache.get(release_id)) is not None and _is_small(stored):
             self._authenticator.discount_repeat(caller)
+
+    async def _submit_request(
+        self, caller: Caller, command: Admit, parsed: ParsedBody, request: ApiRequest
+    ) -> bytes | None:
+        """As `_submit_command`, with one entry of expanded definitions per analyst at a time."""
+        if not parsed.is_expanded(len(request.body)):
+            return await self._submit_command(caller, command, parsed, request.call)
+        if (binding := self._create_key_binding(command, parsed)) is None:
+            async with self._expanded_locks[caller.name]:
+                if (binding := self._create_key_binding(command, parsed)) is None:
+                    return await self._submit_command(caller, command, parsed, request.call)
+        await self._authenticator.confirm_token(caller.token_hash)
+        await self._backend.apply_command(binding, None)
+        return self._find_saved_release(command, parsed)
+
+    def _create_key_binding(self, command: Admit, parsed: ParsedBody) -> BindIdempotencyKey | None:
+        """Return None unless `command` repeats a saved release with a new key."""
+        machine = self._backend.machine
+        if self._find_saved_release(replace(command, idempotency_key=None), parsed) is None:
+            return None
+        new_key = check_idempotency_key(machine.archive, command, parsed.get_request_digest())
+        if new_key is None:
+            return None
+        return BindIdempotencyKey(*new_key, machine.admission.resolve_network(command))
 
     async def _submit_command(
         self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
@@ -190,7 +218,9 @@ class ReleaseHandlers:
         network_id = machine.admission.resolve_network(command)
         if machine.admission.is_stale(command, network_id):
             return None
-        if machine.admission.check_idempotency_key(command) is not None:
+        if command.idempotency_key and check_idempotency_key(
+            machine.archive, command, parsed.get_request_digest()
+        ):
             return None  # A new key is bound to its snapshot in the log.
         release_id = parsed.get_release_id(network_id)
         is_saved = self.cache.get(release_id) is not None or isinstance(

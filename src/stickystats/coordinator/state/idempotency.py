@@ -1,0 +1,38 @@
+"""Idempotency keys. Each is bound to one request and one network snapshot."""
+
+from collections.abc import Sequence
+
+from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
+from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
+from stickystats.coordinator.state.model import Refused
+from stickystats.query.identity import hash_fields
+
+
+def get_request_digest(dataset: str, definitions: Sequence[bytes]) -> bytes:
+    return hash_fields("request", dataset.encode(), *definitions)
+
+
+def check_idempotency_key(
+    archive: Archive, command: Admit, digest: bytes = b""
+) -> tuple[bytes, bytes] | None:
+    """Return the id of a key that is used for the first time, and the request's `digest`."""
+    if command.idempotency_key is None:
+        return None
+    idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
+    digest = digest or get_request_digest(command.dataset, command.definitions)
+    record = archive.get_idempotency(idempotency_id)
+    if record is None:
+        return idempotency_id, digest
+    pinned = command.network_snapshot_id or record.network_snapshot_id
+    if (digest, pinned) != (record.request_digest, record.network_snapshot_id):
+        raise Refused(
+            "idempotency_conflict",
+            f"Idempotency-Key {command.idempotency_key!r} was used with another request",
+        )
+    return None
+
+
+def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:
+    if archive.get_idempotency(command.idempotency_id) is None:
+        record = IdempotencyRecord(command.request_digest, command.network_snapshot_id)
+        archive.put_idempotency(command.idempotency_id, record)
