@@ -12,6 +12,7 @@ import msgspec
 
 from benchmarks.native_site import SCHEMA_TEXT
 from benchmarks.traffic import DATASET
+from stickystats.query.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pooled import PooledMechanism, read_mechanism
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
@@ -193,7 +194,8 @@ class History:
     def _index_request(self, request: Request) -> StatisticIds:
         fields = {"dataset": DATASET, "output": request.output, "statistics": request.statistics}
         decoded = decode_request(json.dumps(fields).encode())
-        canonical = canonicalize_request(decoded, _SCHEMA, Pooling("rho", 1, ANY_MECHANISM))
+        pooling = Pooling("rho", 1, ANY_MECHANISM, CURRENT_FORM_VERSION)
+        canonical = canonicalize_request(decoded, _SCHEMA, pooling)
         statistic_ids = tuple(get_statistic_id(encode_statistic(item)) for item in canonical)
         for statistic_id, statistic in zip(statistic_ids, request.statistics, strict=True):
             self.statistics.setdefault(statistic_id, statistic)

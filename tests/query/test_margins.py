@@ -8,6 +8,7 @@ from stickystats.privacy.amounts import Cost
 from stickystats.privacy.intervals import estimate_means, estimate_moments
 from stickystats.privacy.margins import COST_GRID
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.form_version import CURRENT_FORM_VERSION, ORIGINAL_FORM_VERSION
 from stickystats.query.margins import get_margin
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
 from stickystats.query.statistic import Statistic
@@ -16,10 +17,10 @@ from tests.support.query import PATIENTS
 MEAN = {"kind": "mean", "column": "hba1c", "lower": 4, "upper": 14}
 
 
-def resolve_statistic(unit="rho", site_count=40, **fields):
+def resolve_statistic(unit="rho", site_count=40, form_version=CURRENT_FORM_VERSION, **fields):
     body = json.dumps({"dataset": "patients", "statistics": [{"kind": "count", **fields}]})
     request = decode_request(body.encode())
-    return canonicalize_request(request, PATIENTS, Pooling(unit, site_count))[0]
+    return canonicalize_request(request, PATIENTS, Pooling(unit, site_count, None, form_version))[0]
 
 
 @pytest.mark.parametrize("unit", ["epsilon", "rho"])
@@ -56,6 +57,20 @@ def test_margin_of_a_mean_matches_the_widest_interval_of_a_document(kind):
         means = estimate_moments(sums, statistic.cost, width, 40).mean
     widest = (means.high - means.low).max() / 2 / 10
     assert 0.97 < widest / get_margin(statistic, 40, Fraction(row_count)) <= 1
+
+
+@pytest.mark.parametrize(
+    ("form_version", "expected_margin"),
+    [(ORIGINAL_FORM_VERSION, 0.0012), (CURRENT_FORM_VERSION, 0.001)],
+)
+def test_margin_of_a_few_units_bounds_the_interval(form_version, expected_margin):
+    """An original lineage keeps its cost, so that a repeat is free, and states its true margin."""
+    fields = {"kind": "mean", "column": "age", "upper": 1, "margin": 0.001, "expected_count": 5000}
+    statistic = resolve_statistic("rho", 2, form_version, **fields)
+    assert get_margin(statistic, 2, Fraction(5000)) == expected_margin
+    events = np.arange(5001)
+    means = estimate_means(np.stack([events, 5000 - events], 1), statistic.cost, 1, 2)
+    assert (means.high - means.low).max() / 2 <= expected_margin
 
 
 def test_expected_count_is_not_part_of_the_definition():

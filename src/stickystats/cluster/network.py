@@ -35,6 +35,7 @@ from stickystats.protocol.messages import encode
 from stickystats.protocol.recovery import POLL_INTERVAL_S
 from stickystats.protocol.roster import LINEAGE_SIZE_BYTES
 from stickystats.protocol.times import format_time
+from stickystats.query.form_version import create_lineage
 from stickystats.query.schema import Schema, encode_schema
 from stickystats.runtime.config import ConfigError, GroupConfig, load_group_config
 from stickystats.runtime.files import write_private_file
@@ -97,7 +98,7 @@ def build_dataset_command(
     schema: Schema, unit: Unit, sites: tuple[str, ...] = ()
 ) -> commands.CreateDataset:
     """Return the command that creates a dataset with a new lineage."""
-    lineage = secrets.token_bytes(LINEAGE_SIZE_BYTES)
+    lineage = create_lineage(LINEAGE_SIZE_BYTES)
     return commands.CreateDataset(lineage, encode_schema(schema), unit, sites)
 
 

@@ -1,6 +1,7 @@
 """A steward's policy, checked by the site when it votes and by the coordinator for estimates."""
 
 from collections.abc import Iterable, Sequence
+from decimal import Decimal
 from typing import Protocol
 
 from msgspec.structs import asdict
@@ -50,7 +51,8 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
             if column in policy.forbidden_columns:
                 return Refusal("site_policy", f"the steward forbids column {column}")
         cap = policy.statistic_cap
-        if cap is not None and parse_amount(draw.cost) > parse_amount(cap):
+        # The cost epsilon**2 / 2 can exceed the largest amount that `parse_amount` accepts.
+        if cap is not None and Decimal(draw.cost) > Decimal(cap):
             detail = f"a statistic costs {unit} {draw.cost}, above the cap of {cap} per statistic"
             return Refusal("site_policy", detail)
     return None

@@ -13,10 +13,13 @@ from stickystats.privacy.amounts import Cost, Unit
 from stickystats.privacy.margins import resolve_margin
 from stickystats.privacy.tails import get_sum_margin
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION
 from stickystats.query.statistic import Statistic
 
 # The largest norm of the weights that turn a variance's three sums into a mean: sqrt(5) / 2.
 _VARIANCE_WEIGHT_NORM = Fraction(1119, 1000)
+# What `privacy.intervals.get_noise_radius` adds to the margin of a mean's sums.
+_RADIUS_EXCESS = 1
 
 
 def get_margin(statistic: Statistic, site_count: int, row_count: Fraction | None) -> float | None:
@@ -27,11 +30,17 @@ def get_margin(statistic: Statistic, site_count: int, row_count: Fraction | None
     margin = get_sum_margin(statistic.noise_cost, statistic.sensitivity, site_count)
     if statistic.measure is None:
         return margin
+    margin += _RADIUS_EXCESS
     return None if row_count is None else float(margin * _get_sum_weight(statistic) / row_count)
 
 
 def resolve_cost(
-    statistic: Statistic, margin: Fraction, row_count: int | None, unit: Unit, site_count: int
+    statistic: Statistic,
+    margin: Fraction,
+    row_count: int | None,
+    unit: Unit,
+    site_count: int,
+    form_version: int,
 ) -> Cost:
     """Return the cheapest cost on the grid for `margin`. `statistic.cost` is ignored."""
     if statistic.measure is not None:
@@ -41,6 +50,8 @@ def resolve_cost(
                 "that you expect in a pooled cell"
             )
         margin *= row_count / _get_sum_weight(statistic)
+        if form_version != ORIGINAL_FORM_VERSION:
+            margin -= _RADIUS_EXCESS
         if margin < 1:
             raise InvalidRequest(f"margin is too small for expected_count={row_count}")
     elif margin < 1:

@@ -1,7 +1,7 @@
 """Two-valued row predicates: the canonical form of a `where`, and its SQL rendering."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -62,6 +62,7 @@ class Or(msgspec.Struct, frozen=True):
 Predicate = Constant | RangeSet | CategorySet | HasCode | And | Or
 # For `isinstance`, where `And | Or` would create a new union in each call.
 Compound = And | Or
+LeafFormatter = Callable[[RangeSet | CategorySet | HasCode], list[str]]
 
 TRUE = Constant(True)
 FALSE = Constant(False)
@@ -88,9 +89,9 @@ def count_nodes(predicates: list[Predicate]) -> int:
     return node_count
 
 
-def format_predicate(predicate: Predicate) -> str:
+def format_predicate(predicate: Predicate, formatter: LeafFormatter | None = None) -> str:
     """Return `where` text that is true for exactly the rows that `predicate` matches."""
-    return _format_term(predicate, is_in_conjunction=False)
+    return _format_term(predicate, formatter or format_leaf, is_in_conjunction=False)
 
 
 def format_column_name(name: str) -> str:
@@ -98,33 +99,33 @@ def format_column_name(name: str) -> str:
     return name if is_plain else '"' + name.replace('"', '""') + '"'
 
 
-def _format_term(predicate: Predicate, is_in_conjunction: bool) -> str:
+def _format_term(predicate: Predicate, formatter: LeafFormatter, is_in_conjunction: bool) -> str:
     if isinstance(predicate, Constant):
         return "TRUE" if predicate.value else "FALSE"
     if isinstance(predicate, And):
-        return " AND ".join([_format_term(term, True) for term in predicate.terms])
+        return " AND ".join([_format_term(term, formatter, True) for term in predicate.terms])
     if isinstance(predicate, Or):
         alternatives = [
-            f"({format_predicate(term)})" if isinstance(term, And) else format_predicate(term)
+            ("({})" if isinstance(term, And) else "{}").format(format_predicate(term, formatter))
             for term in predicate.terms
         ]
     else:
-        alternatives = _format_leaf(predicate)
+        alternatives = formatter(predicate)
     text = " OR ".join(alternatives)
     return f"({text})" if is_in_conjunction and len(alternatives) > 1 else text
 
 
-def _format_leaf(leaf: RangeSet | CategorySet | HasCode) -> list[str]:
+def format_leaf(leaf: RangeSet | CategorySet | HasCode) -> list[str]:
     """Return the conditions whose disjunction is `leaf`."""
     name = format_column_name(leaf.column)
     if isinstance(leaf, HasCode):
         patterns = sorted([*leaf.codes, *(prefix + "*" for prefix in leaf.prefixes)])
-        call = f"has_code({name}, {', '.join(map(_quote_string, patterns))})"
+        call = f"has_code({name}, {', '.join(map(quote_string, patterns))})"
         return [f"NOT {call}" if leaf.negated else call]
     conditions = []
     points = []
     if isinstance(leaf, CategorySet):
-        points = [_quote_string(value) for value in leaf.values]
+        points = [quote_string(value) for value in leaf.values]
     elif leaf.type == "boolean":
         by_range = {(0, 0): f"NOT {name}", (1, 1): name, (0, 1): f"{name} IS NOT NULL"}
         conditions = [by_range[bounds] for bounds in leaf.ranges]
@@ -145,5 +146,5 @@ def _format_leaf(leaf: RangeSet | CategorySet | HasCode) -> list[str]:
     return conditions
 
 
-def _quote_string(text: str) -> str:
+def quote_string(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"

@@ -19,6 +19,7 @@ from stickystats.query.errors import (
     suggest_name,
 )
 from stickystats.query.filters import NO_FILTER, FilterEncoder
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION
 from stickystats.query.limits import (
     MAX_AXES,
     MAX_BODY_BYTES,
@@ -34,6 +35,7 @@ from stickystats.query.limits import (
     MAX_STATISTICS,
 )
 from stickystats.query.margins import resolve_cost
+from stickystats.query.normal_form import Normalizer
 from stickystats.query.parser import Expression, parse_where
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.predicate import TRUE, Predicate, count_nodes
@@ -78,12 +80,14 @@ class ReleaseRequest(msgspec.Struct, frozen=True, kw_only=True):
 class Pooling(NamedTuple):
     """What the cost of a `margin` depends on: the budgets' unit and the snapshot's site count.
 
-    `mechanism` is used, and required, only by a request for pooled output.
+    `mechanism` is used, and required, only by a request for pooled output. `form_version` is that
+    of the dataset's lineage.
     """
 
     unit: Unit
     site_count: int
     mechanism: PooledMechanism | None = None
+    form_version: int = ORIGINAL_FORM_VERSION
 
 
 def decode_request(body: bytes) -> ReleaseRequest:
@@ -194,6 +198,8 @@ class _Canonicalizer:
         self._mechanism = mechanism
         self._schema = schema
         self._simplifier = Simplifier(schema, max_step_count)
+        self._form_version = pooling.form_version if pooling else ORIGINAL_FORM_VERSION
+        self._normalizer = Normalizer(self._simplifier)
         self._encoder = FilterEncoder(self._simplifier)
         self._expressions_by_text: dict[str, Expression] = {}
         self._predicates_by_text: dict[str, Predicate] = {}
@@ -246,7 +252,9 @@ class _Canonicalizer:
         if margin is not None:
             if self._pooling is None:
                 raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
-            cost = resolve_cost(statistic, margin, expected_count, *self._pooling[:2])
+            cost = resolve_cost(
+                statistic, margin, expected_count, *self._pooling[:2], self._form_version
+            )
         statistic = Statistic(statistic.kind, cost, where.predicate, axes, measure, self._mechanism)
         definition = encode_with_filter(statistic, where.encoded)
         check_limit("the definition's size in bytes", len(definition), MAX_DEFINITION_BYTES)
@@ -261,7 +269,9 @@ class _Canonicalizer:
         if measure is not None:
             column = self._schema.get_column(measure.column)
             predicate = self._simplifier.assume_not_null(predicate, column)
-        return predicate
+        if self._form_version == ORIGINAL_FORM_VERSION:
+            return predicate
+        return self._normalizer.normalize_predicate(predicate, measure.column if measure else None)
 
     def _get_column(self, fields: dict[str, Any]) -> Column:
         name = fields.get("column")

@@ -1,9 +1,12 @@
 """Writes a canonical statistic in the form of a request, which canonicalizes to it again."""
 
+from functools import partial
 from typing import Any
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.query.predicate import TRUE, format_predicate
+from stickystats.query.compact_format import format_compact_leaf
+from stickystats.query.predicate import TRUE, LeafFormatter, format_predicate
+from stickystats.query.schema import Schema
 from stickystats.query.statistic import (
     Axis,
     CasesAxis,
@@ -14,21 +17,22 @@ from stickystats.query.statistic import (
 )
 
 
-def format_statistic(statistic: Statistic) -> dict[str, Any]:
+def format_statistic(statistic: Statistic, schema: Schema) -> dict[str, Any]:
+    formatter = partial(format_compact_leaf, schema)
     fields: dict[str, Any] = {"kind": statistic.kind}
     if measure := statistic.measure:
         fields["column"] = measure.column
         fields["lower"], fields["upper"] = format_clamp(measure)
     if statistic.where != TRUE:
-        fields["where"] = format_predicate(statistic.where)
+        fields["where"] = format_predicate(statistic.where, formatter)
     if statistic.axes:
-        fields["by"] = list(map(_format_axis, statistic.axes))
+        fields["by"] = [_format_axis(axis, formatter) for axis in statistic.axes]
     return fields | {statistic.cost.unit: format_amount(statistic.cost.amount)}
 
 
-def _format_axis(axis: Axis) -> dict[str, Any]:
+def _format_axis(axis: Axis, formatter: LeafFormatter) -> dict[str, Any]:
     if isinstance(axis, CasesAxis):
-        return {"cases": list(map(format_predicate, axis.cases))}
+        return {"cases": [format_predicate(case, formatter) for case in axis.cases]}
     if isinstance(axis, EdgesAxis):
         return {"column": axis.column, "edges": format_edges(axis)}
     return {"column": axis.column}

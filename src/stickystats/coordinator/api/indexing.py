@@ -12,6 +12,7 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.coordinator.server.search_index import (
     INDEX_NAME,
+    OLD_INDEX_PATTERN,
     DamagedIndex,
     append_segment,
     hash_entries,
@@ -76,6 +77,8 @@ class CatalogueIndex:
                 continue  # Their sources report these. Meanwhile a search reads the records.
 
     async def _load_size(self) -> None:
+        for path in self.path.parent.glob(OLD_INDEX_PATTERN):
+            path.unlink(missing_ok=True)
         await self._backend.wait_for_read_barrier()
         self.size, self._verified_machine = 0, self._backend.machine
         # A quorum override replaces entries, and a recovery adds the same ones in another order.

@@ -21,6 +21,7 @@ from stickystats.coordinator.server.canonicalization import CanonicalRequest, ca
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
+from stickystats.query.form_version import get_form_version
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
 
@@ -65,14 +66,15 @@ class BodyParser:
         name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else read_target(body)
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
-        schemas = dataset.schemas
+        schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
         target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
         except Refused:
             # An invalid request gets its own error, not one that invites a retry.
             site_count = len(machine.archive.get_roster(dataset.roster_id).members) or 1
-            pooling = Pooling(dataset.unit, site_count, PooledMechanism("0" * 64, site_count, 0))
+            mechanism = PooledMechanism("0" * 64, site_count, 0)
+            pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
             result = await self._canonicalize_body(caller, body, schemas[-1], pooling)
             if result.spelling_error:
                 raise InvalidRequest(result.spelling_error) from None
@@ -82,7 +84,7 @@ class BodyParser:
         site_count, cached = len(record.sites), parsed
 
         async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
-            pooling = Pooling(dataset.unit, site_count, mechanism)
+            pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
             if cached is not None and cached.is_valid_for(version, pooling):
                 return cached
             result = await self._canonicalize_body(caller, body, schemas[version - 1], pooling)
@@ -124,7 +126,8 @@ class BodyParser:
         for version, site_count in archive.list_inherited_contexts(network_id):
             if has_fixed_costs and version == record.schema_version:
                 continue
-            schema, pooling = dataset.schemas[version - 1], Pooling(dataset.unit, site_count)
+            schema = dataset.schemas[version - 1]
+            pooling = Pooling(dataset.unit, site_count, None, get_form_version(dataset.lineage))
             try:
                 result = await self._canonicalize_body(caller, request.body, schema, pooling)
             except InvalidRequest:

@@ -17,6 +17,7 @@ from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.supersession import get_source_digest
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.form_version import get_form_version
 from stickystats.query.pricing import get_definition_cost
 from stickystats.query.request import Pooling
 
@@ -38,7 +39,7 @@ def create_resolution_job(
         ResolveRequest(request.release_id, network_id, tuple(map(get_source_digest, sources))),
         sources,
         dataset.schemas[schema_version - 1],
-        Pooling(dataset.unit, site_count, mechanism),
+        Pooling(dataset.unit, site_count, mechanism, get_form_version(dataset.lineage)),
     )
 
 

@@ -13,17 +13,18 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from stickystats.coordinator.server.search import Search
-from stickystats.coordinator.server.summaries import get_search_text
+from stickystats.coordinator.server.search import Search, SearchEntry
+from stickystats.coordinator.server.summaries import get_search_entry
 from stickystats.coordinator.state.archive import CatalogueEntry
 
 # The version is in the name, so that another version builds its own file.
-INDEX_NAME = "catalogue-index-2.sqlite"
+INDEX_NAME = "catalogue-index-3.sqlite"
+OLD_INDEX_PATTERN = "catalogue-index-[12].sqlite*"
 MAX_SEARCHED_BYTES = 32 << 20
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS segments (first INTEGER PRIMARY KEY, stop, digest, text)"
-# Per entry: its dataset and search text, or None if it is not a release.
-_decode_segment = msgspec.msgpack.Decoder(list[tuple[str, str] | None]).decode
+# Per entry: its dataset and search entry, or None if it is not a release.
+_decode_segment = msgspec.msgpack.Decoder(list[tuple[str, SearchEntry] | None]).decode
 
 
 class DamagedIndex(Exception):
@@ -56,7 +57,7 @@ def list_segments(path: str) -> list[tuple[int, bytes]]:
 
 def append_segment(path: str, first: int, entries: Sequence[CatalogueEntry]) -> None:
     texts = [
-        None if entry.release_id is None else (entry.dataset, get_search_text(entry.definitions))
+        None if entry.release_id is None else (entry.dataset, get_search_entry(entry.definitions))
         for entry in entries
     ]
     text = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.msgpack.encode(texts))
@@ -96,7 +97,7 @@ def search_segments(
     raise DamagedIndex(f"{path} lacks the segment of entry {before - 1}")
 
 
-def _is_match(entry: tuple[str, str] | None, dataset: str | None, search: Search) -> bool:
+def _is_match(entry: tuple[str, SearchEntry] | None, dataset: str | None, search: Search) -> bool:
     if entry is None or dataset not in (None, entry[0]):
         return False
-    return search.matches_text(entry[1])
+    return search.matches_entry(entry[1])

@@ -1,13 +1,12 @@
 """Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
 
-from collections.abc import Iterable
 from fractions import Fraction
 from typing import Any
 
 import msgspec
 
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, decode_cached_schema
-from stickystats.coordinator.server.search import Search
+from stickystats.coordinator.server.search import Search, SearchEntry, create_search_entry
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
@@ -43,20 +42,17 @@ def _shorten_description(text: str) -> str:
     return f"{text[:_KEPT_LENGTH]} … {text[-_KEPT_LENGTH:]}"
 
 
-def _join_descriptions(descriptions: Iterable[str]) -> str:
-    return "\n".join(descriptions).casefold()
-
-
-def get_search_text(definitions: tuple[bytes, ...]) -> str:
-    """Return the text in which `summarize_release` searches."""
-    return _join_descriptions(map(describe_statistic, map(decode_statistic, definitions)))
+def get_search_entry(definitions: tuple[bytes, ...]) -> SearchEntry:
+    """Return what `summarize_release` searches."""
+    statistics = list(map(decode_statistic, definitions))
+    return create_search_entry(statistics, map(describe_statistic, statistics))
 
 
 def summarize_release(definitions: tuple[bytes, ...], search: Search) -> list[Summary] | None:
     """Return None unless `search` matches the statistics' full descriptions."""
     statistics = list(map(decode_statistic, definitions))
     descriptions = list(map(describe_statistic, statistics))
-    if not search.matches_text(_join_descriptions(descriptions)):
+    if search and not search.matches_entry(create_search_entry(statistics, descriptions)):
         return None
     return [
         Summary(statistic.kind, _shorten_description(description))
@@ -96,12 +92,12 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
     ]
 
 
-def format_request(entry: CatalogueEntry) -> dict[str, Any]:
+def format_request(entry: CatalogueEntry, schema: bytes) -> dict[str, Any]:
     """Return a request that is equivalent to the saved release."""
     statistics = list(map(decode_statistic, entry.definitions))
     return {
         "dataset": entry.dataset,
         "snapshot": entry.network_snapshot_id.hex(),
         **({"output": "pooled"} if statistics[0].pooled else {}),
-        "statistics": list(map(format_statistic, statistics)),
+        "statistics": [format_statistic(item, decode_cached_schema(schema)) for item in statistics],
     }

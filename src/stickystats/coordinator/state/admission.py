@@ -66,7 +66,7 @@ class Admission:
         self._observer = observer
         self.queue = OpenRequests(state, archive, observer)
         self.ledger = Ledger(state, archive)
-        self.policies = SitePolicies(registry, archive, self.ledger)
+        self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
         self.supersession = Supersession(
             *(state, archive, registry, self.queue, self.ledger, self.mechanisms),

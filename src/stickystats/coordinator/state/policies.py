@@ -11,9 +11,9 @@ from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.budgets import Sites
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.ledger import Ledger
-from stickystats.coordinator.state.model import Refused, Request, describe_sites
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
 from stickystats.coordinator.state.registry import Registry
-from stickystats.privacy.amounts import format_amount
+from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import Policy, Refusal
 from stickystats.protocol.policy import check_draws, check_period_cap, check_requester
 
@@ -23,8 +23,17 @@ class _Draw(NamedTuple):
     columns: Sequence[str]
 
 
+def _check_version_0_cost(policy: Policy, draw: _Draw) -> None:
+    """Under `rules_version` 0, comparing a cost of 1e30 or more with a cap raises ValueError."""
+    if set(draw.columns).isdisjoint(policy.forbidden_columns):
+        parse_amount(draw.cost)
+
+
 class SitePolicies:
-    def __init__(self, registry: Registry, archive: Archive, ledger: Ledger) -> None:
+    def __init__(
+        self, state: CoordinatorState, registry: Registry, archive: Archive, ledger: Ledger
+    ) -> None:
+        self._state = state
         self._archive = archive
         self._ledger = ledger
         self._registry = registry
@@ -46,6 +55,9 @@ class SitePolicies:
         added_costs = None
         for policy, sites in self._group_sites(request.dataset, all_sites).items():
             refusal = check_requester(policy, command.analyst, command.purpose)
+            checks_cap = not (refusal or policy.is_paused) and policy.statistic_cap is not None
+            if checks_cap and not self._state.rules_version:
+                _check_version_0_cost(policy, draws[0])
             if refusal := refusal or check_draws(policy, unit, draws):
                 refusals |= dict.fromkeys(sites, refusal)
             elif check_period_cap(policy, unit, sum(request.costs.values()), None):

@@ -19,6 +19,7 @@ from stickystats.coordinator.server.search import Conjuncts, Search, canonicaliz
 from stickystats.coordinator.server.search_index import DamagedIndex, search_segments
 from stickystats.coordinator.server.summaries import summarize_releases
 from stickystats.coordinator.state.archive import CatalogueEntry
+from stickystats.query.form_version import get_form_version
 
 DEFAULT_LIMIT = 50
 MAX_LIMIT = 200
@@ -77,7 +78,11 @@ class CatalogueHandlers:
         datasets = self._backend.machine.state.datasets
         # A release is described in search of the schema version that it was made with.
         names = [dataset] if dataset else list(datasets)
-        schemas = [schema for name in names for schema in reversed(datasets[name].schemas)]
+        schemas = [
+            (schema, get_form_version(datasets[name].lineage))
+            for name in names
+            for schema in reversed(datasets[name].schemas)
+        ]
         return await self._queues.run_job(
             analyst, len(where), partial(canonicalize_filter, where, schemas)
         )

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -30,16 +30,47 @@ from stickystats.coordinator.state.earlier import find_earlier_release
 from stickystats.coordinator.state.ledger import Demand
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id
+
+
+class _SchemaColumns(msgspec.Struct):
+    columns: dict[str, msgspec.Raw]
+
+
+@lru_cache(maxsize=16)
+def _read_column_names(schema: bytes) -> frozenset[str]:
+    return frozenset(msgspec.json.decode(schema, type=_SchemaColumns).columns)
+
+
+def _find_missing_columns(
+    machine: CoordinatorMachine, command: Admit, request: Request
+) -> dict[str, Refusal]:
+    """Return the refusal of each site whose snapshot predates a column of the request."""
+    dataset = machine.state.datasets[request.dataset]
+    record = machine.archive.get_network(request.network_snapshot_id).record
+    refusals = {}
+    for site, snapshot in zip(record.sites, record.snapshots, strict=True):
+        view = machine.registry.get_view(site, request.dataset)
+        if view is None or snapshot not in view.snapshots:
+            continue
+        version = find_snapshot_version(dataset, view, snapshot)
+        if version is None or version == record.schema_version:
+            continue
+        if names := set(command.columns or ()) - _read_column_names(dataset.schemas[version - 1]):
+            detail = f"unknown column {min(names)!r}: the site's snapshot has an older schema"
+            refusals[site] = Refusal("site_policy", detail)
+    return refusals
 
 
 def _find_policy_refusals(
     machine: CoordinatorMachine, command: Admit, request: Request
 ) -> list[Refusal]:
     sites_by_refusal: dict[Refusal, list[str]] = defaultdict(list)
-    refusals = machine.admission.policies.find_refusals(command, request)
+    refusals = _find_missing_columns(machine, command, request)
+    refusals |= machine.admission.policies.find_refusals(command, request)
     for site, refusal in refusals.items():
         sites_by_refusal[refusal].append(site)
     return [Refusal(key.code, key.detail, tuple(sites)) for key, sites in sites_by_refusal.items()]

@@ -38,10 +38,13 @@ class SavedReleaseHandlers:
     async def get_request(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
         entry = self._get_entry(request.match_info["id"])
+        machine = self._backend.machine
+        version = machine.archive.get_network(entry.network_snapshot_id).record.schema_version
+        schema = machine.state.datasets[entry.dataset].schemas[version - 1]
         fields = await self._queues.run_job(
             caller.name,
             sum(map(len, entry.definitions)),
-            partial(format_request, entry),
+            partial(format_request, entry, schema),
         )
         return create_json_response(fields)
 

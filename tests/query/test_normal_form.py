@@ -1,0 +1,91 @@
+"""The canonical form of new lineages: one definition for all spellings of a small filter."""
+
+from itertools import permutations
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stickystats.query.description import format_where
+from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.request import Pooling, ReleaseRequest, canonicalize_request
+from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from tests.query.test_properties import draw_dataset, evaluate_predicate, property_settings
+from tests.support import strategies
+from tests.support.query import PATIENTS, build_statistic
+
+CONDITIONS = [
+    "age >= 18",
+    "age < 65",
+    "hba1c > 7",
+    "(hba1c < 9 OR hba1c IS NULL)",
+    "smoker",
+    "sex <> 'male'",
+    "sex <> 'other'",
+    "has_code(diagnoses, 'E11*')",
+    "has_code(diagnoses, 'I10', 'E11.9')",
+    "NOT has_code(diagnoses, 'E11.9')",
+    "NOT has_code(diagnoses, 'N18*')",
+]
+MEAN = {"kind": "mean", "column": "hba1c"}
+
+
+def normalize_where(where, schema=PATIENTS, **fields):
+    statistics = [{"kind": "count", "epsilon": "0.1", "where": where, **fields}]
+    request = ReleaseRequest(dataset=schema.dataset, statistics=statistics)
+    return canonicalize_request(request, schema, Pooling("rho", 1, None, CURRENT_FORM_VERSION))[0]
+
+
+@pytest.mark.parametrize("fields", [{}, MEAN])
+@pytest.mark.parametrize(("outer", "inner"), [("AND", "OR"), ("OR", "AND")])
+def test_distribution_preserves_the_form(fields, outer, inner):
+    for a, b, c in permutations(CONDITIONS, 3):
+        expected = normalize_where(f"{a} {outer} ({b} {inner} {c})", **fields)
+        for text in (f"({a} {outer} {b}) {inner} ({a} {outer} {c})", format_where(expected)):
+            assert normalize_where(text, **fields) == expected, text
+
+
+@pytest.mark.parametrize(
+    ("where", "expected"),
+    [
+        (
+            "age >= 18 AND (age < 65 OR smoker)",
+            "age BETWEEN 18 AND 64 OR (age BETWEEN 18 AND 120 AND smoker)",
+        ),
+        (
+            "sex = 'female' AND age < 50 OR sex = 'male' AND age < 60",
+            "(age BETWEEN 0 AND 49 AND sex IN ('female', 'male')) OR "
+            "(age BETWEEN 0 AND 59 AND sex = 'male')",
+        ),
+        (
+            "has_code(diagnoses, 'I10', 'E11*') AND NOT has_code(diagnoses, 'I10')",
+            "has_code(diagnoses, 'E11*') AND NOT has_code(diagnoses, 'I10')",
+        ),
+        (
+            "age > 64 AND (smoker OR sex = 'male')",
+            "age BETWEEN 65 AND 120 AND (sex = 'male' OR smoker)",
+        ),
+    ],
+)
+def test_golden_forms(where, expected):
+    assert format_where(normalize_where(where)) == expected
+
+
+def test_group_above_the_limits_keeps_its_simplified_form():
+    where = " OR ".join(f"age = {value} AND admissions = {value}" for value in range(30))
+    assert normalize_where(where) == build_statistic(where=where)
+
+
+@settings(property_settings, max_examples=50, derandomize=True)
+@given(st.data())
+def test_form_selects_the_same_rows_as_its_source(tmp_path_factory, data):
+    schema, rows, oracle = draw_dataset(data, tmp_path_factory)
+    for _ in range(5):
+        text = data.draw(strategies.where_texts(schema, max_leaf_count=16))
+        statistic = normalize_where(text, schema)
+        query = f"SELECT {oracle.translate_where(text)} FROM loaded ORDER BY rowid"
+        expected = [bool(value) for (value,) in oracle.connection.execute(query).fetchall()]
+        assert [evaluate_predicate(statistic.where, row, schema) for row in rows] == expected
+        assert normalize_where(format_where(statistic), schema) == statistic
+        assert decode_statistic(encode_statistic(statistic)) == statistic
+    oracle.close()

@@ -1,0 +1,46 @@
+"""A saved statistic, written as a request, is no longer than the request that it came from."""
+
+import datetime
+import json
+import random
+
+import pytest
+
+from stickystats.query.request_format import format_statistic
+from stickystats.query.schema import parse_schema
+from tests.support.query import build_statistic
+
+ZIPS = [f"{index:05d}" for index in random.Random(0).sample(range(20_000), 20_000)]
+DAYS = [str(datetime.date(2000, 1, 1) + datetime.timedelta(2 * index)) for index in range(4500)]
+SCHEMA = parse_schema(f"""
+dataset = "patients"
+key = "id"
+[columns]
+zip = {{type = "category", values = {json.dumps(ZIPS)}, nullable = true}}
+size = {{type = "integer", min = -1000000, max = 1000000, nullable = true}}
+day = {{type = "date", min = "1900-01-01", max = "2100-01-01"}}
+""")
+
+
+def format_list(values):
+    return f"({','.join(map(repr, values))})"
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "zip <> '00000'",
+        "zip < '10000' AND zip <> '00007' OR zip IN ('15000', '17000')",
+        "(zip NOT IN ('00005', '12000') OR zip IS NULL) AND size > 3",
+        f"size NOT IN {format_list(range(-20_000, 20_000, 7))}",
+        f"size IN {format_list(value for value in range(15_000) if value % 3)}",
+        f"size IN {format_list(random.Random(1).sample(range(20_000), 10_000))}",
+        f"day IN {format_list(DAYS)}",
+    ],
+    ids=lambda where: where[:30],
+)
+def test_large_set_round_trips_within_the_limit(where):
+    statistic = build_statistic(SCHEMA, kind="histogram", where=where, by=[{"cases": [where]}])
+    fields = format_statistic(statistic, SCHEMA)
+    assert len(fields["where"]) <= len(where) + 100
+    assert build_statistic(SCHEMA, **fields) == statistic
