@@ -175,7 +175,15 @@ def test_repeated_header_ignores_case_and_names_can_be_values(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "footer", [",Total: 60 patients,", ",60 patients,", ",N = 60,", ",Summe,9", "Total,60,"]
+    "footer",
+    [
+        ",Total: 60 patients,",
+        ",60 patients,",
+        ",N = 60,",
+        ",Summe,9",
+        "Total,60,",
+        "Subtotal,60,\nTotal,61,",
+    ],
 )
 def test_summary_row_is_no_patient(tmp_path, footer):
     text = "name,id,x\n" + format_rows("Kim,{},1", range(60)) + footer

@@ -179,6 +179,7 @@ def test_token_does_not_erase_a_renamed_category_value(load_query):
         ("v IN (SELECT v FROM t WHERE id = '0')", [GUID, GUID.upper()], "different formats"),
         ("v = 'female'", ["Female"], r"use lower\(v\)"),
         ("v = 1e16", ["10000000000000001"], "does not preserve"),
+        ("v::BLOB > '10'", ["9.5"], "parse_number"),
         ("v::DOUBLE > 1000", ["20.000"], "does not preserve"),
         ("([v]::INT[])[1] > 6", ["6.4"], "does not preserve"),
         ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE"], "--decimal-separator"),
@@ -271,3 +272,12 @@ def test_floats_are_not_formatted_as_codes(load_query):
     sql = "SELECT id, string_agg(v, '|') AS x FROM t GROUP BY id"
     with pytest.raises(LoadError, match="apply parse_integer first"):
         load_query(sql, create_table(pa.array([470.0])), 'type = "codes", pattern = "[0-9.]+"')
+
+
+def test_variable_does_not_hide_unparsed_numbers(load_query):
+    sql = (
+        "SET VARIABLE v = (SELECT {} FROM t); SELECT id, (getvariable('v') > '10')::INT AS x FROM t"
+    )
+    assert load_query(sql.format("parse_number(v)"), create_table(["9.5"])) == [0]
+    with pytest.raises(LoadError, match="parse_number"):
+        load_query(sql.format("v"), {})

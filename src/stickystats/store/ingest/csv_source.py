@@ -62,8 +62,7 @@ class CsvSource(Source):
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated
-        total_indexes: list[int] = []
-        last_index = -1
+        is_total_by_index: dict[int, bool] = {}  # Of each batch's first and last row.
 
         def skip_line(text: str) -> str:
             nonlocal needs_check
@@ -93,9 +92,9 @@ class CsvSource(Source):
                     table = table if is_row.all() else table.filter(is_row)
                     record_indexes = record_count + np.flatnonzero(is_row)
                     yield SourceBatch(table, record_indexes)
-                    is_total = pc.match_substring_regex(batch[0], TOTAL_LABEL)
-                    total_indexes += (record_count + np.flatnonzero(is_total)[:2]).tolist()
-                    last_index = int(record_indexes.max(initial=last_index))
+                    for index in np.flatnonzero(is_row)[[0, -1] if table.num_rows else []].tolist():
+                        is_total = re.match(TOTAL_LABEL, batch[0][index].as_py()) is not None
+                        is_total_by_index[record_count + index] = is_total
                     record_count += batch.num_rows
                     row_count += table.num_rows
         except (pa.ArrowException, UnicodeError, OSError) as error:
@@ -103,9 +102,11 @@ class CsvSource(Source):
                 raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
         if needs_check:
             self._check_records()
-        if total_indexes == [last_index]:
+        last_index = max(is_total_by_index, default=0)
+        # A label that the first row has too is a value of the column.
+        if is_total_by_index.get(last_index) and not is_total_by_index[min(is_total_by_index)]:
             raise LoadError(
-                f"{self.locate_records(total_indexes)[last_index]}: the first field marks a "
+                f"{self.locate_records([last_index])[last_index]}: the first field marks a "
                 "summary row; remove the row"
             )
         if footer_counts and row_count not in (footer_counts[-1], sum(footer_counts)):

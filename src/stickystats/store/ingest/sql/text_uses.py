@@ -174,7 +174,9 @@ class PlanTracer:
             return self._tables.get(node.get("cte_index", -1))
         if kind in ("EXPRESSION_GET", "DUMMY_SCAN"):
             return [constants] * len(node.get("expr_types", [None]))
-        if kind == "CREATE_TABLE" and node["info"]["on_conflict"] != "IGNORE_ON_CONFLICT":
+        if kind == "SET":  # A variable is a constant in later plans, so its uses cannot be traced.
+            self._uses += [TextUse("order", it) for it in inputs or ()]
+        elif kind == "CREATE_TABLE" and node["info"]["on_conflict"] != "IGNORE_ON_CONFLICT":
             self._tables[node["info"]["table"]] = inputs
         elif kind == "ALTER" and node["info"].get("alter_table_type") in _REINDEXING_ALTERATIONS:
             self._tables = dict(self._input_tables)
@@ -256,6 +258,8 @@ class PlanTracer:
             get_element_type(get_type(node))["id"]
         ):
             self._uses.append(TextUse("cast", origins, node["return_type"]))
+        elif kind == "OPERATOR_CAST" and get_type(node)["id"] in ("BLOB", "VARIANT"):
+            self._uses.append(TextUse("order", origins))  # Later uses cannot be traced.
 
     def _add_comparison(self, kind: str, operands: list[Origins]) -> None:
         if Origins([Computed.DECLARED_TEXT]) in operands:
