@@ -106,11 +106,12 @@ class ParquetSource(Source):
         self, index: int, column_names: list[str], batch_row_count: int
     ) -> Iterator[pa.RecordBatch]:
         stored_names = [name for name in column_names if name not in self._partition_values]
+        column_buffer_bytes = self._options.memory_limit_bytes // 16 // max(1, len(stored_names))
         with pq.ParquetFile(
             self.name,
             metadata=self._metadata,
             read_dictionary=self._dictionary_paths,
-            buffer_size=1 << 20,
+            buffer_size=min(1 << 20, column_buffer_bytes),
             pre_buffer=False,
             page_checksum_verification=True,
             coerce_int96_timestamp_unit="us",  # Nanoseconds wrap around after the year 2262.

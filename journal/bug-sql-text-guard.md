@@ -1,0 +1,21 @@
+# The guard of `--sql` accepted wrong comparisons of text
+
+**Found by.** Two independent testers (models).
+
+**Symptom.** `visit_date >= '20240101'` selected nobody. A second spelling after 5,000 values, numbers
+among words, GUIDs in two cases, `ALTER ... TYPE` and `IN [...]` escaped too.
+
+**Cause.** The guard read a sample, ignored constants, and switched off unless most values were numbers.
+
+**Fix.** `sql/facts.py` groups every value of a column by format in DuckDB, and searches whole columns
+for two spellings of one value. Simple string functions are replayed on the column, so `lower(sex)` is
+judged by its results. One number or date suffices for a refusal. Uses that the plan does not show are
+refused.
+
+**Test.** `tests/store/test_sql_misreads.py` and `tests/store/test_load_properties.py`.
+
+**Cost.** One or two more scans of each compared column. Some queries that were right by luck, such as
+`time >= '2024-01-01'` on timestamps, now need a parser.
+
+**What failed.** Checking `list(DISTINCT code)` refused ICD-9's `250.0` beside `250.00`, although it
+keeps both. A test joined `0071` with 0 and 1, which gives the right result, so it now uses `0001`.
