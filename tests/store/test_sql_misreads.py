@@ -281,3 +281,10 @@ def test_variable_does_not_hide_unparsed_numbers(load_query):
     assert load_query(sql.format("parse_number(v)"), create_table(["9.5"])) == [0]
     with pytest.raises(LoadError, match="parse_number"):
         load_query(sql.format("v"), {})
+
+
+@pytest.mark.xfail(strict=True, reason="a subtotal with a valid key is read as an event")
+def test_subtotal_among_events_is_refused(load_query):
+    sql = "SELECT id, sum(parse_integer(cost)) AS x FROM t GROUP BY id"
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(sql, {"t.csv": "id,ward,cost\n1,a,2\n1,b,3\n1,Total,5\n2,a,4\n2,Total,4\n"})
