@@ -111,3 +111,10 @@ def test_wide_clamp_skips_costs_whose_noise_would_overflow(unit, margin):
 def test_invalid_margin_is_refused(fields, expected_message):
     with pytest.raises(InvalidRequest, match=expected_message):
         resolve_statistic(**fields)
+
+
+@pytest.mark.xfail(strict=True, reason="another cost would draw saved statistics again")
+def test_original_lineage_buys_a_sufficient_cost_for_a_few_units():
+    fields = {"kind": "mean", "column": "age", "upper": 1, "margin": 0.001, "expected_count": 5000}
+    statistic = resolve_statistic("rho", 2, ORIGINAL_FORM_VERSION, **fields)
+    assert get_margin(statistic, 2, Fraction(5000)) <= 0.001

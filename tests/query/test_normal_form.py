@@ -89,3 +89,9 @@ def test_form_selects_the_same_rows_as_its_source(tmp_path_factory, data):
         assert normalize_where(format_where(statistic), schema) == statistic
         assert decode_statistic(encode_statistic(statistic)) == statistic
     oracle.close()
+
+
+@pytest.mark.xfail(strict=True, reason="another form would draw saved statistics again")
+def test_distribution_preserves_the_form_of_an_original_lineage():
+    expected = build_statistic(where="age >= 18 AND (age < 65 OR smoker)")
+    assert build_statistic(where="age >= 18 AND age < 65 OR age >= 18 AND smoker") == expected

@@ -44,3 +44,10 @@ def test_large_set_round_trips_within_the_limit(where):
     fields = format_statistic(statistic, SCHEMA)
     assert len(fields["where"]) <= len(where) + 100
     assert build_statistic(SCHEMA, **fields) == statistic
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`size>3` gets both bounds")
+def test_filter_at_the_size_limit_round_trips():
+    days = [str(datetime.date(1950, 1, 1) + datetime.timedelta(5 * index)) for index in range(5039)]
+    statistic = build_statistic(SCHEMA, where=f"size>3 AND day IN {format_list(days)}")
+    assert len(format_statistic(statistic, SCHEMA)["where"]) <= 64 << 10
