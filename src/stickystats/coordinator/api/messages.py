@@ -38,6 +38,7 @@ class ParsedBody(msgspec.Struct):
         return (
             self.schema_version == schema_version
             and self.pooling.site_count == pooling.site_count
+            and self.pooling.form_version == pooling.form_version
             and (not self.is_pooled or self.pooling.mechanism == pooling.mechanism)
         )
 
