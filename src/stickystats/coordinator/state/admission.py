@@ -23,6 +23,7 @@ from stickystats.coordinator.state.commands import (
     SaveDocumentPart,
 )
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
+from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.ledger import Demand, Ledger
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
@@ -153,7 +154,7 @@ class Admission:
         network_id = self.resolve_network(command)
         if self.is_stale(command, network_id):
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
-        new_key = self.check_idempotency_key(command)
+        new_key = check_idempotency_key(self._archive, command)
         request = self.create_request(command, network_id)
         release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
@@ -304,23 +305,6 @@ class Admission:
         self.ledger.quotas.clear_cache()
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
-
-    def check_idempotency_key(self, command: Admit) -> tuple[bytes, bytes] | None:
-        """Return the id of a key that is used for the first time, and the request's digest."""
-        if command.idempotency_key is None:
-            return None
-        idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
-        digest = hash_fields("request", command.dataset.encode(), *command.definitions)
-        record = self._archive.get_idempotency(idempotency_id)
-        if record is None:
-            return idempotency_id, digest
-        pinned = command.network_snapshot_id or record.network_snapshot_id
-        if (digest, pinned) != (record.request_digest, record.network_snapshot_id):
-            raise Refused(
-                "idempotency_conflict",
-                f"Idempotency-Key {command.idempotency_key!r} was used with another request",
-            )
-        return None
 
     def _has_stale_mechanism(self, command: Admit, network_id: bytes) -> bool:
         """A release that was admitted before a steward's change keeps its `max_colluding`."""
