@@ -26,4 +26,9 @@ simulator now checks the current snapshot, the votes and the refusals of a site 
 **Found on the way,** by reading: just after `Resume`, an acknowledgement of the lost chain could confirm a
 steward's change that the coordinator had not logged. `Reporter` now waits for the restore's own event.
 
+The stricter check of refusals failed on seed 211 of the preset `restores`. A site had voted no and lost that
+vote, and the other sites had aborted. The request was then refused with a message that blamed a rollback of
+the coordinator. Admitting it again would be unsafe, since it looks like one whose refusal an analyst saw
+before such a rollback. So the message was corrected, and the check accepts that no vote as the cause.
+
 **Cost.** A policy that was loosened in the lost time must be loosened again. 10 bytes per publication in an event.

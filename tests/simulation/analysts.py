@@ -10,6 +10,7 @@ from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism, replace_mechanism
+from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
     POOLED_QUERIES,
@@ -275,6 +276,8 @@ class Analysts:
         equals = [s for s in self._submissions if s.command.definitions == command.definitions]
         if any(self._may_restore_refuse(site, refusal.code, equals[0]) for site in sites):
             return
+        if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_no_vote_lost(submission):
+            return
         is_pooled = bool(submission.queries[0].statistic.pooled)
         match refusal.code:
             case "budget_exceeded":
@@ -320,6 +323,17 @@ class Analysts:
             case _:
                 has_cause = False
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
+
+    def _is_no_vote_lost(self, submission):
+        """Return whether a rolled-back site had refused the attempt before the last one."""
+        model, definitions = self._model, submission.command.definitions
+        attempts = [
+            item
+            for item in model.attempts.values()
+            if get_requested_definitions(item) == definitions
+        ]
+        sites = attempts[-2].refusing_sites if len(attempts) > 1 else ()
+        return any(model.sites[name].is_rolled_back for name in sites)
 
     def _may_restore_refuse(self, site, code, submission):
         settings_by_code = {

@@ -114,6 +114,7 @@ class AttemptModel:
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
     in_doubt_sites: set = field(default_factory=set)
     is_commit_sent: bool = False
+    refusing_sites: set = field(default_factory=set)  # For a cause of their own, not an abort.
     retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
 
     @property
@@ -279,6 +280,8 @@ class Model:
             if is_yes and self.sites[site].is_complete(attempt.started_ms):
                 self._check_yes_vote(site, attempt)
             attempt.votes[is_yes].add(site)
+            if not is_yes and reply.refusal.code != messages.ABORTED:
+                attempt.refusing_sites.add(site)
             if not is_yes and reply.refusal.code == "snapshot_retired":
                 attempt.retired_sites.add(site)
         elif isinstance(reply, Committed):

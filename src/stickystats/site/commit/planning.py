@@ -12,7 +12,7 @@ from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import STORE_LOST_REFUSAL
 
 ENDED_REQUEST_REFUSAL = Refusal(
-    "site_policy", "the request ended unpublished before the coordinator's rollback; send it again"
+    "site_policy", "the request ended unpublished before a rollback; send it again"
 )
 # The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
