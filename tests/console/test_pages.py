@@ -59,6 +59,16 @@ def test_catalogue_explains_text_that_it_cannot_parse(page, network):
         expect(page.get_by_role("status")).to_contain_text(expected_message)
 
 
+def test_catalogue_omits_the_negation_of_a_filter(page, network):
+    where = "has_code(diagnoses, 'I10*')"
+    for text in (where, f"NOT {where}"):
+        assert network.request_release([build_count(0) | {"where": text}]).status == 200
+    sign_in(page, f"{network.url}/#/catalogue", network.token)
+    page.get_by_label("Search").fill(where)
+    expect(page.get_by_role("status")).to_have_text("1 release")
+    expect(page.locator(".entry")).not_to_contain_text("NOT")
+
+
 def test_network_shows_a_block_and_drift(page, network):
     token = create_analyst(network, name="blocked")
     options = ("--dataset", "patients", "--block", "blocked")
