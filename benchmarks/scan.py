@@ -183,7 +183,7 @@ def main() -> None:
         eviction_buffer.max()
         decoded = [list(map(decode_statistic, release)) for release in definitions]  # As sites do.
         started_ns = time.thread_time_ns()
-        values += store.evaluate_batch(decoded, manifest.schema)
+        values += store.evaluate_batch(decoded, manifest.schema, hides_row_codes=False)
         time_ms = (time.thread_time_ns() - started_ns) / 1e6 / len(batch)
         times_ms[requests[start][0] if arguments.batch == 1 else "batched"].append(time_ms)
 

@@ -44,6 +44,8 @@ class Manifest(msgspec.Struct, frozen=True):
     row_count: int
     fingerprint: bytes
     files: dict[str, StoreFile]  # Every file of the store except the manifest.
+    # Whether the load enforced `schema.max_row_codes`. Versions up to 0.5.0 did not record it.
+    limits_row_codes: bool = False
 
 
 class _Envelope(msgspec.Struct):
@@ -54,17 +56,24 @@ class _Envelope(msgspec.Struct):
     content: msgspec.Raw
 
 
-class _Content(msgspec.Struct):
+class _Content(msgspec.Struct, omit_defaults=True):
     schema: msgspec.Raw
     row_count: int
     fingerprint: bytes
     files: dict[str, StoreFile]
+    limits_row_codes: bool = False
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
     schema = msgspec.Raw(encode_schema(manifest.schema))
     content = msgspec.json.encode(
-        _Content(schema, manifest.row_count, manifest.fingerprint, manifest.files)
+        _Content(
+            schema,
+            manifest.row_count,
+            manifest.fingerprint,
+            manifest.files,
+            manifest.limits_row_codes,
+        )
     )
     checksum = hashlib.sha256(content).hexdigest()
     return msgspec.json.encode(_Envelope(manifest.format, checksum, msgspec.Raw(content)))
@@ -88,7 +97,14 @@ def decode_manifest(data: bytes) -> Manifest:
     for name in content.files:
         if Path(name).name != name or name in ("", "..", MANIFEST_NAME):
             raise DamagedStore(f"{MANIFEST_NAME} lists the invalid file name {name!r}")
-    return Manifest(envelope.format, schema, content.row_count, content.fingerprint, content.files)
+    return Manifest(
+        envelope.format,
+        schema,
+        content.row_count,
+        content.fingerprint,
+        content.files,
+        content.limits_row_codes,
+    )
 
 
 def read_manifest(directory: Path) -> Manifest:
@@ -98,7 +114,13 @@ def read_manifest(directory: Path) -> Manifest:
         raise DamagedStore(f"cannot read {directory / MANIFEST_NAME}: {error.strerror}") from error
 
 
-def write_manifest(directory: Path, schema: Schema, row_count: int, fingerprint: bytes) -> Manifest:
+def write_manifest(
+    directory: Path,
+    schema: Schema,
+    row_count: int,
+    fingerprint: bytes,
+    limits_row_codes: bool = False,
+) -> Manifest:
     """Checksum the files in `directory` and add the manifest.
 
     Nothing is synced: each replica syncs its own copy, and a sync of this one would stall its log.
@@ -107,7 +129,7 @@ def write_manifest(directory: Path, schema: Schema, row_count: int, fingerprint:
         path.name: StoreFile(path.stat().st_size, hash_file(path))
         for path in sorted(directory.iterdir())
     }
-    manifest = Manifest(STORE_FORMAT, schema, row_count, fingerprint, files)
+    manifest = Manifest(STORE_FORMAT, schema, row_count, fingerprint, files, limits_row_codes)
     (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
     for path in directory.iterdir():
         path.chmod(0o600)

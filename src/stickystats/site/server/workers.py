@@ -115,10 +115,12 @@ class DrawWorkers:
             self._finish_job(task.job, values)
 
     def _run_batch(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
-        results: list[DrawValues | Exception] = []
-        for _, group in groupby(tasks, _get_target):
-            results += self._run_group(list(group))
-        return results
+        """Sorting gives each store one scan, and so one delay, in any order of `tasks`."""
+        results: dict[_Task, DrawValues | Exception] = {}
+        for _, items in groupby(sorted(tasks, key=attrgetter("key.directory_name")), _get_target):
+            group = list(items)
+            results.update(zip(group, self._run_group(group), strict=True))
+        return [results[task] for task in tasks]
 
     def _run_group(self, tasks: list[_Task]) -> list[DrawValues | Exception]:
         try:

@@ -26,7 +26,9 @@ def create_store(
         output = StoreOutput(file, work_directory, options)
         write_rows(table, output, on_progress)
     row_count = sum(count_rows(run, table.schema) for run in table.runs)
-    manifest = write_manifest(store_directory, table.schema, row_count, fingerprint)
+    manifest = write_manifest(
+        store_directory, table.schema, row_count, fingerprint, options.limits_row_codes
+    )
     with path.open("rb") as file:
         content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
     try:

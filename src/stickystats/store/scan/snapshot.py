@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from stickystats.query.schema import Schema
+from stickystats.query.schema import MAX_ROW_CODES, Schema
 from stickystats.query.statistic import Statistic, check_statistic
 from stickystats.store.layout import Layout, count_chunks, read_layout
 from stickystats.store.manifest import (
@@ -33,6 +33,12 @@ from stickystats.store.verified_file import read_verified_file
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
 _DELAY_S_PER_WORK = 20e-9  # The mean. One chunk takes up to 6 ns per unit of work.
+# The mean is about 150 times the most that one row was measured to add: 61 us with 2,000 codes, and
+# 0.73 ms with 100,000.
+_BASE_CODE_DELAY_S = 8e-3
+_DELAY_S_PER_CODE = 1e-6
+# Of the gamma distributions with one mean, this has the least Fisher information about a shift.
+_CODE_DELAY_SHAPE = 4
 
 _random = random.SystemRandom()
 
@@ -85,16 +91,17 @@ class Store:
         self._map_file(self._monitor.verify_files())
 
     def evaluate(self, statistics: Sequence[Statistic]) -> list[npt.NDArray[np.int64]]:
-        """Return each statistic's true values, from one pass over the rows.
+        """Return each statistic's true values, from one pass, without the delay for codes.
 
         Raises InvalidRequest if one does not fit the snapshot's schema, and DamagedStore.
         """
-        return self.evaluate_batch([statistics])[0]
+        return self.evaluate_batch([statistics], hides_row_codes=False)[0]
 
     def evaluate_batch(
         self,
         releases: Sequence[Sequence[Statistic]],
         checked_schema: Schema | None = None,
+        hides_row_codes: bool = True,
     ) -> list[list[npt.NDArray[np.int64]]]:
         """As `evaluate`, in one pass for `releases`, which are known to fit `checked_schema`."""
         if checked_schema is self._equal_schema or checked_schema == self.manifest.schema:
@@ -107,7 +114,7 @@ class Store:
         while True:
             signature = file.signature
             try:
-                values = self._scan_file(file, releases)
+                values = self._scan_file(file, releases, hides_row_codes)
             except (DamagedStore, LookupError, ValueError):
                 if (version := self._monitor.verify_files()) == file.version:
                     raise
@@ -125,7 +132,7 @@ class Store:
             self._file = None
 
     def _scan_file(
-        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]]
+        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]], hides_row_codes: bool
     ) -> list[list[npt.NDArray[np.int64]]]:
         program = file.planner.compile_program(releases)
         row_count, window_offset = self.manifest.row_count, sample_window_offset()
@@ -148,7 +155,12 @@ class Store:
             return output
 
         output = sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
-        if delay_s := sample_delay_s(program.work):
+        delay_s = sample_delay_s(program.work)
+        if hides_row_codes and program.lookups:
+            manifest = self.manifest
+            limit = manifest.schema.max_row_codes if manifest.limits_row_codes else MAX_ROW_CODES
+            delay_s += sample_code_delay_s(limit)
+        if delay_s:  # On this thread, or the start of the next scan would show this one's end.
             time.sleep(delay_s)
         return [[output[part] for part in slices] for slices in program.output_slices]
 
@@ -187,6 +199,12 @@ def sample_delay_s(work: int) -> float:
     With less work, a chunk takes under 0.1 ms, and ordinary jitter hides it.
     """
     return _random.expovariate(1) * work * _DELAY_S_PER_WORK if work > MAX_ZONED_WORK else 0
+
+
+def sample_code_delay_s(max_row_codes: int) -> float:
+    """Return a delay that hides the time to read the postings of a row with `max_row_codes`."""
+    mean_s = _BASE_CODE_DELAY_S + max_row_codes * _DELAY_S_PER_CODE
+    return _random.gammavariate(_CODE_DELAY_SHAPE, mean_s / _CODE_DELAY_SHAPE)
 
 
 def open_store(directory: Path) -> Store:
