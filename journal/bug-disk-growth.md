@@ -1,6 +1,6 @@
 # Another party can grow a disk without bound
 
-**Found by** reading the code and the journal (a model). **Open.**
+**Found by** reading the code and the journal (a model). **Open, except for `damaged/`.**
 
 **How it shows.** These records cost no budget, and a replica exits when its disk is full.
 
@@ -21,4 +21,9 @@ audit trail that lists every refusal grows with them.
 The remaining choice is to stop serving a party that has used its share of the disk. That is possible, but it is a new
 feature: a storage quota per party, with commands to see and raise it. It was not attempted.
 
-**Tests.** `tests/integration/test_disk_growth.py`, expected to fail.
+**Fixed: `damaged/`.** Each damaged database stayed there for ever. A replica that has caught up with its peers now keeps
+the newest three, with their logs, and three torn segments. A group of one keeps all, since they may be the only copies.
+The cost is that older ones can no longer be examined. The test is
+`test_old_set_aside_files_are_deleted_only_after_the_replica_has_caught_up` in `tests/runtime/test_host.py`.
+
+**Tests of the rest.** `tests/integration/test_disk_growth.py`, expected to fail.

@@ -190,6 +190,26 @@ async def test_damaged_record_stops_the_host_and_the_next_boot_recovers(group):
     assert list((data_directory / "damaged").glob("*records.sqlite"))
 
 
+@use_group
+async def test_old_set_aside_files_are_deleted_only_after_the_replica_has_caught_up(group):
+    for name in group.configs:
+        await group.stop(name)
+    group.configs["a"].witness_path.unlink()
+    (directory := group.configs["a"].data_directory / "damaged").mkdir()
+    names = ["000000000001.log", "records.sqlite-wal", "records.sqlite", "000000000002.torn"] * 5
+    paths = [directory / f"{100 + index}-{name}" for index, name in enumerate(names)]
+    paths.append(directory / "0-notes.txt")
+    for path in paths:
+        path.touch()
+    group.start("a")
+    await asyncio.sleep(0.05)  # Allows a premature deletion. The test passes after any duration.
+    assert set(directory.iterdir()) == set(paths)
+    for name in "bc":
+        group.start(name)
+    await group.commit([b"after the reboot"])
+    await wait_until(lambda: set(directory.iterdir()) == set(paths[8:]))
+
+
 async def start_new_segments(group):
     """Return, by replica, the path of the segment that its next write creates."""
     await group.commit([bytes(SETTINGS.segment_bytes)])

@@ -28,6 +28,7 @@ from stickystats.runtime.reinstatement import (
     DAMAGED_DIRECTORY_NAME,
     DIVERGENCE_MARKER_NAME,
     can_reinstate_files,
+    delete_old_copies,
 )
 from stickystats.runtime.segment_files import SegmentFiles, set_aside_file
 from stickystats.runtime.sensors import Sensors
@@ -154,6 +155,7 @@ class Host(Generic[A]):
             self._resources.callback(tasks.close)
             tasks.start_task(self._release_idle_memory())
             tasks.start_task(self._recheck_set_aside_files())
+            tasks.start_task(self._delete_old_copies())
             await self._has_failed.wait()
             assert self._error is not None
             raise self._error
@@ -341,6 +343,13 @@ class Host(Generic[A]):
                 can_reinstate_files, self._data_directory
             ):
                 raise RestartRequired("the files that were set aside are intact")
+
+    async def _delete_old_copies(self) -> None:
+        """Files are set aside only at boot. Without peers, they may hold an entry's only copy."""
+        while not self._replica.is_trusted:
+            await asyncio.sleep(RECHECK_DELAY_RANGE_S[0])
+        if self._replica.peer_names and (self._data_directory / DAMAGED_DIRECTORY_NAME).exists():
+            await asyncio.to_thread(delete_old_copies, self._data_directory)
 
     async def _hand_over_leadership(self) -> bool:
         """Return whether another replica leads, or this one did not, within the timeout."""

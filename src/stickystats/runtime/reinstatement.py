@@ -25,6 +25,7 @@ from stickystats.store.manifest import sync_path
 LOG_DIRECTORY_NAME = "log"
 DAMAGED_DIRECTORY_NAME = "damaged"
 DIVERGENCE_MARKER_NAME = "diverged"  # It is set aside after the files that it describes.
+RETAINED_COPY_COUNT = 3  # Of databases with their logs, and of torn segments.
 _UNVERIFIED_NAME = "reinstatement.partial"
 _VERIFIED_NAME = "reinstatement"
 
@@ -61,6 +62,26 @@ def can_reinstate_files(directory: Path) -> bool:
         return _copy_intact_files(directory)
     finally:
         shutil.rmtree(directory / _UNVERIFIED_NAME, ignore_errors=True)
+
+
+def delete_old_copies(directory: Path) -> None:
+    """Keep the newest RETAINED_COPY_COUNT copies. Valid only once the replica has caught up."""
+    generations: list[list[Path]] = [[]]
+    torn_paths = []
+    for path in sorted((directory / DAMAGED_DIRECTORY_NAME).glob("[0-9]*-*")):
+        name = path.name.partition("-")[2]
+        if path.suffix == ".torn":
+            torn_paths.append(path)
+        elif path.suffix == SEGMENT_SUFFIX or name in (*DATABASE_NAMES, DIVERGENCE_MARKER_NAME):
+            generations[-1].append(path)
+        if name == DATABASE_NAME:  # It is moved last.
+            generations.append([])
+    try:
+        for paths in (*generations[: -1 - RETAINED_COPY_COUNT], torn_paths[:-RETAINED_COPY_COUNT]):
+            for path in paths:
+                path.unlink(missing_ok=True)
+    except OSError as error:
+        logger.warning("cannot delete an old file that was set aside: %s", error)
 
 
 def _copy_intact_files(directory: Path) -> bool:
