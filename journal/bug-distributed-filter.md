@@ -16,3 +16,6 @@ the lineage selects these rules, so they survive every restore with no new state
 stay free. Looking both up in the ledger was rejected, because a restored coordinator lacks draws that
 sites hold. Factoring before merging would separate other spellings. Groups above 48 conditions or 4,096
 table cells keep the old form. A description can look less like the filter that was typed.
+
+Of 3,000 random pairs with up to 12 conditions on five columns, one still had two forms, because its
+expansion exceeded 48 conditions. Canonicalizing such a filter took 1.7 ms on average, on a busy machine.
