@@ -17,3 +17,7 @@ backup's.
 
 Revoking everything before the time of the restore was the first idea. Restores on several machines would then
 revoke each other, so the list depends on the backup alone.
+
+A second independent tester (a model) found two mistakes in this fix. A restore during an authority's replacement
+issued certificates that the other side did not trust yet, so it now keeps the old ones there. A revocation with a
+clock far ahead would have covered all later certificates, so such a list is refused.

@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from datetime import UTC, datetime
 
 import pytest
 
@@ -89,4 +90,20 @@ def test_replica_whose_directory_is_elsewhere_gets_a_new_certificate(tmp_path):
     create_cluster(tmp_path)
     shutil.rmtree(tmp_path / "site-01" / "site-01-r2")
     credentials.renew_certificates(tmp_path / "site-01", "site-01-r2")
+    check_group(tmp_path / "site-01", 2)
+
+
+def test_restore_issues_no_certificate_from_an_authority_that_is_not_yet_in_use(tmp_path):
+    create_cluster(tmp_path)
+    directory = tmp_path / "site-01"
+    add_authority(directory)
+    certificate = (directory / "admin.pem").read_bytes()
+    credentials.replace_restored_certificates(directory, datetime.now(UTC))
+    assert (directory / "admin.pem").read_bytes() == certificate
+
+
+def test_restore_replaces_a_damaged_certificate(tmp_path):
+    create_cluster(tmp_path)
+    (tmp_path / "site-01" / "admin.pem").write_text("damaged")
+    credentials.replace_restored_certificates(tmp_path / "site-01", datetime.now(UTC))
     check_group(tmp_path / "site-01", 2)

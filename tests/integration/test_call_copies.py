@@ -18,7 +18,10 @@ def create_headers(digit, copy_number):
 
 
 def test_late_copies_undo_no_quota_and_charge_no_refused_request(network):
+    early_call = ("PATCH", "/v1/analysts/rina/quota", {"people": None})
+    assert network.call_api(*early_call, headers=create_headers("f", 1)).status == 404
     token = network.create_client().create_analyst("rina").token
+    assert network.call_api(*early_call, headers=create_headers("f", 0)).status == 404
 
     def set_quota(total, headers):
         path = "/v1/analysts/rina/quota"

@@ -99,6 +99,14 @@ def test_store_merges_the_lists_of_the_group_authority(tmp_path):
     assert store.get_revocations("site-01").serials == {7, 8, 9}
 
 
+def test_list_that_would_revoke_future_certificates_is_refused(tmp_path):
+    authority = create_authority("site-01")
+    revocations = Revocations(cutoffs_s={"admin": int(time.time()) + 3600})
+    pem = create_revocation_list(*authority, 1, revocations)
+    with pytest.raises(ValueError, match="clock"):
+        RevocationStore(tmp_path).update_list("site-01", pem, authority.certificate)
+
+
 def test_damaged_list_is_ignored_and_received_again(tmp_path):
     authority, revocations = create_authority("site-01"), Revocations(frozenset([7]), {"admin": 5})
     pem = create_revocation_list(*authority, 1, revocations)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -24,6 +25,7 @@ from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import (
     CLOCK_SKEW,
+    find_oldest_issuer,
     get_not_before_s,
     get_serial,
     is_issued_by,
@@ -99,8 +101,14 @@ def replace_restored_certificates(group_directory: Path, backup_time: datetime) 
     The list depends on the backup alone, so restores on several machines do not revoke each other.
     """
     try:
-        read_authority(group_directory)
-    except ValueError as error:  # Versions up to 0.5.0 did not verify it before a backup.
+        authority = read_authority(group_directory).certificate
+        leaves = [leaf.certificate_file.read_bytes() for leaf in list_leaves(group_directory)]
+        newest, *others = list_fingerprints(authority)
+        if others and find_oldest_issuer(leaves, authority) != newest:
+            raise ValueError(
+                "the other side may not trust the new authority yet; finish its replacement"
+            )
+    except ValueError as error:  # Versions up to 0.5.0 did not verify the key before a backup.
         return logger.warning("the certificates were not replaced: %s", error)
     cutoff_s = int((min(backup_time, datetime.now(UTC)) - CLOCK_SKEW).timestamp())
     earlier = _list_earlier_certificates(
@@ -120,8 +128,9 @@ def _issue_certificates(group_directory: Path, holder: str | None) -> list[Leaf]
     ]
     superseded = _read_superseded(group_directory)
     for leaf in leaves:
-        serial = get_serial(leaf.certificate_file.read_bytes())
-        superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
+        with suppress(ValueError):  # A damaged certificate is revoked by its time.
+            serial = get_serial(leaf.certificate_file.read_bytes())
+            superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
     write_private_file(group_directory / SUPERSEDED_NAME, msgspec.json.encode(superseded))
     for leaf in leaves:
         credentials = issue_certificate(authority, group, leaf.common_name, leaf.hosts)
@@ -214,5 +223,8 @@ def _read_superseded(group_directory: Path) -> _Superseded:
 
 
 def _is_own_certificate(path: Path, authority: bytes) -> bool:
-    leaf = x509.load_pem_x509_certificate(path.read_bytes())
+    try:
+        leaf = x509.load_pem_x509_certificate(path.read_bytes())
+    except ValueError:
+        return True  # It is damaged, so replacing it loses nothing.
     return is_issued_by(leaf.public_bytes(Encoding.DER), authority)

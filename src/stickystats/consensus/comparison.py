@@ -101,6 +101,7 @@ class Comparison:
             # It has restarted, perhaps with another database.
             self.diverged_names.discard(sender)
             self.differing_names.discard(sender)
+            self._pass_end_ms = -inf
         if message.is_diverged:
             self.diverged_names.add(sender)
         self._digests[sender] = message

@@ -7,6 +7,7 @@ because a restored copy of its directory can sign a new list that lacks earlier 
 
 import logging
 import re
+import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -100,6 +101,8 @@ def parse_revocation_list(pem: bytes, authority: bytes) -> RevocationList:
     for extension in parsed.extensions:
         if extension.oid.dotted_string == _CUTOFFS_OID:
             cutoffs_s = msgspec.json.decode(extension.value.value, type=dict[str, int])
+    if max(cutoffs_s.values(), default=0) > time.time():  # It would revoke every later certificate.
+        raise ValueError("the revocation list was signed with a clock that is over a day ahead")
     serials = frozenset(entry.serial_number for entry in parsed)
     return RevocationList(number, Revocations(serials, cutoffs_s), pem)
 
