@@ -18,7 +18,6 @@ from stickystats.cluster.status import (
     StatusClient,
     describe_recovery,
     list_members,
-    list_nodes,
 )
 from stickystats.runtime.net.rpc import RpcUnavailable
 
@@ -74,14 +73,18 @@ def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
 
 def override_quorum(directory: Path, name: str) -> None:
     """Boot replica `name` once with its disk declared trusted, and return when it responds."""
-    (node,) = select_nodes(list_nodes(directory), name, None)
+    (node,) = select_nodes(list_members(directory), name, None)
 
     async def boot_replica() -> None:
         async with StatusClient() as client:
             (status,) = await client.get_statuses([node])
             if status.state != "down":
                 await _request_restart(client, node, overrides_quorum=True)
-            elif get_node_pid(node.config_path) is None and can_bind(node.host):
+            elif (
+                node.config_path.exists()
+                and get_node_pid(node.config_path) is None
+                and can_bind(node.host)
+            ):
                 spawn_node(node, overrides_quorum=True)
             else:
                 raise ClusterError(f"{name} does not respond; stop it and run this on its machine")
