@@ -18,6 +18,9 @@ P9 was then given an exception, which is now removed.
 | On the scan's thread | With a timer, the start of the next queued scan would show the true end. A batch is now sorted by store, so that alternating snapshots cannot multiply the delay. |
 | Stores of 0.5.0 count as unlimited | That version skipped the limit when it rebuilt an existing id, and did not record it. The manifest now does. Counting the codes would make the delay depend on one row. |
 
+**Probes.** Reconstructions of the first two [found no difference](../docs/privacy.md#measured-bound) in twice their pairs.
+The third was repeated with only 10,000 pairs, not 120,000. The probes of the kernel alone were not repeated.
+
 **What remains.** Averaging defeats any additive delay. Equal work would need padding to a private count.
 
 **Tests.** `tests/site/test_code_delay.py`. For what remains,
