@@ -162,7 +162,8 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
             database.execute(
                 "REPLACE INTO contents VALUES (?, ?, ?, ?)", encode_block(stored[0], block)
             )
-    network.start_all()
+    network.start_node(name)
+    wait_until(lambda: f"{name} has diverged" in "".join(network.read_log(name)))
     result = run_audit(network, "--verify", check=False)
     assert result.returncode == 1 and f"{name}: event 3 was altered" in result.stderr
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DECODE_ERRORS
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.audit_server import AuditHead, GetAuditHead, StoredEvent
+from stickystats.site.server.audit_server import AuditHead, GetAuditHead, ReadAudit, StoredEvent
 from stickystats.site.state.audit import HASH_SIZE_BYTES, decode_audit_event, get_chain_hash
 from stickystats.steward.audit_report import get_charge, iterate_events
 from stickystats.steward.client import StewardClient
@@ -85,12 +85,15 @@ def verify_chain(events: Iterable[StoredEvent], head: AuditHead, anchors: Sequen
 
 
 def verify_site(client: StewardClient, recorded_anchors: Sequence[Anchor] = ()) -> Verification:
+    def read_page(name: str, request: ReadAudit) -> list[StoredEvent]:
+        return client.call_replica(name, ReadAudit(request.start, allows_divergence=True))
+
     client.call_leader(GetAuditHead())  # Waits for an election.
     result, anchors, names = Verification(), list(recorded_anchors), []
     # Every anchor is read first, so each replica's later head must include it.
     for name in client.replica_names:
         try:
-            head = client.call_replica(name, GetAuditHead())
+            head = client.call_replica(name, GetAuditHead(allows_divergence=True))
         except RpcError as error:
             result.unreachable_replicas[name] = str(error)
             continue
@@ -103,8 +106,8 @@ def verify_site(client: StewardClient, recorded_anchors: Sequence[Anchor] = ()) 
             result.has_coordinator_anchor = True
     for name in names:
         try:
-            head = client.call_replica(name, GetAuditHead())
-            events = iterate_events(partial(client.call_replica, name), head.sequence)
+            head = client.call_replica(name, GetAuditHead(allows_divergence=True))
+            events = iterate_events(partial(read_page, name), head.sequence)
             verify_chain(events, head, anchors)
         except RpcError as error:
             result.unreachable_replicas[name] = str(error)

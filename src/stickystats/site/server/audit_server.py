@@ -27,13 +27,14 @@ class AuditHead(msgspec.Struct):
 
 
 class GetAuditHead(Request[AuditHead], frozen=True):
-    pass
+    allows_divergence: bool = False  # For a verification, which examines a diverged replica too.
 
 
 class ReadAudit(Request[list[StoredEvent]], frozen=True):
     """Return a page of events from sequence `start` on; it is empty only at the end."""
 
     start: Offset
+    allows_divergence: bool = False
 
 
 class ReadReleasedValues(Request[list[bytes | None]], frozen=True):
@@ -53,12 +54,13 @@ class AuditServer:
         register_method(transport, ReadAudit, self._read_page)
         register_method(transport, ReadReleasedValues, self._read_values)
 
-    async def _read_machine(self) -> SiteMachine:
-        await self._replica.wait_for_read_index()
+    async def _read_machine(self, allows_divergence: bool = False) -> SiteMachine:
+        if not (allows_divergence and self._replica.is_diverged):
+            await self._replica.wait_for_read_index()
         return self._replica.machine
 
-    async def _get_head(self, _: GetAuditHead) -> AuditHead:
-        machine = await self._read_machine()
+    async def _get_head(self, request: GetAuditHead) -> AuditHead:
+        machine = await self._read_machine(request.allows_divergence)
         state, reporter = machine.state, self._replica.wake_participant().reporter
         acknowledgement = None if reporter is None else reporter.acknowledgement
         position = None if acknowledgement is None else acknowledgement.position
@@ -76,7 +78,8 @@ class AuditServer:
 
     async def _read_page(self, request: ReadAudit) -> list[StoredEvent]:
         page, size_bytes = [], 0
-        for event in (await self._read_machine()).audit.scan(request.start):
+        machine = await self._read_machine(request.allows_divergence)
+        for event in machine.audit.scan(request.start):
             page.append(event)
             size_bytes += len(event[2])
             if len(page) >= PAGE_EVENT_COUNT or size_bytes >= PAGE_SIZE_BYTES:

@@ -31,6 +31,10 @@ class SiteReplica:
         return self._host.application.reporter is not None
 
     @property
+    def is_diverged(self) -> bool:
+        return self._host.comparison.is_diverged
+
+    @property
     def leader_term(self) -> int | None:
         return self._host.group.term if self.is_leader else None
 

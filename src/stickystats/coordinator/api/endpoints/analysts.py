@@ -145,9 +145,9 @@ class AnalystHandlers:
         await self._authenticator.authenticate_administrator(request)
         name = request.match_info["name"]
         # The log refuses an unknown name, so that a late copy of this call is refused too.
-        analyst = self._backend.machine.state.analysts.get(name)
-        is_administrator = analyst is not None and analyst.is_administrator
-        quota = _parse_quota(read_json(request, dict[str, Any]), is_administrator)
+        quota: Quota = {}
+        if (analyst := self._backend.machine.state.analysts.get(name)) is not None:
+            quota = _parse_quota(read_json(request, dict[str, Any]), analyst.is_administrator)
         return await self._change_analyst(request, command_type(name, quota))
 
     async def replace_token(self, request: ApiRequest) -> ApiResponse:
