@@ -244,6 +244,10 @@ class CoordinatorGroup(Group):
             self._record_recovery(machine, entry.command)
         elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
             report = entry.command
+            if report.origin and report.origin.analyst:
+                world.models[report.dataset].check_reported_commits(
+                    report.origin.analyst, report.site, report.snapshot, report.definitions
+                )
             self._record_draws(report.dataset, report.site, report.snapshot, report.definitions)
             # A steward whose reply was lost sends the identical report again.
             world.counters["charge repaired"] += report not in self._charge_reports

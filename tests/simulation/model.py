@@ -418,15 +418,29 @@ class Model:
         )
         self._counters["release published"] += 1
         for site, snapshot in attempt.snapshots.items():
-            self.site_quota_charges[analyst, site] += sum(
-                QUERIES[definition].get_cost(self.unit)
-                for definition in set(call.definitions)
-                if (snapshot, definition) not in self.sites[site].recorded_draws
-            )
-            self.quota_charges[analyst] = max(
-                self.quota_charges[analyst], self.site_quota_charges[analyst, site]
-            )
+            self._charge_quota(analyst, site, snapshot, call.definitions)
         self._record_charges(attempt, attempt.snapshots)
+
+    def check_reported_commits(self, analyst, site, snapshot, definitions):
+        requested = {
+            draw
+            for attempt in self.attempts.values()
+            if attempt.call.analyst == analyst and site in attempt.snapshots
+            for draw in attempt.get_draws(site)
+        }
+        is_requested = all((snapshot, definition) in requested for definition in definitions)
+        require(is_requested, f"P4: {site} reports a draw that {analyst} did not request")
+        self._charge_quota(analyst, site, snapshot, definitions)
+
+    def _charge_quota(self, analyst, site, snapshot, definitions):
+        self.site_quota_charges[analyst, site] += sum(
+            QUERIES[definition].get_cost(self.unit)
+            for definition in set(definitions)
+            if (snapshot, definition) not in self.sites[site].recorded_draws
+        )
+        self.quota_charges[analyst] = max(
+            self.quota_charges[analyst], self.site_quota_charges[analyst, site]
+        )
 
     def _check_document(self, attempt, document):
         snapshots = {site["name"]: site["snapshot"] for site in document["sites"]}

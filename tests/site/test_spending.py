@@ -4,9 +4,10 @@ import itertools
 
 import pytest
 
+from stickystats.privacy.amounts import parse_amount
 from stickystats.site.state import commands
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
-from stickystats.site.state.spending import MAX_RECORDED_DAY_COUNT
+from stickystats.site.state.spending import MAX_RECORDED_DAY_COUNT, get_period_spending
 from tests.simulation.attempt_calls import Commit
 from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
@@ -28,6 +29,7 @@ def spend_on_day():
             queries.pop(0)
         return vote.refusal is None
 
+    try_release.site = site
     return try_release
 
 
@@ -49,6 +51,27 @@ def test_spending_under_a_clock_ahead_counts_for_one_period(spend_on_day):
     assert not spend_on_day(TODAY)
     assert not spend_on_day(TODAY + 29)
     assert spend_on_day(TODAY + 30)
+
+
+@pytest.mark.parametrize("offsets_days", [[-40], [-400], [-40, -400], [-40, -39]])
+def test_spending_under_a_clock_behind_counts_after_its_correction(spend_on_day, offsets_days):
+    assert spend_on_day(TODAY)
+    assert sum(spend_on_day(TODAY + offset) for offset in offsets_days) == 1
+    assert not spend_on_day(TODAY + 1)
+    assert not spend_on_day(TODAY + 29)
+    assert spend_on_day(TODAY + 31) and spend_on_day(TODAY + 31)
+
+
+def test_spending_does_not_accumulate_on_the_day_that_a_clock_ahead_had_read(spend_on_day):
+    assert all(spend_on_day(TODAY + offset) for offset in (100, 0, 40, 69, 99))
+    assert get_period_spending(spend_on_day.site.dataset, TODAY + 100) == parse_amount("0.2")
+
+
+@pytest.mark.xfail(strict=True, reason="a site cannot tell this step of its clock from idle time")
+def test_clock_behind_by_less_than_the_idle_time_keeps_the_cap(spend_on_day):
+    assert spend_on_day(TODAY - 90)
+    assert spend_on_day(TODAY - 40) and spend_on_day(TODAY - 40)  # The true date is TODAY.
+    assert not spend_on_day(TODAY)
 
 
 def test_recorded_days_are_bounded():

@@ -96,6 +96,7 @@ class SnapshotView(Message, frozen=True):
     binding: Digest  # Keyed digest of the snapshot id and its fingerprint.
     is_retired: bool
     encrypted_fingerprint: bytes = b""  # Only the site can decrypt it, after a rollback.
+    missing_schema_digest: bytes = b""  # Set while `schema_version` is 0, after a restore.
 
 
 class DatasetView(Message, frozen=True):
@@ -217,6 +218,7 @@ class Votes(Message, frozen=True, tag=1):
     signatures: Annotated[
         bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
     ] = b""
+    time_ms: Number = 0  # Unix time at the site, which dates its charges after a restore.
 
 
 class Committed(Message, frozen=True, tag=2):
@@ -314,7 +316,7 @@ class ChargedStatistics(Message, frozen=True):
     snapshot: Name
     definitions: tuple[bytes, ...]
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
-    origin: ReleaseOrigin | None = None  # Set in the section "catalogue".
+    origin: ReleaseOrigin | None = None  # In the section "catalogue", and in reported commits.
 
 
 class UsedNetwork(Message, frozen=True):

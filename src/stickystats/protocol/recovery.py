@@ -1,7 +1,8 @@
 """The bodies of `RecoveryQuery` and `RecoveryAnswer`.
 
-A coordinator that was rolled back reads what it lost from the sites. Every query is read-only, and
-its answer holds only what the coordinator once had: what it sent, or what the site replied.
+A coordinator that was rolled back reads what it lost from the sites. Only `RepeatReleases` changes
+a site's state. An answer holds only what the coordinator once had: what it sent, or what the site
+replied.
 """
 
 from typing import Annotated
@@ -9,7 +10,15 @@ from typing import Annotated
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import Digest, Message, Name, Number, SchemaRange, UsedNetwork
+from stickystats.protocol.messages import (
+    Digest,
+    Message,
+    Name,
+    Number,
+    SchemaRange,
+    Text,
+    UsedNetwork,
+)
 from stickystats.query.limits import MAX_STATISTICS
 
 MAX_PAGE_EVENTS = 512
@@ -61,6 +70,8 @@ class AttemptEvent(Message, frozen=True):
     release_id: Digest
     attempt: Number
     is_commit: bool
+    time_ms: Number = 0
+    is_restored: bool = False  # From `site restore`. It stands for both the vote and the commit.
 
 
 class CommitPage(Message, frozen=True):
@@ -79,6 +90,7 @@ class VotedRequest(Message, frozen=True):
     snapshot: Name
     definitions: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
     analyst: Name
+    purpose: Text = ""
 
 
 class CommittedRelease(Message, frozen=True):
@@ -100,8 +112,22 @@ class SealedReleases(Message, frozen=True):
     unavailable_indexes: tuple[Number, ...] = ()
 
 
+class RepeatReleases(Message, frozen=True, tag=8):
+    """Has a site vote again on restored releases. Returns whether any vote is still pending."""
+
+    releases: Annotated[tuple[CommittedRelease, ...], msgspec.Meta(max_length=MAX_SEALED_RELEASES)]
+    is_poll: bool = False  # If set, no vote starts.
+
+
 Query = (
-    ListDatasets | ReadSchema | ReadRoster | ListNetworks | ListCommits | ReadVotes | SealReleases
+    ListDatasets
+    | ReadSchema
+    | ReadRoster
+    | ListNetworks
+    | ListCommits
+    | ReadVotes
+    | SealReleases
+    | RepeatReleases
 )
 
 decode_query = msgspec.msgpack.Decoder(Query).decode

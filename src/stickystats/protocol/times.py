@@ -2,6 +2,8 @@
 
 from datetime import UTC, datetime
 
+MILLISECONDS_PER_DAY = 86_400_000
+
 
 def format_time(time_ms: int) -> str:
     """Return ISO 8601 in UTC, to the second."""

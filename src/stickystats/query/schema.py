@@ -370,3 +370,12 @@ def _get_column_fields(column: Column) -> _ColumnFields:
             texts if column.type == "date" else [msgspec.Raw(text.encode()) for text in texts]
         )
     return fields
+
+
+def is_schema_subset(inner: Schema, outer: Schema) -> bool:
+    """Return whether `outer` has every column and value of `inner`, in any order."""
+    try:
+        check_schema_extension(inner, outer, allows_reordering=True)
+    except InvalidSchema:
+        return False
+    return True

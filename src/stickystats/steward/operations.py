@@ -303,6 +303,11 @@ def _select_schema_version(status: DatasetStatus, snapshot: str, as_of: str | No
             f"snapshot {snapshot} is bound to as_of {bound.as_of or '(none)'}, not {as_of}; "
             "omit --as-of, or publish under a new snapshot id"
         )
+    if not bound.schema_version:
+        raise RpcError(
+            f"snapshot {snapshot} is bound to a schema that a rollback lost; "
+            "approve that schema again, or publish under a new snapshot id"
+        )
     if bound.schema_version > len(status.schemas):
         raise RpcError(
             f"snapshot {snapshot} is bound to schema version {bound.schema_version}, "

@@ -4,13 +4,21 @@ from collections.abc import Iterable, Iterator
 from itertools import chain, groupby
 
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import ChargedStatistics, DatasetView, Policy, encode
+from stickystats.protocol.messages import (
+    ChargedStatistics,
+    DatasetView,
+    Policy,
+    ReleaseOrigin,
+    encode,
+)
 from stickystats.protocol.roster import get_roster_id
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.schema import decode_schema, is_schema_subset
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
-from stickystats.site.state.audit import decode_audit_event
+from stickystats.site.state.audit import AuditEvent, decode_audit_event
 from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.restore import merge_snapshots
 from stickystats.steward.audit_report import iterate_events
@@ -21,43 +29,73 @@ from stickystats.steward.reconciliation import Comparison, Difference, Source
 CHARGES_PER_COMMAND = 50
 COMMAND_SIZE_BYTES = 1 << 20  # A command ends with the definition that reaches this size.
 
+_Charge = tuple[Difference, ReleaseOrigin | None]
 
-def repair_coordinator(client: StewardClient, comparison: Comparison) -> None:
+
+def repair_coordinator(
+    client: StewardClient, comparison: Comparison, charges_quotas: bool = True
+) -> None:
     """Report the charges that only the site has. Their definitions are in its audit trail."""
-    charges = _iterate_site_only_charges(client, comparison)
-    for batch in _create_batches(charges):
-        definitions = tuple(charge.definition for charge in batch.charges)
-        missing = ChargedStatistics(batch.dataset, batch.snapshot, definitions)
-        client.call_leader(ReadHistory("view", 0, missing))
+    for report in _create_reports(_iterate_site_only_charges(client, comparison, charges_quotas)):
+        client.call_leader(ReadHistory("view", 0, report))
 
 
 def _iterate_site_only_charges(
-    client: StewardClient, comparison: Comparison
-) -> Iterator[Difference]:
+    client: StewardClient, comparison: Comparison, charges_quotas: bool
+) -> Iterator[_Charge]:
+    """A draw has an origin if the audit trail shows its commit. That is exact to a day."""
+    votes: dict[tuple[str, int], tuple[str, list[Difference]]] = {}  # By dataset and attempt.
     last_sequence = client.call_leader(GetAuditHead()).sequence
     for _, _, encoded in iterate_events(client.call_leader, last_sequence):
         event = decode_audit_event(encoded)
-        view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
-        if view is None or event.kind not in ("prepare", "restore_charges", "restore_release"):
+        key, analyst = (event.dataset, event.attempt), event.analyst
+        draws = list(_find_site_only_draws(comparison, event))
+        if event.kind == "prepare" and draws:
+            # A rollback of the coordinator can reuse an attempt number.
+            yield from ((draw, None) for draw in votes.get(key, ("", []))[1])
+            votes[key] = analyst, draws
             continue
+        if event.kind == "commit":
+            analyst, draws = votes.pop(key, ("", []))
+        day_start_ms = max(0, event.time_ms - event.time_ms % MILLISECONDS_PER_DAY)
+        origin = ReleaseOrigin(b"", 0, day_start_ms, analyst if charges_quotas else "")
+        yield from ((draw, None if event.kind == "restore_charges" else origin) for draw in draws)
+    yield from ((draw, None) for _, draws in votes.values() for draw in draws)
+
+
+def _find_site_only_draws(comparison: Comparison, event: AuditEvent) -> Iterator[Difference]:
+    view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
+    if view is not None and event.kind in ("prepare", "restore_charges", "restore_release"):
         for definition in event.definitions:
             draw_id = get_draw_id(view.lineage, event.snapshot, get_statistic_id(definition))
             if draw := comparison.find_site_only_draw(draw_id):
                 yield draw._replace(definition=definition)
 
 
-def _create_batches(draws: Iterable[Difference]) -> Iterator[commands.RestoreCharges]:
-    """Group consecutive draws of one snapshot, so that a round trip carries many."""
-    for key, group in groupby(draws, key=lambda draw: (draw.dataset, draw.snapshot)):
-        charges, size_bytes = [], 0
-        for draw in group:
-            charges.append(commands.RestoredCharge(draw.definition, draw.cost))
+def _create_reports(charges: Iterable[_Charge]) -> Iterator[ChargedStatistics]:
+    """Group consecutive draws of one snapshot and origin, so that a round trip carries many."""
+    groups = groupby(charges, key=lambda item: (item[0].dataset, item[0].snapshot, item[1]))
+    for (dataset, snapshot, origin), group in groups:
+        definitions, size_bytes = [], 0
+        for draw, _ in group:
+            definitions.append(draw.definition)
             size_bytes += len(draw.definition)
-            if len(charges) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
-                yield commands.RestoreCharges(*key, tuple(charges))
-                charges, size_bytes = [], 0
-        if charges:
-            yield commands.RestoreCharges(*key, tuple(charges))
+            if len(definitions) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
+                yield ChargedStatistics(dataset, snapshot, tuple(definitions), origin=origin)
+                definitions, size_bytes = [], 0
+        if definitions:
+            yield ChargedStatistics(dataset, snapshot, tuple(definitions), origin=origin)
+
+
+def _list_lost_schemas(approved: tuple[bytes, ...], remote: tuple[bytes, ...]) -> tuple[bytes, ...]:
+    """Return those of `remote` that extend `approved`, which may have grown since the rollback."""
+    if remote[: len(approved)] == approved:
+        return remote[len(approved) :]
+    schemas = list(approved)
+    for schema in remote:
+        if schema not in schemas and is_schema_subset(*map(decode_schema, (schemas[-1], schema))):
+            schemas.append(schema)
+    return tuple(schemas[len(approved) :])
 
 
 def _create_release_commands(comparison: Comparison) -> Iterator[commands.RestoreReleases]:
@@ -113,10 +151,12 @@ class RestorePlan:
             )
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
+        local = client.call_leader(GetLocalState())
         # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
         if self._position is not None and self._comparison.sum_differences("site"):
-            repair_coordinator(client, self._comparison)
-        return client.call_leader(GetLocalState()).problems
+            # That costs no quota, unlike a release that the coordinator's own rollback lost.
+            repair_coordinator(client, self._comparison, bool(local.unaccounted_datasets))
+        return local.problems
 
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""
@@ -150,9 +190,10 @@ class RestorePlan:
                 )
             )
             yield f"join the dataset, with a budget of {offer.unit} {view.total}"
-        elif len(schemas) > len(local.schemas[name]):
-            self._approvals.append(commands.ApproveSchemas(name, schemas))
-            yield f"approve schema version {len(schemas)}"
+        elif lost_schemas := _list_lost_schemas(local.schemas[name], schemas):
+            retained_count = len(local.schemas[name])
+            self._approvals.append(commands.ApproveSchemas(name, lost_schemas, retained_count))
+            yield f"approve schema version {retained_count + len(lost_schemas)}"
         for roster in rosters:
             self._approvals.append(commands.PinRoster(name, roster, is_restored=True))
             sites = ", ".join(roster.site_names)

@@ -118,6 +118,7 @@ class Driver:
             case messages.Prepare(), messages.Votes() as votes:
                 self._record_votes(call_id, link.name, votes)
                 call_round.vote_signatures.append(votes.signatures)
+                link.vote_time_ms = votes.time_ms
             case messages.Abort(), messages.Aborted() as outcomes:
                 self._record_abort_outcomes(call_id, link.name, outcomes)
             case messages.Commit(), messages.Committed(sealed):
@@ -301,7 +302,9 @@ class Driver:
             if all(item.request.attempt in item.request.vote_signatures for item in batch):
                 return self._advance_batch(batch, "recorded")
             self._recording_batches[batch[0].call_id] = batch
-            self.publisher.log_votes(batch, self._omit_logged_positions(_get_positions(links)))
+            positions = self._omit_logged_positions(_get_positions(links))
+            site_times_ms = {link.name: link.vote_time_ms for link in links}
+            self.publisher.log_votes(batch, positions, site_times_ms)
         elif phase == "committing":
             self._calls.record_accepted_networks(batch)
             value_count = sum(attempt.request.value_count for attempt in batch)

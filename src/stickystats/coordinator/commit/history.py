@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise, takewhile
+from itertools import pairwise
 
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.state.commands import RecordSiteCharges
@@ -83,7 +83,7 @@ def create_charge_command(
     except InvalidRequest:
         return None
     return RecordSiteCharges(
-        site, report.dataset, report.snapshot, report.definitions, costs, position
+        site, report.dataset, report.snapshot, report.definitions, costs, position, report.origin
     )
 
 
@@ -101,7 +101,7 @@ def _create_offer(machine: CoordinatorMachine, name: str, view: DatasetView) -> 
         except KeyError:
             continue  # The ids come from the site, so the coordinator may not know them.
     dataset = machine.state.datasets[name]
-    digests = takewhile(partial(find_schema_content, dataset), list_approved_digests(dataset, view))
+    digests = filter(partial(find_schema_content, dataset), list_approved_digests(dataset, view))
     return DatasetOffer(dataset.unit, (), tuple(rosters), tuple(digests))
 
 
@@ -124,7 +124,7 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
             yield number + 1, None
         else:
             fields = (entry.dataset, snapshot, entry.definitions)
-            origin = machine.archive.get_origin(number, entry)
+            origin = machine.archive.get_origin(number, entry, site)
             yield number + 1, ChargedStatistics(*fields, origin=origin)
 
 

@@ -60,6 +60,7 @@ class Link:
     min_round_trip_ms: float = math.inf
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
     log_credit_ms: float = 0.0
+    vote_time_ms: int = 0  # The site's Unix time in its latest `Votes`.
     # With the number of its interval. Unset by a status that is not routine.
     last_acknowledgement: tuple[Acknowledgement, float] | None = None
 

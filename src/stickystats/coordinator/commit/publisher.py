@@ -18,6 +18,7 @@ from stickystats.coordinator.state.commands import (
     Refuse,
     SaveDocumentPart,
 )
+from stickystats.coordinator.state.model import select_later_dates
 from stickystats.protocol.messages import Position
 
 PART_BYTES = 2**20
@@ -53,13 +54,17 @@ class Publisher:
             self._propose(CloseBatch(positions, tuple(small_entries)))
         self._propose_entries()
 
-    def log_votes(self, attempts: list[Attempt], positions: dict[str, Position]) -> None:
+    def log_votes(
+        self, attempts: list[Attempt], positions: dict[str, Position], site_times_ms: dict[str, int]
+    ) -> None:
         """`attempts` were accepted in one round."""
         votes = tuple(
             (item.request.release_id, item.request.attempt, item.vote_signatures)
             for item in attempts
         )
-        self._propose(RecordVotes(attempts[0].call_id, self._get_time_ms(), positions, votes))
+        time_ms = self._get_time_ms()
+        later_times_ms = select_later_dates(site_times_ms, time_ms)
+        self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

@@ -2,7 +2,8 @@
 
 A release was published only if every site of its roster committed it. So the leader looks for the
 commit in each of their audit trails, has them seal their saved values again, and assembles the
-document as after a commit. That needs no rows, no vote and no charge at any site.
+document as after a commit. That needs no rows, no vote and no charge at any site, except
+that a site whose own rollback lost the values computes them again, and votes.
 """
 
 from collections import Counter, defaultdict
@@ -30,6 +31,7 @@ from stickystats.query.statistic_codec import decode_without_filter
 WINDOW_RELEASE_COUNT = 4096
 WINDOW_BYTES = 8 << 20
 MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
+REPEAT_TIMEOUT_MS = 300_000.0
 MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
 
 
@@ -41,7 +43,8 @@ class _LostRelease:
     analyst: str
     costs: tuple[str, ...]
     value_count: int  # Of all sites.
-    commit_sequences: dict[str, int]  # By site.
+    commits: dict[str, recovery.AttemptEvent]  # By site.
+    purpose: str
 
 
 class ReleaseRecovery:
@@ -82,6 +85,8 @@ class ReleaseRecovery:
         commits = {}
         for event in page.events:
             vote_sequence = votes.pop(event.release_id, None)
+            if event.is_restored:
+                vote_sequence = event.sequence
             if not event.is_commit:
                 votes[event.release_id] = event.sequence
             elif vote_sequence is not None and self._is_commit_lost(event):
@@ -140,12 +145,19 @@ class ReleaseRecovery:
         definitions = request.definitions
         statistic_ids = list(map(get_statistic_id, definitions))
         network_ids = self._network_ids.get((request.dataset, request.snapshot), [])
+        dataset = self._machine.state.datasets.get(request.dataset)
+        if commit.is_restored and dataset is not None and dataset.network_snapshot_id is not None:
+            network_ids = [*network_ids, dataset.network_snapshot_id]
         network = None
         for index, network_id in enumerate(network_ids):
             if get_release_id(network_id, statistic_ids) == commit.release_id:
                 network_ids.insert(0, network_ids.pop(index))  # The next release likely shares it.
                 network = self._machine.archive.find_network(network_id)
                 break
+        if network is None and commit.is_restored:
+            raise RecoveryError(
+                f"{self._site} has lost their network snapshot; another steward must repair first"
+            )
         if network is None:
             raise RecoveryError(
                 "the coordinator lacks their dataset, or a site or schema of theirs"
@@ -165,7 +177,8 @@ class ReleaseRecovery:
             request.analyst,
             costs,
             word_count * len(network.record.sites),
-            {self._site: commit.sequence},
+            {self._site: commit},
+            request.purpose,
         )
 
     def _recover_window(self, window: list[_LostRelease]) -> Task[None]:
@@ -178,9 +191,7 @@ class ReleaseRecovery:
                 self._check_roster(roster_id)
                 yield from self._find_commits(releases, sites)
                 # The other releases never opened, since some site has not committed them.
-                published = [
-                    lost for lost in releases.values() if len(lost.commit_sequences) == len(sites)
-                ]
+                published = [lost for lost in releases.values() if len(lost.commits) == len(sites)]
                 for batch in _split_batches(published):
                     yield from self._recover_batch(batch, sites)
             except RecoveryError as error:
@@ -206,8 +217,9 @@ class ReleaseRecovery:
             for site, page in pages.items():
                 for event in page.events:
                     if event.is_commit and event.release_id in missing_ids[site]:
-                        missing_ids[site].remove(event.release_id)
-                        releases[event.release_id].commit_sequences[site] = event.sequence
+                        if not event.is_restored:  # A later commit would need no new vote.
+                            missing_ids[site].remove(event.release_id)
+                        releases[event.release_id].commits[site] = event
                         self._search_starts.setdefault(site, event.sequence)
                 cursors[site] = page.next_sequence or 0
                 if page.next_sequence is None:
@@ -218,9 +230,23 @@ class ReleaseRecovery:
                 if is_finished or not missing_ids[site]:
                     del cursors[site]
 
+    def _repeat_restored_releases(self, batch: list[_LostRelease], site: str) -> Task[None]:
+        restored = [lost for lost in batch if lost.commits[site].is_restored]
+        query = recovery.RepeatReleases(_list_committed_releases(restored, site))
+        deadline_ms = self._run.now_ms + REPEAT_TIMEOUT_MS
+        while restored and (yield from self._run.query_site(site, query, bool)):
+            if self._run.now_ms >= deadline_ms:
+                raise RecoveryError(f"{site} is still computing their draws")
+            query = recovery.RepeatReleases(query.releases, is_poll=True)
+            yield from self._run.wait_until(lambda: False, 1000 * recovery.POLL_INTERVAL_S)
+
     def _recover_batch(self, batch: list[_LostRelease], sites: list[str]) -> Task[None]:
+        for site in sites:
+            yield from self._repeat_restored_releases(batch, site)
         while batch := [lost for lost in batch if self._is_lost(lost.release.release_id)]:
-            queries = {site: _create_seal_query(batch, site) for site in sites}
+            queries = {
+                site: recovery.SealReleases(_list_committed_releases(batch, site)) for site in sites
+            }
             answers = yield from self._run.query_sites(queries, recovery.SealedReleases)
             failed_sites = {
                 index: site
@@ -233,7 +259,10 @@ class ReleaseRecovery:
                     yield from self._save_batch(batch, [answers[site].sealed for site in sites])
                 )
             for site in failed_sites.values():
-                cause = f"{site} has lost its values; request each again, with its snapshot pinned"
+                cause = (
+                    f"{site} has lost its values, and needs their snapshot's rows, their roster "
+                    "and a policy that allows them; its `site audit` shows the cause"
+                )
                 self._failure_counts[cause] += 1
             batch = [lost for index, lost in enumerate(batch) if index not in failed_sites]
 
@@ -247,6 +276,8 @@ class ReleaseRecovery:
                 lost.costs,
                 lost.analyst,
                 document,
+                lost.purpose,
+                {site: commit.time_ms for site, commit in lost.commits.items()},
             )
             for lost, document in zip(batch, documents, strict=True)
             if document
@@ -272,12 +303,12 @@ def _split_batches(releases: list[_LostRelease]) -> Iterator[list[_LostRelease]]
             batch = []
 
 
-def _create_seal_query(batch: list[_LostRelease], site: str) -> recovery.SealReleases:
-    return recovery.SealReleases(
-        tuple(
-            recovery.CommittedRelease(
-                lost.commit_sequences[site], lost.network.encoded, lost.statistic_ids
-            )
-            for lost in batch
+def _list_committed_releases(
+    batch: list[_LostRelease], site: str
+) -> tuple[recovery.CommittedRelease, ...]:
+    return tuple(
+        recovery.CommittedRelease(
+            lost.commits[site].sequence, lost.network.encoded, lost.statistic_ids
         )
+        for lost in batch
     )

@@ -13,6 +13,7 @@ from stickystats.coordinator.state.archive import (
     Saved,
     get_idempotency_id,
 )
+from stickystats.coordinator.state.budgets import SiteAmounts
 from stickystats.coordinator.state.commands import (
     Admit,
     CloseAttempt,
@@ -216,7 +217,7 @@ class Admission:
             self._archive.put_document_part(entry.key, entry.content)
 
     def record_site_charges(self, entry: RecordSiteCharges) -> None:
-        """Like the charges of a refused release, they cost no analyst any quota."""
+        """They cost quota only if `entry.origin` names an analyst."""
         site, snapshot = entry.site, entry.snapshot
         dataset = self._registry.get_dataset(entry.dataset)
         costs = dict(zip(entry.definitions, map(parse_amount, entry.costs), strict=True))
@@ -234,7 +235,15 @@ class Admission:
             )
         )
         if definitions:
-            request = Request(b"", entry.dataset, network_id, definitions, {}, [])
+            origin = entry.origin or ReleaseOrigin(b"")
+            requesters = [Requester(origin.analyst, "")]
+            request = Request(b"", entry.dataset, network_id, definitions, {}, requesters)
+            request.vote_time_ms = origin.time_ms
+            if origin.analyst:
+                amounts = SiteAmounts((site,), 0, {site: sum(costs[item] for item in definitions)})
+                self.ledger.quotas.add_charge(
+                    origin.analyst, entry.dataset, dataset.roster_id, amounts
+                )
             self._add_to_catalogue(request, None, network_id)
             self.retry_waiting(entry.dataset)
 
@@ -457,10 +466,11 @@ class Admission:
             release_id, request.dataset, network_snapshot_id, request.definitions
         )
         self._archive.put_catalogue_entry(number, entry)
-        if request.vote_time_ms:
-            requester = (request.analyst, request.requesters[0].purpose)
-            origin = ReleaseOrigin(b"", request.attempt, request.vote_time_ms, *requester)
-            self._archive.put_origin(number, origin)
+        for site, time_ms in {"": request.vote_time_ms, **request.site_times_ms}.items():
+            if time_ms:
+                requester = (request.analyst, request.requesters[0].purpose)
+                origin = ReleaseOrigin(b"", request.attempt, time_ms, *requester)
+                self._archive.put_origin(number, origin, site)
         return number
 
     def _refuse_request(self, request: Request, refusal: Refusal) -> None:

@@ -213,16 +213,18 @@ class Archive:
         """Entries are numbered from 0 to `CoordinatorState.catalogue_size` - 1."""
         return _decode_catalogue_entry(self._read_record(_CATALOGUE + number.to_bytes(8)))
 
-    def get_origin(self, number: int, entry: CatalogueEntry) -> ReleaseOrigin:
+    def get_origin(self, number: int, entry: CatalogueEntry, site: str) -> ReleaseOrigin:
         """Return the origin of catalogue entry `number`. Versions up to 0.5.0 recorded none."""
-        record = self._records.get(_ORIGIN + number.to_bytes(8))
+        key = _ORIGIN + number.to_bytes(8)
+        record = self._records.get(key + site.encode()) or self._records.get(key)
         origin = (
             msgspec.msgpack.decode(record, type=ReleaseOrigin) if record else ReleaseOrigin(b"")
         )
         return msgspec.structs.replace(origin, release_id=entry.release_id or b"")
 
-    def put_origin(self, number: int, origin: ReleaseOrigin) -> None:
-        self._records.put(_ORIGIN + number.to_bytes(8), encode(origin))
+    def put_origin(self, number: int, origin: ReleaseOrigin, site: str = "") -> None:
+        """An origin with a `site` replaces the common one for that site."""
+        self._records.put(_ORIGIN + number.to_bytes(8) + site.encode(), encode(origin))
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))

@@ -5,7 +5,14 @@ from typing import Final
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import Message, Position, Refusal, SiteEvent, UsedNetwork
+from stickystats.protocol.messages import (
+    Message,
+    Position,
+    Refusal,
+    ReleaseOrigin,
+    SiteEvent,
+    UsedNetwork,
+)
 from stickystats.protocol.roster import Member, Roster
 
 # An RPC on the group port whose payload is a `Command` and its `Call`. Any replica accepts it.
@@ -182,6 +189,7 @@ class RecordSiteCharges(Message, frozen=True, tag=16):
     definitions: tuple[bytes, ...]
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     position: Position
+    origin: ReleaseOrigin | None = None  # The date of the commit, and the analyst who pays.
 
 
 class RecordNetworks(Message, frozen=True, tag=17):
@@ -233,6 +241,8 @@ class RecoveredRelease(Message, frozen=True):
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     analyst: str
     document: bytes  # In its stored form.
+    purpose: str = ""
+    site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # Of each site's commit.
 
 
 class RecoverReleases(Message, frozen=True, tag=45):
@@ -314,6 +324,7 @@ class RecordVotes(Message, frozen=True, tag=70):
     time_ms: int
     positions: dict[str, Position]
     votes: tuple[tuple[bytes, int, bytes], ...]  # Release id, attempt, and the sites' signatures.
+    site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # As in `Request`.
 
 
 class CloseAttempt(Message, frozen=True):

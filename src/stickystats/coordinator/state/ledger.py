@@ -121,8 +121,7 @@ class Ledger:
         unreserved = self.get_demand(request).unreserved
         self.budgets.add_amounts(request.dataset, unreserved, reserved_sign=1)
         amounts = self.charge(request, request.network_snapshot_id)
-        if request.analyst in self._state.analysts:
-            self._charge_quota(request, amounts)
+        self._charge_quota(request, amounts)
 
     def publish(self, request: Request) -> None:
         amounts = self.charge(request, request.network_snapshot_id)

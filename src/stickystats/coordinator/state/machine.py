@@ -18,6 +18,7 @@ from stickystats.coordinator.state.model import (
     Request,
     Requester,
     Session,
+    select_later_dates,
 )
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
@@ -134,7 +135,8 @@ class CoordinatorMachine:
             request = self.state.requests.get(release_id)
             if request is not None and request.attempt == attempt:
                 request.vote_signatures.setdefault(attempt, signatures)
-                request.vote_time_ms = request.vote_time_ms or entry.time_ms
+                if not request.vote_time_ms:
+                    request.vote_time_ms, request.site_times_ms = entry.time_ms, entry.site_times_ms
 
     def _close_attempts(
         self, positions: dict[str, Position], entries: Iterable[commands.CloseAttempt]
@@ -204,6 +206,8 @@ class CoordinatorMachine:
             return Outcome(refusal=Refusal("invalid_request", str(error)[:1000]))
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
             self.admission.retry_waiting()
+        elif isinstance(command, commands.CreateAnalyst):
+            self.admission.ledger.quotas.open_recovered_accounts(command.name)
         elif isinstance(
             command,
             commands.CreateDataset
@@ -225,6 +229,7 @@ class CoordinatorMachine:
             self.registry.record_position(site, position)
         for release in command.releases:
             network_id = release.network_snapshot_id
+            time_ms = min(release.site_times_ms.values(), default=0)
             statistic_ids = list(map(get_statistic_id, release.definitions))
             request = Request(
                 get_release_id(network_id, statistic_ids),
@@ -232,8 +237,10 @@ class CoordinatorMachine:
                 network_id,
                 release.definitions,
                 dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
-                [Requester(release.analyst, "")],
+                [Requester(release.analyst, release.purpose)],
                 is_quota_per_site=True,
+                vote_time_ms=time_ms,
+                site_times_ms=select_later_dates(release.site_times_ms, time_ms),
             )
             self.admission.save_recovered_release(request, release.document)
 

@@ -7,6 +7,7 @@ import msgspec
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import DatasetView, Position, Refusal
 from stickystats.protocol.roster import Member
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
 MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
@@ -185,6 +186,7 @@ class Request(msgspec.Struct):
     vote_time_ms: int = 0
     requires_charged_draws: bool = False  # As in `Readmit`.
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
+    site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
 
     @property
     def is_legacy(self) -> bool:
@@ -211,7 +213,7 @@ class Request(msgspec.Struct):
         request = msgspec.structs.replace(
             self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
         )
-        request.vote_signatures, request.vote_time_ms = {}, 0
+        request.vote_signatures, request.vote_time_ms, request.site_times_ms = {}, 0, {}
         return request
 
     def merge_requesters(self, other: "Request") -> None:
@@ -276,6 +278,12 @@ class CoordinatorState(msgspec.Struct):
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""
         is_unrecorded = min((request.attempt, *request.supersedes)) <= self.last_unrecorded_attempt
         return bool(request.vote_signatures) or is_unrecorded or not self.rules_version
+
+
+def select_later_dates(site_times_ms: dict[str, int], time_ms: int) -> dict[str, int]:
+    """Return the times on a later day than `time_ms`. A period cap follows the site's own date."""
+    next_day_ms = (time_ms // MILLISECONDS_PER_DAY + 1) * MILLISECONDS_PER_DAY
+    return {site: item for site, item in site_times_ms.items() if item >= next_day_ms}
 
 
 def describe_sites(details: list[str]) -> str:

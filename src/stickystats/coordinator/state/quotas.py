@@ -96,6 +96,10 @@ class Quotas:
     def add_charge(
         self, analyst: str, dataset: str, roster_id: bytes, amounts: SiteAmounts
     ) -> None:
+        if analyst not in self._state.analysts:  # See `open_recovered_accounts`.
+            recovered = Counter(self._archive.get_quota_charges(analyst, dataset))
+            recovered.update({site: amounts.get_amount(site) for site in amounts.sites})
+            return self._archive.put_quota_charges(analyst, dataset, dict(recovered))
         account = self._open_account(analyst, dataset)
         if not amounts.extra and account.roster_id == roster_id:
             account.common_charge += amounts.common
@@ -103,13 +107,26 @@ class Quotas:
         else:
             if not account.roster_id and self._state.keeps_legacy_charges:
                 account.legacy_charge = account.charged
-            charges = self._read_charges(analyst, dataset, amounts.sites)
+            members = self._archive.get_roster(roster_id).site_names
+            charges = self._read_charges(analyst, dataset, (*amounts.sites, *members))
             for site in amounts.sites:
                 charges[site] += amounts.get_amount(site)
             self._archive.put_quota_charges(analyst, dataset, charges)
             account.roster_id, account.common_charge = roster_id, 0
-            account.roster_maximum = max(charges[site] for site in amounts.sites)
+            account.roster_maximum = max((charges[site] for site in members), default=0)
         account.charged = max(account.charged, account.roster_maximum)
+
+    def open_recovered_accounts(self, analyst: str) -> None:
+        """Give a new analyst the charges that a repair has recovered under that name."""
+        accounts = self._state.analysts[analyst].accounts
+        for name, dataset in self._state.datasets.items():
+            if name not in accounts and (charges := self._archive.get_quota_charges(analyst, name)):
+                members = self._archive.get_roster(dataset.roster_id).site_names
+                accounts[name] = QuotaAccount(
+                    charged=max(charges.values()),
+                    roster_id=dataset.roster_id,
+                    roster_maximum=max((charges.get(site, 0) for site in members), default=0),
+                )
 
     def restore_legacy_charges(self) -> None:
         """Version 0.4.0 lost the sum of 0.3.0 at each site that was off the roster at the time.

@@ -19,7 +19,12 @@ from stickystats.protocol.schema_transfer import (
     find_schema,
     get_schema_digest,
 )
-from stickystats.query.schema import InvalidSchema, Schema, check_schema_extension, decode_schema
+from stickystats.query.schema import (
+    InvalidSchema,
+    Schema,
+    decode_schema,
+    is_schema_subset,
+)
 
 
 def get_schema_versions(dataset: Dataset) -> dict[bytes, int]:
@@ -107,8 +112,10 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
     def decode_version(version: int) -> Schema:
         return decode_schema(dataset.schemas[version - 1])
 
-    index = bisect_left(live_versions, True, key=lambda n: _is_subset(schema, decode_version(n)))
-    is_latest_included = _is_subset(decode_version(live_versions[-1]), schema)
+    index = bisect_left(
+        live_versions, True, key=lambda n: is_schema_subset(schema, decode_version(n))
+    )
+    is_latest_included = is_schema_subset(decode_version(live_versions[-1]), schema)
     if index < len(live_versions) and not (may_append and is_latest_included):
         dataset.schema_aliases[digest] = live_versions[index]
         dataset.aliased_schemas.append(encoded)
@@ -122,7 +129,7 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
         ),
         default=1,
     )
-    if not may_append or not _is_subset(decode_version(approved_version), schema):
+    if not may_append or not is_schema_subset(decode_version(approved_version), schema):
         raise ValueError(
             f"no schema version of {name!r} has every column and value that the site has approved; "
             "the operator must add them with `network extend-schema`"
@@ -141,11 +148,3 @@ def _list_live_versions(dataset: Dataset) -> list[int]:
     """Each of these versions has every column and value of those before it."""
     versions = range(1, len(dataset.schemas) + 1)
     return [version for version in versions if version not in dataset.withdrawn_schema_versions]
-
-
-def _is_subset(inner: Schema, outer: Schema) -> bool:
-    try:
-        check_schema_extension(inner, outer, allows_reordering=True)
-    except InvalidSchema:
-        return False
-    return True

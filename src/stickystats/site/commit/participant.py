@@ -272,7 +272,9 @@ class Participant:
             query = decode_query(message.body)
         except messages.DECODE_ERRORS as error:
             return messages.log_decode_error(peer.replica, message.body, error)
-        body = HistoryReader(self.machine, self._group.records, self._sealer).answer_query(query)
+        assert self._responder is not None
+        reader = HistoryReader(self.machine, self._group.records, self._sealer, self._responder)
+        body = reader.answer_query(query)
         position = self.machine.audit.get_position()
         answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
         self._recovery_answers.append((peer, encode(answer)))

@@ -7,6 +7,7 @@ from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.requests import RequestValidator, get_validator
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import PrepareAttempt
+from stickystats.site.state.ledger import are_draws_charged
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import STORE_LOST_REFUSAL
@@ -45,7 +46,7 @@ class PreparePlanner:
             ):
                 steps.append(None)
             elif index not in drafts or not self._is_draft_valid(dataset, request, *drafts[index]):
-                steps.append(self._plan_request(dataset, call, request, time_ms))
+                steps.append(self.plan_request(dataset, call, request, time_ms))
             elif needs_drift_check:
                 # The call is logged only after all of its jobs, so one check covers every draft.
                 needs_drift_check = False
@@ -92,7 +93,7 @@ class PreparePlanner:
                 return signed_entry
         return None
 
-    def _plan_request(
+    def plan_request(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
     ) -> PrepareStep:
         ledger = self._machine.ledger
@@ -104,9 +105,7 @@ class PreparePlanner:
         if entry.refusal is not None:
             return entry
         saved, added_cost = ledger.read_request(entry)
-        if request.requires_charged_draws and not all(
-            record is not None and record.state == "charged" for _, record in saved.values()
-        ):
+        if request.requires_charged_draws and not are_draws_charged(saved):
             return replace(entry, refusal=ENDED_REQUEST_REFUSAL)
         missing = {
             draw.draw_id: statistic

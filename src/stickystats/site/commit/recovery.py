@@ -3,24 +3,39 @@
 Values leave only for a release id that this site's own audit trail shows as committed, and only if
 its ledger has charged them. That id covers the roster, so the seal is the one that the site had
 agreed to: the values open only if every other member has committed the same release.
+
+A release that `site restore` added rests on the coordinator's word, and has no values. So the site
+first computes its draws again and votes on it, as on a new request that costs nothing.
 """
 
 from collections.abc import Sequence
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol import recovery
-from stickystats.protocol.messages import DECODE_ERRORS, MAX_SEALED_BYTES, decode_network_snapshot
+from stickystats.protocol.messages import (
+    DECODE_ERRORS,
+    MAX_SEALED_BYTES,
+    Prepare,
+    ReleaseRequest,
+    decode_network_snapshot,
+)
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
 from stickystats.protocol.seal import SiteValues
 from stickystats.query.identity import get_draw_ids, get_network_snapshot_id, get_release_id
+from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.audit import AuditEvent, decode_audit_event
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.rosters import find_roster
 
+RESTORED_KIND = "restore_release"
+
 
 class HistoryReader:
-    def __init__(self, machine: SiteMachine, records: Records, sealer: ReplySealer) -> None:
+    def __init__(
+        self, machine: SiteMachine, records: Records, sealer: ReplySealer, responder: Responder
+    ) -> None:
+        self._responder = responder
         self._machine = machine
         self._records = records
         self._sealer = sealer
@@ -53,6 +68,25 @@ class HistoryReader:
                 return self._read_votes(query.sequences)
             case recovery.SealReleases():
                 return self._seal_releases(query.releases)
+            case recovery.RepeatReleases():
+                return self._repeat_releases(query)
+
+    def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
+        is_pending = False
+        for release in query.releases:
+            event = self._find_event(release.commit_sequence, RESTORED_KIND)
+            if event is None or not self._needs_repeat(event):
+                continue
+            if not query.is_poll:
+                fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
+                request = ReleaseRequest(0, event.release_id, *fields, requires_charged_draws=True)
+                self._responder.start_repeat(Prepare(event.dataset, 0, (request,)))
+            is_pending |= self._responder.is_repeat_pending(event.release_id)
+        return is_pending
+
+    def _needs_repeat(self, event: AuditEvent) -> bool:
+        restoration = self._machine.administration.restoration
+        return event.kind == RESTORED_KIND and not restoration.is_release_repeated(event.release_id)
 
     def _list_commits(self, start_sequence: int) -> recovery.CommitPage:
         events: list[recovery.AttemptEvent] = []
@@ -62,23 +96,29 @@ class HistoryReader:
                 return recovery.CommitPage(tuple(events), sequence)
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
-            if event.kind in ("prepare", "commit") and event.release_id:
-                is_commit = event.kind == "commit"
+            if event.kind in ("prepare", "commit", RESTORED_KIND) and event.release_id:
                 events.append(
-                    recovery.AttemptEvent(sequence, event.release_id, event.attempt, is_commit)
+                    recovery.AttemptEvent(
+                        sequence,
+                        event.release_id,
+                        event.attempt,
+                        is_commit=event.kind != "prepare",
+                        time_ms=max(0, event.time_ms),
+                        is_restored=event.kind == RESTORED_KIND,
+                    )
                 )
         return recovery.CommitPage(tuple(events), None)
 
     def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
         requests, size_bytes = [], 0
         for sequence in sequences:
-            event = self._find_event(sequence, "prepare")
+            event = self._find_event(sequence, "prepare", RESTORED_KIND)
             if event is None or size_bytes >= recovery.MAX_PAGE_BYTES:
                 break
             size_bytes += sum(map(len, event.definitions))
             requests.append(
                 recovery.VotedRequest(
-                    event.dataset, event.snapshot, event.definitions, event.analyst
+                    event.dataset, event.snapshot, event.definitions, event.analyst, event.purpose
                 )
             )
         return requests
@@ -107,8 +147,10 @@ class HistoryReader:
             network = decode_network_snapshot(release.network_snapshot)
         except DECODE_ERRORS:
             return None
-        event = self._find_event(release.commit_sequence, "commit")
-        if event is None or (roster := find_roster(self._records, network.roster_id)) is None:
+        event = self._find_event(release.commit_sequence, "commit", RESTORED_KIND)
+        if event is None or self._needs_repeat(event):
+            return None
+        if (roster := find_roster(self._records, network.roster_id)) is None:
             return None
         network_id = get_network_snapshot_id(network.roster_id, roster.lineage, network.snapshots)
         if get_release_id(network_id, release.statistic_ids) != event.release_id:
@@ -125,7 +167,7 @@ class HistoryReader:
         values = machine.ledger.read_values(draw_ids)
         return network.roster_id, SiteValues(event.release_id, snapshot, record.as_of, values)
 
-    def _find_event(self, sequence: int, kind: str) -> AuditEvent | None:
+    def _find_event(self, sequence: int, *kinds: str) -> AuditEvent | None:
         found_sequence, _, encoded = next(self._machine.audit.scan(sequence), (None, b"", b""))
         event = decode_audit_event(encoded) if found_sequence == sequence else None
-        return event if event is not None and event.kind == kind else None
+        return event if event is not None and event.kind in kinds else None

@@ -5,7 +5,7 @@ majority of replicas before it leaves, a repeated or regrouped call gets the sam
 deposed leader can repeat old answers but never make up new ones.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -33,6 +33,8 @@ from stickystats.site.state.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
+REPEAT_CALL_PREFIX = b"repeat of "
+MAX_PENDING_REPEATS = 128
 
 _Step = AnyAttemptEntry | DrawJob | None
 
@@ -47,6 +49,7 @@ class _PendingCall:
     steps: list[_Step] = field(default_factory=list)
     job_count: int = 0
     is_proposed: bool = False
+    is_repeat: bool = False  # As in `PrepareAttempt`.
 
 
 class Responder:
@@ -104,6 +107,20 @@ class Responder:
                 body = Abort(name, tuple(keeps_charge), keeps_charge)
                 self._start_call(_PendingCall(call_id, body, {}))
 
+    def start_repeat(self, body: Prepare) -> None:
+        """Compute the draws of the one restored release in `body`, and log the vote on it."""
+        [request], dataset = body.requests, self._machine.state.datasets[body.dataset]
+        call_id = REPEAT_CALL_PREFIX + request.release_id
+        repeat_count = sum(pending.is_repeat for pending in self._calls.values())
+        if call_id not in self._calls and repeat_count < MAX_PENDING_REPEATS:
+            pending = self._calls[call_id] = _PendingCall(call_id, body, {}, is_repeat=True)
+            pending.load = limits.measure_call(dataset, body)
+            step = self._planner.plan_request(dataset, body, request, self._get_time_ms())
+            self._run_steps(pending, [step])
+
+    def is_repeat_pending(self, release_id: bytes) -> bool:
+        return REPEAT_CALL_PREFIX + release_id in self._calls
+
     def is_job_needed(self, job: DrawJob) -> bool:
         return job in self._jobs
 
@@ -149,7 +166,10 @@ class Responder:
         self._log_call(pending)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
-        pending.steps += self._planner.plan_call(body, self._get_time_ms(), drafts)
+        self._run_steps(pending, self._planner.plan_call(body, self._get_time_ms(), drafts))
+
+    def _run_steps(self, pending: _PendingCall, steps: Iterable[_Step]) -> None:
+        pending.steps += steps
         for index, step in enumerate(pending.steps):
             if isinstance(step, DrawJob):
                 self._jobs[step] = (pending, index)
@@ -161,6 +181,8 @@ class Responder:
     def _log_call(self, pending: _PendingCall) -> None:
         if entries := tuple(step for step in pending.steps if isinstance(step, AnyAttemptEntry)):
             pending.is_proposed = True
+            if pending.is_repeat:
+                entries = tuple(replace(entry, is_repeat=True) for entry in entries)
             self._propose(AttemptBatch(self._get_time_ms(), pending.call_id, entries))
         else:
             self._finish_call(pending)
@@ -179,7 +201,8 @@ class Responder:
     def _get_answer(self, body: CallBody) -> messages.Answer:
         dataset = self._machine.state.datasets.get(body.dataset)
         if isinstance(body, Prepare):
-            return _get_votes(dataset, body, self._machine.proofs)
+            votes = _get_votes(dataset, body, self._machine.proofs)
+            return replace(votes, time_ms=max(0, self._get_time_ms()))
         if isinstance(body, Abort):
             return _get_abort_outcomes(dataset, body)
         # The shares of a batch leave only once all of it is charged.

@@ -23,6 +23,11 @@ def list_restore_problems(state: SiteState) -> Iterator[str]:
                 "if the export was deleted"
             )
         for snapshot_id, snapshot in dataset.snapshots.items():
+            if snapshot.missing_schema_digest and not snapshot.is_retired:
+                yield (
+                    f"a rollback lost the schema of {name} {snapshot_id}; approve that schema "
+                    "again, or publish under a new snapshot id and retire this one"
+                )
             if not snapshot.fingerprint and not snapshot.is_retired:
                 remedy = "" if snapshot_id == dataset.current_snapshot else " or retire it"
                 yield f"no intact store of {name} {snapshot_id}; publish it again{remedy}"

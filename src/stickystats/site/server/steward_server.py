@@ -6,6 +6,7 @@ from functools import partial
 from itertools import islice
 
 from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.participant import LeadershipLost
@@ -23,7 +24,6 @@ from stickystats.site.state.commands import (
     StewardCommand,
     UpdatePolicy,
 )
-from stickystats.site.state.model import MILLISECONDS_PER_DAY
 from stickystats.site.state.offers import Approval, list_approvals
 from stickystats.site.state.policy_update import select_pooled_roster
 from stickystats.site.state.spending import get_period_spending

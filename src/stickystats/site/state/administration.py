@@ -115,12 +115,7 @@ class Administration:
                 kind, detail = "pin_roster", self._pin_roster(dataset, command)
             case commands.ApproveSchemas():
                 schemas = dataset.schemas[: command.retained_count] + command.schemas
-                kind, detail = (
-                    "approve_schema",
-                    self._approve_schemas(
-                        dataset, schemas, allows_reordering=command.retained_count > 0
-                    ),
-                )
+                kind, detail = "approve_schema", self._approve_schemas(dataset, schemas)
             case commands.SetBudget():
                 kind, detail = "set_budget", self._set_budget(dataset, command)
             case commands.UpdatePolicy():
@@ -210,18 +205,19 @@ class Administration:
         dataset.has_unconfirmed_roster |= command.is_restored
         return f"roster version {roster.version} of {len(roster.members)} sites, {roster_id.hex()}"
 
-    def _approve_schemas(
-        self, dataset: Dataset, schemas: tuple[bytes, ...], allows_reordering: bool = False
-    ) -> str:
+    def _approve_schemas(self, dataset: Dataset, schemas: tuple[bytes, ...]) -> str:
         if not schemas or schemas[: len(dataset.schemas)] != dataset.schemas:
             raise ValueError("the schema versions do not extend those that this site has approved")
         previous = None
         for schema in map(decode_schema, schemas[max(len(dataset.schemas) - 1, 0) :]):
             if previous is not None:
                 # A coordinator that was rolled back may have added the values in another order.
-                check_schema_extension(previous, schema, allows_reordering)
+                check_schema_extension(
+                    previous, schema, allows_reordering=self._state.rules_version > 0
+                )
             previous = schema
         dataset.schemas = schemas
+        dataset.resolve_snapshot_schemas()
         return f"schema version {len(schemas)}"
 
     def _set_budget(self, dataset: Dataset, command: commands.SetBudget) -> str:

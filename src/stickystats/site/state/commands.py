@@ -214,6 +214,7 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     network_snapshot: bytes = b""  # As in the call, if `UsedNetworks` has no record of it.
     # `attempt` or one of `supersedes`, if this site's signature proves a yes vote on `draws`.
     signed_attempt: int = 0
+    is_repeat: bool = False  # It opens no attempt; see `Restoration.repeat_release`.
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):

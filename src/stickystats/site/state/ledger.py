@@ -13,6 +13,7 @@ from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ABORTED, Refusal, encode
 from stickystats.protocol.packing import unpack_values
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state import spending
 from stickystats.site.state.audit import AuditEvent, AuditTrail
@@ -23,7 +24,7 @@ from stickystats.site.state.commands import (
     RequestedDraw,
     RestoreCharges,
 )
-from stickystats.site.state.model import MILLISECONDS_PER_DAY, Attempt, Dataset, SiteState
+from stickystats.site.state.model import Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     DRIFT_REFUSAL,
     SOURCES_LOST_REFUSAL,
@@ -61,6 +62,10 @@ class Draw(msgspec.Struct, array_like=True, gc=False):
 RequestedDraws = dict[bytes, tuple[RequestedDraw, Draw | None]]  # With their records, by id.
 _get_draw_id, _get_definition = attrgetter("draw_id"), attrgetter("definition")
 _decode_draw = msgspec.msgpack.Decoder(Draw).decode
+
+
+def are_draws_charged(draws: RequestedDraws) -> bool:
+    return all(record is not None and record.state == "charged" for _, record in draws.values())
 
 
 def _advance_attempt(dataset: Dataset, number: int, event: AttemptEvent) -> Attempt | None:
@@ -179,7 +184,7 @@ class Ledger:
         if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
             return
         if self._state.rules_version:
-            spending.record_vote_day(dataset, self._state.get_day())
+            spending.record_clock_day(dataset, self._state.get_day())
         draws, added_cost = self.read_request(entry)
         refusal = self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
@@ -210,6 +215,16 @@ class Ledger:
                 if number in dataset.in_doubt_draws:
                     self._inherit_doubt(entry, number)
         self._raise_floor(entry.dataset, min(entry.floor, entry.attempt))
+
+    def save_charged_values(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
+        """Save the values of `entry`, whose draws are all charged, unless a vote on it is no."""
+        draws, added_cost = self.read_request(entry)
+        refusal = self._decide_vote(dataset, entry, added_cost)
+        if refusal or not are_draws_charged(draws):
+            return refusal or ABORTED_REFUSAL
+        self._reserve_draws(dataset, entry, draws)
+        self._release_draws(tuple(draws))
+        return None
 
     def commit(self, dataset: Dataset, entry: CommitAttempt) -> None:
         if (attempt := _advance_attempt(dataset, entry.attempt, "commit")) is None:

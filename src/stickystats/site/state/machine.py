@@ -15,6 +15,7 @@ from stickystats.site.state.model import SiteState
 from stickystats.site.state.networks import UsedNetworks
 from stickystats.site.state.proofs import Proofs
 from stickystats.site.state.rosters import read_roster
+from stickystats.site.state.spending import record_clock_day
 
 
 class NoiseKeyMismatch(Exception):
@@ -62,12 +63,18 @@ class SiteMachine:
             case commands.PrepareAttempt():
                 if entry.network_snapshot:
                     self.networks.record_network(entry.network_snapshot)
-                self.ledger.prepare(state.datasets[entry.dataset], entry)
+                dataset = state.datasets[entry.dataset]
+                if entry.is_repeat:
+                    self.administration.restoration.repeat_release(dataset, entry)
+                else:
+                    self.ledger.prepare(dataset, entry)
             case commands.CommitAttempt():
                 self.ledger.commit(state.datasets[entry.dataset], entry)
             case commands.AbortAttempt():
                 self.ledger.abort(entry)
             case commands.StewardAction():
+                for dataset in state.datasets.values() if state.rules_version else ():
+                    record_clock_day(dataset, state.get_day())
                 self.administration.require_keys(filter(None, [entry.member]))
                 try:
                     self.administration.apply(entry.command, entry.actor)

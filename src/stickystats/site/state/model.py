@@ -17,9 +17,9 @@ from stickystats.protocol.roster import Member
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state.transitions import AttemptState
 
-MILLISECONDS_PER_DAY = 86_400_000
 RULES_VERSION = 1  # See `SiteState.rules_version`.
 
 
@@ -32,6 +32,9 @@ class Snapshot(msgspec.Struct):
     # Its rows were lost, or may have been, since it was last current. Publishing it again then
     # only restores the rows, unless the steward asks for it to become current.
     is_repair_expected: bool = False
+    # A restore bound it to this schema, which the steward has not approved again.
+    # Until that approval, `schema_version` is 0.
+    missing_schema_digest: bytes = b""
 
 
 class Attempt(msgspec.Struct):
@@ -56,7 +59,7 @@ class Dataset(msgspec.Struct):
     reserved: int = 0
     policy: Policy = Policy()
     spending_by_day: dict[int, int] = {}
-    last_vote_day: int = 0
+    last_clock_day: int = 0
     corrected_days: dict[int, int] = {}  # See `spending`.
     roster_versions: dict[bytes, int] = {}  # The pinned rosters, by id.
     snapshots: dict[str, Snapshot] = {}
@@ -86,6 +89,16 @@ class Dataset(msgspec.Struct):
     in_doubt_refusals: dict[int, Refusal] = {}
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
+    backward_steps: dict[int, int] = {}  # The day after each step of the clock, by the day before.
+    shifted_days: dict[int, int] = {}  # See `spending`.
+
+    def resolve_snapshot_schemas(self) -> None:
+        """Give each restored snapshot the version with its schema's digest, if there is one."""
+        digests = list(map(get_schema_digest, self.schemas))
+        for snapshot in self.snapshots.values():
+            if snapshot.missing_schema_digest in digests:
+                snapshot.schema_version = digests.index(snapshot.missing_schema_digest) + 1
+                snapshot.missing_schema_digest = b""
 
     def is_closed(self, number: int) -> bool:
         return number < self.floor or self.is_closed_by_restore(number)
@@ -149,7 +162,13 @@ class Dataset(msgspec.Struct):
             tuple(self.roster_versions),
             self.current_snapshot,
             {
-                name: SnapshotView(item.as_of, item.schema_version, item.binding, item.is_retired)
+                name: SnapshotView(
+                    item.as_of,
+                    item.schema_version,
+                    item.binding,
+                    item.is_retired,
+                    missing_schema_digest=item.missing_schema_digest,
+                )
                 for name, item in self.snapshots.items()
             },
             len(self.schemas),

@@ -6,16 +6,18 @@ from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin
+from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.ledger import Ledger
-from stickystats.site.state.model import MILLISECONDS_PER_DAY, Dataset, SiteState, Snapshot
+from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
 from stickystats.site.state.proofs import Proofs
 
 RESTORED_RELEASE_PREFIX = b"l"
+REPEATED_RELEASE_MARKER = b"2"
 RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
 
 
@@ -113,6 +115,17 @@ class Restoration:
             self._restore_charges(self._state.datasets[release.dataset], release)
         self._state.event_number = self._state.sequence
 
+    def is_release_repeated(self, release_id: bytes) -> bool:
+        return self._records.get(RESTORED_RELEASE_PREFIX + release_id) == REPEATED_RELEASE_MARKER
+
+    def repeat_release(self, dataset: Dataset, entry: commands.PrepareAttempt) -> None:
+        """Vote on a restored release again, so that its values may leave as after a commit."""
+        if (refusal := self._ledger.save_charged_values(dataset, entry)) is None:
+            self._records.put(RESTORED_RELEASE_PREFIX + entry.release_id, REPEATED_RELEASE_MARKER)
+        outcome = "accepted" if refusal is None else f"{refusal.code}: {refusal.detail}"
+        detail = f"release {entry.release_id.hex()}, {outcome}"
+        self._audit.append(AuditEvent("repeat_release", entry.time_ms, entry.dataset, detail))
+
     def resume_site(self, command: commands.Resume) -> None:
         state = self._state
         if not self._audit.is_authentic(command.position):
@@ -208,6 +221,9 @@ class Restoration:
         for name, remote in view.snapshots.items():
             if (local := dataset.snapshots.get(name)) is None:
                 local = Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
+                # The rollback can have lost versions, so only a digest identifies the schema.
+                if digest := _get_schema_digest(view, remote):
+                    local.schema_version, local.missing_schema_digest = 0, digest
                 dataset.snapshots[name] = local
                 changes.append(f"bound {name}")
             local.as_of = remote.as_of  # Saved documents state it.
@@ -216,6 +232,7 @@ class Restoration:
             if name in merged.retired_snapshots and not local.is_retired:
                 local.is_retired = True
                 changes.append(f"retired {name}")
+        dataset.resolve_snapshot_schemas()
         remote_count = view.erasure_count + merged.has_later_withdrawal
         dataset.erasure_count = max(dataset.erasure_count, remote_count)
         publication_ids = (*view.publication_ids, *dataset.publication_ids)
@@ -227,6 +244,13 @@ class Restoration:
         _expect_repairs(dataset)
         if changes:
             self._audit.append_steward_event("restore_snapshots", dataset_name, ", ".join(changes))
+
+
+def _get_schema_digest(view: DatasetView, snapshot: SnapshotView) -> bytes:
+    """Return an empty digest for a `view` from version 0.5.0 or earlier."""
+    if 1 <= snapshot.schema_version <= len(view.schema_digests):
+        return view.schema_digests[snapshot.schema_version - 1]
+    return snapshot.missing_schema_digest
 
 
 def _expect_repairs(dataset: Dataset) -> None:

@@ -1,0 +1,165 @@
+"""Schemas, releases, dates and quotas after a site and the coordinator were both rolled back."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
+from stickystats.coordinator.state import commands
+from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.messages import HistoryQuery
+from stickystats.site.server.history_server import ReadHistory
+from stickystats.site.state import commands as site_commands
+from stickystats.site.state.model import MILLISECONDS_PER_DAY
+from stickystats.steward.reconciliation import compare_ledgers
+from stickystats.steward.restore import repair_coordinator
+from tests.coordinator.test_recovery import assert_recovered, publish_documents
+from tests.coordinator.test_schemas import create_schema, extend_schema, get_current_schema
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.site.test_site_restore import list_audit_records, list_problems, lose_rows
+from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
+
+FIRST, SECOND = PROBE_QUERIES[:2]  # Each costs epsilon 0.1.
+CREATE_ANALYST = commands.CreateAnalyst("ada", bytes(32), quota={DATASET: "0.1"})
+
+
+@pytest.fixture
+def coordinator():
+    return RestorableCoordinator()
+
+
+@pytest.fixture
+def site(coordinator):
+    return coordinator.sites["site-a"]
+
+
+def report_charges(coordinator, site):
+    """Run the step of `reconcile --repair` that follows the recovery."""
+
+    class ReportingClient(DirectStewardClient):
+        def call_leader(self, request):
+            if not isinstance(request, ReadHistory) or request.missing is None:
+                return super().call_leader(request)
+            position = site.application.machine.audit.get_position()
+            query = HistoryQuery(1, "view", 0, request.missing, position)
+            site.application.query_history(query, lambda page: None)
+            return coordinator.exchange_messages(500)
+
+    with compare_ledgers(client := ReportingClient(coordinator, site, None)) as comparison:
+        repair_coordinator(client, comparison)
+
+
+@pytest.mark.parametrize("is_dataset_lost", [False, True])
+def test_site_restore_approves_a_reordered_schema(coordinator, site, is_dataset_lost):
+    with coordinator.roll_back_on_exit():
+        extend_schema(coordinator, create_schema("ab"))
+        coordinator.approve_offers(site.name)
+    extend_schema(coordinator, create_schema("acb"))
+    assert coordinator.recover_history() == []
+    backup = save_site(site)
+    coordinator.approve_offers(site.name)
+    expected = site.dataset.schemas
+    roll_back_site(site, backup)
+    if is_dataset_lost:
+        site.application.machine.state.datasets.clear()
+    restore_site(coordinator, site)
+    assert site.dataset.schemas == expected and len(expected) == 3
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_restored_snapshot_is_bound_to_its_schema_by_digest(coordinator, site, restore_count):
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit():
+        extend_schema(coordinator, create_schema("abc"))
+        coordinator.approve_offers(site.name)
+        coordinator.publish_snapshot(site.name, "s1")
+    for _ in range(restore_count):
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+    extend_schema(coordinator, create_schema("ab"))
+    coordinator.approve_offers(site.name)
+    assert get_current_schema(coordinator) is None
+    assert f"lost the schema of {DATASET} s1" in list_problems(site)
+    extend_schema(coordinator, create_schema("abc"))
+    coordinator.approve_offers(site.name)
+    assert get_current_schema(coordinator) == create_schema("abc")
+    assert "lost the schema" not in list_problems(site)
+
+
+def lose_values_and_documents(coordinator, *sites):
+    backups = list(map(save_site, sites))
+    with coordinator.roll_back_on_exit():
+        documents = publish_documents(coordinator, [FIRST, SECOND])
+        for site, backup in zip(sites, backups, strict=True):
+            roll_back_site(site, backup)
+            restore_site(coordinator, site)
+    return documents
+
+
+@pytest.mark.parametrize("restored_count", [1, 3])
+def test_restored_sites_compute_the_draws_of_lost_releases(coordinator, restored_count):
+    sites = list(coordinator.sites.values())
+    documents = lose_values_and_documents(coordinator, *sites[:restored_count])
+    for site in sites[restored_count:]:
+        site.submit(site_commands.UpdatePolicy(DATASET, is_paused=True))
+    assert_recovered(coordinator, documents)
+    assert len(list_audit_records(sites[0], "repeat_release")) == len(documents)
+
+
+@pytest.mark.parametrize("cause", ["policy", "rows", "no vote"])
+def test_values_of_a_restored_release_leave_only_after_a_yes_vote(coordinator, site, cause):
+    documents = lose_values_and_documents(coordinator, site)
+    publications = lose_rows(site) if cause == "rows" else []
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if cause == "no vote":
+            coordinator.apply_command(create_admit_command(ADMINISTRATOR, [FIRST, SECOND]))
+            monkeypatch.setattr(ReleaseRecovery, "_repeat_restored_releases", lambda *_: ())
+        site.submit(site_commands.UpdatePolicy(DATASET, is_paused=cause == "policy"))
+        [problem] = coordinator.recover_history("site-b")
+    assert problem.startswith("2 committed releases are not recovered: site-a has lost its values")
+    publications.append("s0")
+    site.submit(site_commands.UpdatePolicy(DATASET, is_paused=False))
+    assert_recovered(coordinator, documents)
+
+
+@pytest.mark.parametrize("is_analyst_lost", [False, True])
+@pytest.mark.parametrize("reporting_site_count", [0, 2, 3])
+def test_recovered_release_costs_quota_once(coordinator, is_analyst_lost, reporting_site_count):
+    if not is_analyst_lost:
+        coordinator.apply_command(CREATE_ANALYST)
+    with coordinator.roll_back_on_exit():
+        coordinator.apply_command(CREATE_ANALYST)
+        coordinator.apply_command(create_admit_command("ada", [FIRST]))
+        coordinator.change_roster("site-a", "site-b")
+    for name in SITE_NAMES[:reporting_site_count]:
+        report_charges(coordinator, coordinator.sites[name])
+    assert coordinator.recover_history() == []
+    for _ in range(2):  # A client repeats the command after a leader change.
+        coordinator.apply_command(CREATE_ANALYST)
+    refusal = coordinator.submit(create_admit_command("ada", [SECOND])).refusal
+    assert refusal is not None and refusal.code == "quota_exceeded"
+    account = coordinator.machine.state.analysts["ada"].accounts[DATASET]
+    assert format_amount(account.charged) == "0.1"
+
+
+@pytest.mark.parametrize("source", ["clock behind", "recovery", "report"])
+def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, source):
+    backup = save_site(site)
+    # Every other clock reads day 0.
+    site.application._responder._get_time_ms = lambda: 40 * MILLISECONDS_PER_DAY
+    command = replace(create_admit_command(ADMINISTRATOR, [FIRST]), purpose="study 7")
+    if source == "clock behind":
+        coordinator.apply_command(command)
+    else:
+        with coordinator.roll_back_on_exit():
+            coordinator.apply_command(command)
+        if source == "report":
+            report_charges(coordinator, site)
+        assert coordinator.recover_history("site-b") == []
+    roll_back_site(site, backup)
+    site.application._get_time_ms = lambda: 80 * MILLISECONDS_PER_DAY
+    restore_site(coordinator, site)
+    assert list(site.dataset.spending_by_day) == [40]
+    [record] = list_audit_records(site, "release")
+    assert (record["analyst"], record["purpose"]) == (ADMINISTRATOR, "study 7")
