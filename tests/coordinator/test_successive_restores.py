@@ -107,6 +107,17 @@ def test_restored_sites_compute_the_draws_of_lost_releases(coordinator, restored
     assert len(list_audit_records(sites[0], "repeat_release")) == len(documents)
 
 
+@pytest.mark.xfail(strict=True, reason="a site votes only on rosters that are still pinned")
+def test_restored_site_computes_the_draws_of_an_earlier_roster(coordinator, site):
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit():
+        documents = publish_documents(coordinator, [FIRST])
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+        coordinator.change_roster("site-a", "site-b")
+    assert_recovered(coordinator, documents)
+
+
 @pytest.mark.parametrize("cause", ["policy", "rows", "no vote"])
 def test_values_of_a_restored_release_leave_only_after_a_yes_vote(coordinator, site, cause):
     documents = lose_values_and_documents(coordinator, site)

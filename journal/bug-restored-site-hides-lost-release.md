@@ -1,0 +1,17 @@
+# A restored site hid published releases from the coordinator's recovery
+
+**Found by** an independent tester (a model). A site was restored, and later the coordinator. The repair
+omitted a release without a message, and another site's newer policy refused its pinned repeat.
+
+**Cause.** The site did not list its `restore_release` events, so the release seemed never to have opened.
+
+**Fix.** The site lists them. Treating them as commits would be unsafe: they rest on the coordinator's word,
+and could name a smaller roster. Listing alone gives only a message, since the values are lost. So the recovery
+has that site compute the charged draws again and log a vote, with every check of a prepare. Only a yes lets
+the values leave. The other sites resend theirs without a vote.
+
+**Tests.** `test_restored_sites_compute_the_draws_of_lost_releases` and
+`test_values_of_a_restored_release_leave_only_after_a_yes_vote` in `tests/coordinator/test_successive_restores.py`.
+
+**Cost.** One scan and one audit event per such release. If the restored site no longer serves the snapshot or
+the roster, the release is not recovered, and the repair says so.
