@@ -10,6 +10,7 @@ A release that cost the site nothing was not restored at all.
 entry, and gives them only to the sites of that release, which had received them with the prepare. The restore
 compares the catalogue with the audit trail, and logs each missing release with its charges, in order.
 A date in the future counts as today. The event is not a `commit`, because a site resends values for those.
+See also `bug-restored-charges-use-another-clock.md` and `bug-restored-site-hides-lost-release.md`.
 
 **Test.** `test_restored_releases_keep_their_dates_and_audit_records` in `tests/site/test_site_restore.py`.
 
