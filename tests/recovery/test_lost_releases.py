@@ -1,5 +1,7 @@
 """Releases that a rollback of the coordinator lost, after the network had changed."""
 
+import json
+
 import pytest
 
 from stickystats.query.schema import parse_schema
@@ -38,8 +40,10 @@ def assert_identical(network, statistic, snapshot, document):
     assert network.request_release([statistic], snapshot=snapshot).body == document
 
 
-def repair_coordinator(network):
-    return run_command("cluster", "reconcile", network.directory, "--repair").stdout
+def repair_coordinator(network, expected_exit_code=0):
+    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    assert result.returncode == expected_exit_code, result.stdout + result.stderr
+    return result.stdout
 
 
 def approve_offers(network):
@@ -83,11 +87,18 @@ def test_releases_of_each_roster_are_identical_once_its_change_is_repeated(netwo
     budgets = ages.get_settled_budgets(network)
 
     roll_back_group(network, disks)
-    repair_coordinator(network)
+    output = repair_coordinator(network, expected_exit_code=1)
+    assert "1 committed releases are not recovered: the operator must repeat the change" in output
     assert_identical(network, *releases[1])
+    statistic, snapshot, document = releases[0]
+    assert network.get_release(json.loads(document)["id"]).status == 404
+    response = network.request_release([statistic], snapshot=snapshot)
+    assert (response.status, response.json()["code"]) == (409, "snapshot_retired")
     change_roster(network, *changes[0])
     assert_identical(network, *releases[0])
     change_roster(network, *changes[1])
+    assert_identical(network, *releases[1])
+    repair_coordinator(network)
     assert ages.get_settled_budgets(network) == budgets
 
 
@@ -107,14 +118,14 @@ def test_snapshot_of_a_lost_schema_version_is_unused_until_it_is_repeated(create
         releases.append(request_document(network, statistic))
 
     roll_back_group(network, disks)
-    output = repair_coordinator(network)
+    output = repair_coordinator(network, expected_exit_code=1)
     response = network.request_release([statistic])
     assert (response.status, response.json().get("sites")) == (503, ["site-01"]), response.body
     assert "reconcile --repair" in response.json()["detail"]
     assert "2 committed releases are not recovered" in output
     get_operator(network).extend_schema(schema)
-    assert "not recovered" not in repair_coordinator(network)
     assert ages.get_counts(network.request_release([statistic])) == {"site-01": ("s2", 2)}
+    assert "not recovered" not in repair_coordinator(network)
     for release in releases:
         assert_identical(network, *release)
 

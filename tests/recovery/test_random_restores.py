@@ -144,9 +144,10 @@ class Scenario:
             joining.init_site(directory, self.invitations[0], 1, timeout_s=1)
         self.join_sites()
         arguments = ("cluster", "reconcile", self.network.directory, "--repair")
-        if is_site_restored:
-            run_command(*arguments, check=False)
-        elif "repair again" in run_command(*arguments).stdout:
+        result = run_command(*arguments, check=False)
+        if not is_site_restored and result.returncode:
+            assert "repair again" in result.stdout, result.stdout + result.stderr
+            assert "charged only" not in result.stdout and "not compared" not in result.stdout
             assert "repair again" not in run_command(*arguments).stdout
         assert all(self._call_with_token(token) == 401 for token in self.tokens)
         self.network.call_api("POST", "/v1/analysts/ada/token/confirm")

@@ -7,6 +7,7 @@ from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.document import expand_document
+from stickystats.query.form_version import get_form_version
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
@@ -135,6 +136,8 @@ class DatasetRun:
         self.analysts.check_releases_were_requested()
         self._check_releases_were_recovered()
         state = self._world.get_coordinator_state()
+        form_version = get_form_version(state.datasets[self.name].lineage)
+        self._world.counters[f"form version: {form_version}"] += 1
         for name in state.datasets[self.name].accounts:
             self._audit_site(name, state.datasets[self.name])
         for name, analyst in state.analysts.items():

@@ -32,6 +32,9 @@ LINEAGE = bytes(range(32))
 ADMINISTRATOR = "administrator"
 SECOND_DATASET = "visits"
 LINEAGES = {DATASET: LINEAGE, SECOND_DATASET: bytes(range(1, 33))}
+FORM_VERSION_2_LINEAGES = {
+    name: (b"stickyform/2" + lineage)[: len(lineage)] for name, lineage in LINEAGES.items()
+}
 _FIRST_VERSION = """
 key = "id"
 columns.age = { type = "integer", min = 0, max = 120 }
@@ -157,14 +160,18 @@ class Table:
         return [np.array(query.evaluate(self.rows), np.int64) for query in queries]
 
 
-@cache
 def get_expected_values(site, snapshot, definition, dataset=DATASET):
     """Return the one draw that exists for this identity: the true values plus the keyed noise."""
+    return _compute_expected_values(site, snapshot, definition, LINEAGES[dataset])
+
+
+@cache
+def _compute_expected_values(site, snapshot, definition, lineage):
     query, fingerprint = QUERIES[definition], get_fingerprint(site, snapshot)
     true_values = query.evaluate(Table(fingerprint).rows)
     noise = sample_noise(
         get_site_keys(site).noise_key,
-        get_draw_id(LINEAGES[dataset], snapshot, get_statistic_id(definition)),
+        get_draw_id(lineage, snapshot, get_statistic_id(definition)),
         fingerprint,
         replace(query.statistic, pooled=read_mechanism(definition)).noise_cost,
         query.statistic.sensitivity,

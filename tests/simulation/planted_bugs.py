@@ -161,13 +161,17 @@ PLANTED_BUGS = {
         "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments: None
     ),
     "dropped_site_in_doubt_charged": PlantedBug(
-        "dropped_doubts", "P4", admission, "record_void_attempts", lambda *arguments: None
+        "unrecorded_dropped_doubts",
+        "P4",
+        admission,
+        "record_void_attempts",
+        lambda *arguments: None,
     ),
     "dropped_site_in_doubt_refunded": PlantedBug(
-        "dropped_doubts", "P4", SiteDataset, "are_attempts_void", lambda *arguments: True
+        "unrecorded_dropped_doubts", "P4", SiteDataset, "are_attempts_void", lambda *arguments: True
     ),
     "attempt_in_doubt_charged": PlantedBug(
-        "doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
+        "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
     ),
     "lost_attempt_stays_reserved": PlantedBug(
         "coordinator_rollback",

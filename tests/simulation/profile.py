@@ -274,3 +274,8 @@ PRESETS = {
         "query_count": 36,
     },
 }
+# The runner treats every attempt of these presets as one that was open at an upgrade.
+UNRECORDED_COMMIT_PRESETS = {
+    f"unrecorded_{name}": PRESETS[name] for name in ("doubts", "dropped_doubts")
+}
+PRESETS |= UNRECORDED_COMMIT_PRESETS

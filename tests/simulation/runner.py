@@ -12,8 +12,10 @@ from stickystats.coordinator.state import open_requests
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation
+from tests.simulation.fixtures import FORM_VERSION_2_LINEAGES, LINEAGES
 from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.profile import UNRECORDED_COMMIT_PRESETS
 from tests.simulation.simulation import Simulation
 
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
@@ -46,6 +48,7 @@ def assume_unrecorded_commits():
 def run_seeds(seeds, preset="swarm", bug_name=None):
     """Return the summed coverage counters of the seeds that passed, and the failures."""
     counters, failures = Counter(), []
+    are_commits_recorded = preset not in UNRECORDED_COMMIT_PRESETS
     with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
         for seed in seeds:
             try:
@@ -57,7 +60,8 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
-                    assume_unrecorded_commits() if preset.endswith("doubts") else nullcontext(),
+                    patch.dict(LINEAGES, FORM_VERSION_2_LINEAGES if seed % 11 % 2 else {}),
+                    nullcontext() if are_commits_recorded else assume_unrecorded_commits(),
                 ):
                     counters.update(Simulation(seed, preset).run())
             except Exception as error:

@@ -10,6 +10,7 @@ import pytest
 from stickystats.coordinator.commit import batching, followers, links, publisher, scheduler
 from stickystats.protocol import packing
 from stickystats.query import weight
+from stickystats.query.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
@@ -17,6 +18,7 @@ from stickystats.site.state import commands
 from tests.simulation import analysts, fixtures
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
+from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import find_detection, run_seeds
@@ -35,6 +37,7 @@ EXPECTED_COVERAGE = {
         f"steward: {name}"
         for name in ("ApproveSchemas", "RetireSnapshot", "RestoreReleases", "Resume")
     ),
+    *(f"form version: {version}" for version in range(1, CURRENT_FORM_VERSION + 1)),
     "assembly failed",
     "batch of several releases",
     "release regrouped",
@@ -194,29 +197,37 @@ def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(p
 def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(monkeypatch):
     """The site logs that leader's prepare and commit just before it notices its rollback."""
     query, propose, charged_sites = SCALED_QUERIES[0], Participant._propose, set()
+    close_attempt, closed_numbers = Model._close_attempt, set()
+
+    def record_closed_attempt(self, number):
+        closed_numbers.add(number)
+        return close_attempt(self, number)
 
     def propose_after_stale_commit(self, entry):
         dataset, name = self.machine.state.datasets.get(DATASET), self.machine.name
-        if isinstance(entry, commands.CheckPosition) and dataset and name not in charged_sites:
+        number = max(closed_numbers, default=0)  # The coordinator issued and closed this attempt.
+        is_lost = dataset is not None and number > dataset.get_last_attempt()
+        if isinstance(entry, commands.CheckPosition) and is_lost and name not in charged_sites:
             charged_sites.add(name)
             draw_id = get_draw_id(dataset.lineage, "s0", get_statistic_id(query.definition))
             cost = f"{query.get_cost(dataset.unit):f}"
             draws = (commands.RequestedDraw(draw_id, query.definition, cost, (), bytes(8)),)
-            header = (entry.time_ms, DATASET, dataset.get_last_attempt() + 10_000)
+            header = (entry.time_ms, DATASET, number)
             request = (0, bytes(32), "ana", "", (), *dataset.roster_versions, "s0", draws)
             propose(self, commands.PrepareAttempt(*header, *request))
             propose(self, commands.CommitAttempt(*header))
         propose(self, entry)
 
     monkeypatch.setattr(Participant, "_propose", propose_after_stale_commit)
-    # The invented attempt number makes the coordinator conclude that it was rolled back too.
-    monkeypatch.setattr(Participant, "_check_coordinator", lambda self, rollback_id: None)
-    repair_counts = []
-    for seed in range(6):
+    monkeypatch.setattr(Model, "_close_attempt", record_closed_attempt)
+    injection_count = 0
+    for seed in range(MAX_SEARCHED_SEEDS):
         charged_sites.clear()
-        repair_counts.append(run_passing_seeds([seed], "rollback")["charge repaired"])
-        assert repair_counts[-1] == len(charged_sites)
-    assert any(repair_counts)
+        closed_numbers.clear()
+        assert run_passing_seeds([seed], "rollback")["charge repaired"] == len(charged_sites)
+        if (injection_count := injection_count + len(charged_sites)) == 6:
+            break
+    assert injection_count == 6
 
 
 def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():

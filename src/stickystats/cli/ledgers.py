@@ -87,7 +87,10 @@ def reconcile_ledgers(
     ] = False,
     timeout_s: TimeoutOption = 30.0,
 ) -> None:
-    """Compare each site's ledger with the coordinator's, draw by draw. Exit 1 on a difference."""
+    """Compare each site's ledger with the coordinator's, draw by draw.
+
+    Exit 1 on a difference, or if --repair leaves part of a site's history unrecovered.
+    """
     from stickystats.runtime.config import GROUP_CONFIG_NAME, load_group_config
     from stickystats.runtime.net.rpc import RpcError
 
@@ -118,10 +121,12 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
     from stickystats.steward.recovery import recover_coordinator_history
     from stickystats.steward.restore import repair_coordinator
 
+    is_recovered = True
     if repairs:
         # First, because a charge needs its dataset, and a recovered release brings its charges.
         with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:
             for problem in recover_coordinator_history(client):
+                is_recovered = False
                 print(f"{client.site_name}: {format_value(problem)}; then repair again")
         with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:
             if totals := before.sum_differences("site"):
@@ -146,4 +151,4 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
             for draw in islice(comparison.iterate_differences(source), MAX_LISTED_DRAWS):
                 line = f"  {draw.draw_id.hex()}  {draw.dataset}  {draw.snapshot!r}  {draw.cost}"
                 print(format_value(line))
-    return is_equal
+    return is_equal and is_recovered
