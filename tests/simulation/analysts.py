@@ -1,5 +1,6 @@
 """Analysts: they use a coordinator replica as the HTTP API does, and check what they get."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -11,6 +12,7 @@ from stickystats.coordinator.state.model import Refused, Request
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism, replace_mechanism
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
+from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
     POOLED_QUERIES,
@@ -71,6 +73,8 @@ class Analysts:
         self._submissions = []
         self._ids_by_key = {}
         self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
+        self._justified_no_vote_times_ms = defaultdict(dict)  # By attempt number and site.
+        self._model.on_no_vote = self._record_no_vote
 
     def run_workload(self):
         world, profile, random = self._world, self._world.profile, self._random
@@ -267,17 +271,26 @@ class Analysts:
 
     def _check_refusal(self, submission):
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
-        model, refusal, command = self._model, submission.refusal, submission.command
+        refusal = submission.refusal
         self._world.counters[f"refusal: {refusal.code}"] += 1
-        sites = [model.sites[name] for name in refusal.sites]
         if submission.is_coordinator_behind:
             return
-        # The request may share the attempt, and so the refusal, of any equal request.
-        equals = [s for s in self._submissions if s.command.definitions == command.definitions]
-        if any(self._may_restore_refuse(site, refusal.code, equals[0]) for site in sites):
-            return
         if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_no_vote_lost(submission):
+            self._world.counters["no vote lost"] += 1
             return
+        has_cause = self._has_refusal_cause(submission, refusal, refusal.sites)
+        require(has_cause, f"P4: a request was refused without cause: {refusal}")
+
+    def _list_submissions(self, definitions):
+        return [item for item in self._submissions if item.command.definitions == definitions]
+
+    def _has_refusal_cause(self, submission, refusal, site_names):
+        model, command = self._model, submission.command
+        sites = [model.sites[name] for name in site_names]
+        # The request may share the attempt, and so the refusal, of any equal request.
+        equals = self._list_submissions(command.definitions)
+        if any(self._may_restore_refuse(name, refusal, equals[0]) for name in site_names):
+            return True
         is_pooled = bool(submission.queries[0].statistic.pooled)
         match refusal.code:
             case "budget_exceeded":
@@ -305,7 +318,7 @@ class Analysts:
                     or any(
                         not is_allowed(policy, query, model.unit)
                         or self._is_over_period_cap(name, policy, submission)
-                        for name, site in zip(refusal.sites, sites, strict=True)
+                        for name, site in zip(site_names, sites, strict=True)
                         for policy in site.policy.get_possible_values(
                             equals[0].started_ms, "acknowledged_ms"
                         )
@@ -322,27 +335,55 @@ class Analysts:
                 )
             case _:
                 has_cause = False
-        require(has_cause, f"P4: a request was refused without cause: {refusal}")
+        return has_cause
+
+    def _record_no_vote(self, site_name, attempt, refusal):
+        equals = self._list_submissions(get_requested_definitions(attempt))
+        if equals and self._has_refusal_cause(equals[0], refusal, [site_name]):
+            times_ms = self._justified_no_vote_times_ms[attempt.call.attempt]
+            times_ms[site_name] = self._world.scheduler.now_ms
 
     def _is_no_vote_lost(self, submission):
-        """Return whether a rolled-back site had refused the attempt before the last one."""
+        """Return whether a site voted no on the attempt before the last one, with a cause, and
+        between its backup and its rollback.
+        """
         model, definitions = self._model, submission.command.definitions
-        attempts = [
-            item
-            for item in model.attempts.values()
-            if get_requested_definitions(item) == definitions
+        numbers = [
+            number
+            for number, attempt in model.attempts.items()
+            if get_requested_definitions(attempt) == definitions
         ]
-        sites = attempts[-2].refusing_sites if len(attempts) > 1 else ()
-        return any(model.sites[name].is_rolled_back for name in sites)
+        times_ms = self._justified_no_vote_times_ms[numbers[-2]] if len(numbers) > 1 else {}
+        return any(
+            model.sites[name].backup_ms <= time_ms <= model.sites[name].rollback_ms
+            for name, time_ms in times_ms.items()
+        )
 
-    def _may_restore_refuse(self, site, code, submission):
-        settings_by_code = {
-            "budget_exceeded": [site.total],
-            "site_policy": [site.policy, site.pooled],
-            "data_drift": [site.snapshot],
-        }
-        settings = settings_by_code.get(code, ())
-        return any(site.may_be_merged(setting, submission.started_ms) for setting in settings)
+    def _may_restore_refuse(self, site_name, refusal, submission):
+        """Return whether a value that a rollback or its restore reinstated causes `refusal`."""
+        site, start_ms = self._model.sites[site_name], submission.started_ms
+        match refusal.code:
+            case "budget_exceeded":
+                totals = site.list_merged_values(site.total, start_ms)
+                return any(self._exceeds_total(site, submission, total) for total in totals)
+            case "site_policy":
+                pooled_values = site.list_merged_values(site.pooled, start_ms)
+                # A restore disallows pooled output unless both copies have the same setting.
+                if submission.queries[0].statistic.pooled and any(
+                    value != site.pooled.latest for value in pooled_values
+                ):
+                    return True
+                return any(
+                    not is_allowed(policy, query, site.unit)
+                    or self._is_over_period_cap(site_name, policy, submission)
+                    for policy in site.list_merged_values(site.policy, start_ms)
+                    for query in submission.queries
+                )
+            case "data_drift":
+                return SOURCES_LOST_REFUSAL.detail in refusal.detail and site.may_lack_sources(
+                    start_ms
+                )
+        return False
 
     def _may_refuse_pooled_output(self, sites, submission):
         start_ms = submission.started_ms
@@ -358,10 +399,13 @@ class Analysts:
         totals = site.total.get_possible_values(submission.started_ms, "acknowledged_ms")
         if len(totals) > 1:
             return True  # The site may refuse what was admitted under another total.
+        return self._exceeds_total(site, submission, totals[0])
+
+    def _exceeds_total(self, site, submission, total):
         charged = site.sent_draws | site.recorded_draws
         return any(
             site.get_cost(charged | {(change.value, q.definition) for q in submission.queries})
-            > totals[0]
+            > total
             for change in site.snapshot.changes
         )
 

@@ -45,12 +45,12 @@ class SiteGroup(Group):
         self.is_added = not genesis
 
     def save_models(self):
-        return None
+        return self.world.scheduler.now_ms
 
-    def roll_back_models(self, _):
+    def roll_back_models(self, backup_ms):
         self.world.counters["site rolled back"] += 1
         for model in self.world.models.values():
-            model.sites[self.name].record_rollback()
+            model.sites[self.name].record_rollback(backup_ms)
 
     def create_application(self, node, handle):
         world = self.world

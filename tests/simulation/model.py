@@ -58,6 +58,17 @@ class Setting:
                 break
         return values
 
+    def list_values_at(self, time_ms):
+        """Return every value that the site or the coordinator may have had at `time_ms`."""
+        later_count = sum(change.submitted_ms > time_ms for change in self.changes)
+        return self.get_possible_values(time_ms, "acknowledged_ms")[later_count:]
+
+    def is_changed_between(self, start_ms, end_ms):
+        return any(
+            start_ms < change.submitted_ms and change.acknowledged_ms < end_ms
+            for change in self.changes
+        )
+
 
 class SiteModel:
     """A draw is a (snapshot id, definition) pair."""
@@ -79,10 +90,11 @@ class SiteModel:
         self.opened_draws = set()  # Of settled attempts that every site had committed.
         # From a rollback until its restore, any earlier setting may return.
         self.is_rolled_back = False
-        self.restored_ms = inf
+        self.backup_ms = self.rollback_ms = self.restored_ms = inf
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
-    def record_rollback(self):
+    def record_rollback(self, backup_ms):
+        self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
         self.is_rolled_back, self.restored_ms = True, inf
         settings = (self.total, self.policy, self.pooled, self.snapshot, *self.is_retired.values())
         for setting in settings:
@@ -92,13 +104,28 @@ class SiteModel:
         """Return whether the ledger has had every confirmed change since `start_ms`."""
         return not self.is_rolled_back or self.restored_ms < start_ms
 
-    def may_be_merged(self, setting, start_ms):
-        """A restore keeps the safer of two values, until the steward next changes `setting`."""
-        is_changed_again = any(
-            self.restored_ms < change.submitted_ms and change.acknowledged_ms < start_ms
-            for change in setting.changes
+    def list_merged_values(self, setting, start_ms):
+        """Return the values of `setting` that a restore can have kept in effect since `start_ms`.
+
+        It merges the coordinator's copy, which dates from the rollback, with the site's. That is
+        the backup's value, unless the steward has changed it since.
+        """
+        if not self.is_rolled_back or setting.is_changed_between(self.restored_ms, start_ms):
+            return []
+        values = setting.list_values_at(self.rollback_ms)
+        if not setting.is_changed_between(self.rollback_ms, start_ms):
+            values += setting.list_values_at(self.backup_ms)
+        return values
+
+    def may_lack_sources(self, start_ms):
+        """Return whether the rollback can have lost the latest publication before `start_ms`."""
+        is_publication_lost = self.is_rolled_back and any(
+            change.submitted_ms <= self.rollback_ms and change.applied_ms >= self.backup_ms
+            for change in self.snapshot.changes
         )
-        return self.is_rolled_back and len(setting.changes) > 1 and not is_changed_again
+        return is_publication_lost and not self.snapshot.is_changed_between(
+            self.rollback_ms, start_ms
+        )
 
     def get_cost(self, draws):
         return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
@@ -114,7 +141,6 @@ class AttemptModel:
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
     in_doubt_sites: set = field(default_factory=set)
     is_commit_sent: bool = False
-    refusing_sites: set = field(default_factory=set)  # For a cause of their own, not an abort.
     retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
 
     @property
@@ -154,6 +180,7 @@ class Model:
         self.rollback_count = 0  # Of the coordinator.
         self.is_coordinator_behind = False  # From its rollback until the stewards have repaired it.
         self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
+        self.on_no_vote = None  # Gets the site, the attempt and the refusal of each first no vote.
         self.unit = unit
         self.quotas = quotas
         self.sites = {}
@@ -279,9 +306,9 @@ class Model:
             is_yes = reply.refusal is None
             if is_yes and self.sites[site].is_complete(attempt.started_ms):
                 self._check_yes_vote(site, attempt)
+            if not is_yes and site not in attempt.votes[False] and self.on_no_vote:
+                self.on_no_vote(site, attempt, reply.refusal)
             attempt.votes[is_yes].add(site)
-            if not is_yes and reply.refusal.code != messages.ABORTED:
-                attempt.refusing_sites.add(site)
             if not is_yes and reply.refusal.code == "snapshot_retired":
                 attempt.retired_sites.add(site)
         elif isinstance(reply, Committed):
