@@ -11,4 +11,5 @@ since the repair reports the remaining draws on their own.
 
 **Test.** `tests/recovery/test_lost_releases.py` asserts the exit status of every repair.
 
-**Cost.** A repair that needs another steward's repair first exits 1, and must be repeated.
+**Cost.** A repair that needs another steward's repair first exits 1, and must be repeated. After a restore
+of both sides, a release whose snapshot neither has makes every later repair exit 1.

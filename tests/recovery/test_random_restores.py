@@ -160,7 +160,7 @@ class Scenario:
         for name, (source, _) in self.snapshots[RESTORED_SITE].items():
             self.network.publish(RESTORED_SITE, name, source)
 
-    def account_for_lost_time(self, budgets):
+    def account_for_lost_time(self, budgets, has_unrecoverable_releases):
         """Neither side has the site's latest entries, so its steward accounts for them."""
         directory = self.network.directory / RESTORED_SITE
         run_command("site", "restore", directory, "--yes")
@@ -174,7 +174,10 @@ class Scenario:
         run_command("site", "account", directory, "--dataset", DATASET, "--spent", f"rho={spent:f}")
         self._publish_rows(RESTORED_SITE, retire_previous=True)
         self._set_roster(SITES)
-        run_command("cluster", "reconcile", self.network.directory, "--repair")
+        arguments = ("cluster", "reconcile", self.network.directory)
+        result = run_command(*arguments, "--repair", check=not has_unrecoverable_releases)
+        assert result.returncode == ("committed releases are not recovered" in result.stdout)
+        run_command(*arguments)
 
     def check_promises(self, budgets):
         for body, original in self.releases:
@@ -271,10 +274,11 @@ def test_restore_keeps_every_promise(tmp_path, target, seed, backup_index):
             scenario.repair_coordinator(is_site_restored=target == "both")
         if target == "both":
             # The site's values in later releases exist nowhere.
+            release_count = len(scenario.releases)
             scenario.releases[saved_count:] = [
                 (body, response)
                 for body, response in scenario.releases[saved_count:]
                 if all(site["name"] != RESTORED_SITE for site in response.json()["sites"])
             ]
-            scenario.account_for_lost_time(budgets)
+            scenario.account_for_lost_time(budgets, len(scenario.releases) < release_count)
         scenario.check_promises(budgets)

@@ -199,7 +199,10 @@ def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
     network.kill_node(*network.get_names("site-02"))
     roll_back_group(network, disks)
     release_id = wait_until(lambda: network.request_release([statistic], 0).json().get("id"))
-    run_command("cluster", "reconcile", network.directory / "site-01", "--repair")
+    site_directory = network.directory / "site-01"
+    result = run_command("cluster", "reconcile", site_directory, "--repair", check=False)
+    assert result.returncode == 1 and "not recovered: they are pending" in result.stdout
+    run_command("cluster", "reconcile", site_directory)
     assert network.get_coordinator_budgets()["site-01"] == budgets["site-01"]
     network.start_all()
     assert network.get_release(release_id).body == document

@@ -117,6 +117,8 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
         "no lost time"
         in run_site_command(network, "account", "--spent", "epsilon=5", check=False).stderr
     )
+    lost_options = ("--spent", "epsilon=5", "--lost-snapshot", "s1", "--lost-snapshot", "s2")
+    assert "no lost time" in run_site_command(network, "account", *lost_options, check=False).stderr
     restore_groups(network, SITE, "coordinator")
 
     assert "site account" in run_site_command(network, "restore").stdout
@@ -126,5 +128,11 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
     with pytest.raises(RpcError, match="site account"):
         ages.publish_rows(network, SITE, "s2", 12)
     run_site_command(network, "account", "--spent", "epsilon=5")
+    output = run_site_command(network, "account", *lost_options).stdout
+    assert "budget is unchanged" in output
+    assert "Snapshot s1 is bound" in output and "Snapshot s2" not in output
+    assert network.get_budget(SITE)["total"] == "3"
+    with pytest.raises(RpcError, match="is retired"):
+        ages.publish_rows(network, SITE, "s2", 12)
     ages.assert_refused(network.request_release(statistics), "budget_exceeded", [SITE])
     assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200

@@ -343,13 +343,30 @@ def test_lost_vote_also_binds_the_successor_after_a_drop(coordinator, site):
     assert get_outcome(coordinator, release_id) == "saved"
 
 
-def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site):
+def retire_snapshot_of_lost_draws(coordinator, site):
+    """Return the id of a release that the other sites committed, and whose draws `site` lost."""
     release_id = vote_and_roll_back(coordinator, site)
     run_network(coordinator, silent_site=SITE)
     lose_rows(site)
     restore_site(coordinator, site)
     publish_snapshot(site, "s1", retire_previous=True)
     run_network(coordinator)
+    return release_id
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the rollback lost the draws, and the retirement erased the rows to recompute them",
+)
+def test_saved_release_is_published_or_refunded_after_a_restore_and_a_retirement(coordinator, site):
+    outcome = get_outcome(coordinator, retire_snapshot_of_lost_draws(coordinator, site))
+    accounts = {item.get_account() for item in coordinator.sites.values()}
+    assert accounts == {("0.1" if outcome == "saved" else "0", "0")}, outcome
+
+
+def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site):
+    release_id = retire_snapshot_of_lost_draws(coordinator, site)
     assert get_outcome(coordinator, release_id) == "snapshot_retired"
     # The site cannot know that it had not committed, so the values may have been opened.
     assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}

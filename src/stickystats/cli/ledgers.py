@@ -69,13 +69,29 @@ def account_for_lost_time(
 ) -> None:
     """After restoring both the site and the coordinator: state what neither has recorded."""
     from stickystats.cli.coordinator_timeout import tolerate_coordinator_timeout
-    from stickystats.steward.accounting import account_for_lost_time
+    from stickystats.steward.accounting import AccountResult, account_for_lost_time
+
+    def print_result(result: AccountResult) -> None:
+        if result.is_repeat:
+            print(
+                f"{dataset} already has an account, so --spent is ignored and its budget is "
+                "unchanged; `site budget --set` lowers it."
+            )
+        else:
+            print(f"Took {spent} off the budget of {dataset}.")
+        for name in result.bound_snapshots:
+            print(
+                f"Snapshot {name} is bound in this ledger and was not retired. If it was bound "
+                "after the restore, publish a new id and run `site retire` for this one."
+            )
 
     with tolerate_coordinator_timeout():
-        account_for_lost_time(site_directory, dataset, spent, lost_snapshots or (), timeout_s)
+        account_for_lost_time(
+            site_directory, dataset, spent, lost_snapshots or (), timeout_s, print_result
+        )
     print(
-        f"Took {spent} off the budget of {dataset}. Repeat the lost time's retirements, "
-        "withdrawals of consent, and changes of policy and budget."
+        "Repeat the lost time's retirements, withdrawals of consent, "
+        "and changes of policy and budget."
     )
 
 

@@ -95,12 +95,17 @@ class Restoration:
         state, spent = self._state, parse_amount(command.spent)
         if state.missing_position is not None:
             raise ValueError("this site's ledger was rolled back; run `site restore` first")
-        if not dataset.has_unaccounted_time:
+        if not state.has_lost_time:
+            raise ValueError(f"dataset {command.dataset!r} has no lost time to account for")
+        if dataset.has_unaccounted_time:
+            dataset.has_unaccounted_time = False
+            dataset.lower_total(dataset.total - spent)
+            self._ledger.add_spending(dataset, spent, state.get_day())
+            detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
+        elif dataset.snapshots.keys() >= set(command.lost_snapshots):
             return  # Sent again after a leader change.
-        dataset.has_unaccounted_time = False
-        dataset.lower_total(dataset.total - spent)
-        self._ledger.add_spending(dataset, spent, state.get_day())
-        detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
+        else:
+            detail = "total unchanged"
         for name in command.lost_snapshots:
             if name not in dataset.snapshots:
                 # Without its binding, no rows can be shown to be the ones that its draws counted.
