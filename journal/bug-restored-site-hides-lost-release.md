@@ -13,5 +13,8 @@ the values leave. The other sites resend theirs without a vote.
 **Tests.** `test_restored_sites_compute_the_draws_of_lost_releases` and
 `test_values_of_a_restored_release_leave_only_after_a_yes_vote` in `tests/coordinator/test_successive_restores.py`.
 
-**Cost.** One scan and one audit event per such release. If the restored site no longer serves the snapshot or
-the roster, the release is not recovered, and the repair says so.
+**Cost.** One scan and one audit event per such release. The vote accepts the rosters that were pinned at the
+site's restore; the first version refused after any later roster change.
+
+**Still open.** A roster that was both approved and replaced in the site's lost time has no approval there. The
+repair reports its releases (`test_restored_site_computes_the_draws_of_a_lost_roster`, expected to fail).

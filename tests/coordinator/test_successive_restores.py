@@ -107,7 +107,19 @@ def test_restored_sites_compute_the_draws_of_lost_releases(coordinator, restored
     assert len(list_audit_records(sites[0], "repeat_release")) == len(documents)
 
 
-@pytest.mark.xfail(strict=True, reason="a site votes only on rosters that are still pinned")
+@pytest.mark.xfail(strict=True, reason="the site has lost the steward's approval of that roster")
+def test_restored_site_computes_the_draws_of_a_lost_roster(coordinator, site):
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster("site-a", "site-b")
+        documents = publish_documents(coordinator, [FIRST])
+        coordinator.change_roster(*SITE_NAMES)
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+    coordinator.recover_history("site-b")
+    assert {item: coordinator.read_document(item) for item in documents} == documents
+
+
 def test_restored_site_computes_the_draws_of_an_earlier_roster(coordinator, site):
     backup = save_site(site)
     with coordinator.roll_back_on_exit():

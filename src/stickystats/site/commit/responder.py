@@ -115,6 +115,8 @@ class Responder:
         if call_id not in self._calls and repeat_count < MAX_PENDING_REPEATS:
             pending = self._calls[call_id] = _PendingCall(call_id, body, {}, is_repeat=True)
             pending.load = limits.measure_call(dataset, body)
+            restoration = self._machine.administration.restoration
+            dataset = restoration.copy_with_restored_rosters(dataset, request.release_id)
             step = self._planner.plan_request(dataset, body, request, self._get_time_ms())
             self._run_steps(pending, [step])
 

@@ -2,11 +2,12 @@
 
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView
+from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView, encode
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state import commands
@@ -16,6 +17,7 @@ from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
 from stickystats.site.state.proofs import Proofs
 
+# By release id: the rosters that were pinned at its restore, or else `REPEATED_RELEASE_MARKER`.
 RESTORED_RELEASE_PREFIX = b"l"
 REPEATED_RELEASE_MARKER = b"2"
 RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
@@ -123,8 +125,17 @@ class Restoration:
     def is_release_repeated(self, release_id: bytes) -> bool:
         return self._records.get(RESTORED_RELEASE_PREFIX + release_id) == REPEATED_RELEASE_MARKER
 
+    def copy_with_restored_rosters(self, dataset: Dataset, release_id: bytes) -> Dataset:
+        """Return a read-only copy that also pins the rosters of the restore of `release_id`."""
+        record = self._records.get(RESTORED_RELEASE_PREFIX + release_id)
+        if record is None or record == REPEATED_RELEASE_MARKER:
+            return dataset
+        versions = msgspec.msgpack.decode(record, type=dict[bytes, int])
+        return replace(dataset, roster_versions=versions | dataset.roster_versions)
+
     def repeat_release(self, dataset: Dataset, entry: commands.PrepareAttempt) -> None:
         """Vote on a restored release again, so that its values may leave as after a commit."""
+        dataset = self.copy_with_restored_rosters(dataset, entry.release_id)
         if (refusal := self._ledger.save_charged_values(dataset, entry)) is None:
             self._records.put(RESTORED_RELEASE_PREFIX + entry.release_id, REPEATED_RELEASE_MARKER)
         outcome = "accepted" if refusal is None else f"{refusal.code}: {refusal.detail}"
@@ -192,7 +203,7 @@ class Restoration:
             cost += self._ledger.restore_charge(name, draw_id, snapshot, charge.cost, day)
         definitions = tuple(charge.definition for charge in command.charges)
         if needs_event:
-            self._records.put(key, b"1")
+            self._records.put(key, encode(dataset.roster_versions))
             header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
             request = (origin.analyst, origin.purpose, snapshot, definitions)
             self._audit.append(
