@@ -384,8 +384,10 @@ class Admission:
 
     def _open_request(self, request: Request, command: Admit) -> None:
         self._registry.check_roster_is_active(request.network_snapshot_id)
-        if request.has_margin and self._state.datasets[request.dataset].supersession_sweep:
-            # It may repeat a request that the sweep has yet to move here, with its earlier costs.
+        dataset = self._state.datasets[request.dataset]
+        has_other_forms = request.has_margin or command.schema_version < len(dataset.schemas)
+        if has_other_forms and dataset.supersession_sweep:
+            # It may repeat a request that the sweep has yet to move here, in its earlier form.
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)

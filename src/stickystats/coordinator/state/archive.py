@@ -278,6 +278,10 @@ class Archive:
         contexts = list(dict.fromkeys(self.list_inherited_contexts(identifier) + contexts))
         self._records.put(_INHERITED_CONTEXTS + identifier, encode(contexts))
 
+    def clear_inherited_contexts(self, release_id: bytes) -> None:
+        if self.list_inherited_contexts(release_id):
+            self._records.put(_INHERITED_CONTEXTS + release_id, b"")
+
     def get_quota_charges(self, analyst: str, dataset: str) -> dict[str, int]:
         """Return the amounts by site. They are JSON, since MessagePack holds only 64 bits."""
         record = self._records.get(_get_quota_charges_key(analyst, dataset))

@@ -39,6 +39,7 @@ def refuse_request(
     if not request.is_legacy:
         refusal = add_earlier_release(state, archive, request, refusal)
     archive.put_refusal(request.release_id, refusal, request.personal_refusals)
+    archive.clear_inherited_contexts(request.release_id)
     for idempotency_id in request.idempotency_keys:
         archive.put_idempotency(idempotency_id, None)
     for key_group in request.key_groups:

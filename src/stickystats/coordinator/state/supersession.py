@@ -90,6 +90,12 @@ class Supersession:
             return
         if tuple(map(get_source_digest, old.sources)) != command.source_digests:
             return
+        inherited = _create_successor(old, network_id, old.definitions, _list_amounts(old))
+        context = self._archive.get_network(old.network_snapshot_id).record.context
+        if context in self._archive.list_inherited_contexts(inherited.release_id):
+            # An equal attempt has kept its definitions, and answers every repeat on this snapshot.
+            self._state.datasets[old.dataset].needs_retry = True
+            return self._replace_request(old, inherited, False, ())
         if not command.definitions:
             return self._refuse_request(old)
         mechanism = read_mechanism(command.definitions[0])
@@ -128,12 +134,14 @@ class Supersession:
     def _supersede_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
         if old.attempt:
             self._ledger.refund(old)
-        contexts = self._list_other_contexts(old, network_id)
+        contexts = self._list_other_contexts(old, network_id, old.has_margin)
         if contexts and not keeps_votes:
             return self._defer_request(old, network_id)
         definitions = self._mechanisms.rebind_definitions(old.definitions, network_id)
-        amounts = [old.costs[get_statistic_id(definition)] for definition in old.definitions]
-        request = _create_successor(old, network_id, definitions, amounts)
+        request = _create_successor(old, network_id, definitions, _list_amounts(old))
+        if not old.sources and definitions == old.definitions:
+            # Versions up to 0.5.0 did not log whether a request has a margin.
+            contexts = self._list_other_contexts(old, network_id, has_margin=True)
         if contexts:
             record = self._archive.get_network(old.network_snapshot_id).record
             request.inherited_schema_version = old.inherited_schema_version or record.schema_version
@@ -141,14 +149,16 @@ class Supersession:
             self._archive.add_inherited_contexts(request.release_id, contexts)
         self._replace_request(old, request, keeps_votes, ())
 
-    def _list_other_contexts(self, request: Request, network_id: bytes) -> list[tuple[int, int]]:
+    def _list_other_contexts(
+        self, request: Request, network_id: bytes, has_margin: bool
+    ) -> list[tuple[int, int]]:
         """Return the contexts of `request` whose canonical form can differ from the network's."""
         if not self._state.rules_version:
             return []
         record = self._archive.get_network(request.network_snapshot_id).record
         contexts = [*self._archive.list_inherited_contexts(request.release_id), record.context]
         schema_version = self._archive.get_network(network_id).record.schema_version
-        return [item for item in contexts if request.has_margin or item[0] != schema_version]
+        return [item for item in contexts if has_margin or item[0] != schema_version]
 
     def _defer_request(self, old: Request, network_id: bytes) -> None:
         if not old.sources:
@@ -194,6 +204,10 @@ class Supersession:
             # each predecessor's, so it reserves no more budget or quota than was just refunded.
             self._reserve_request(request)
         self._queue.add_request(request)
+
+
+def _list_amounts(request: Request) -> list[int]:
+    return [request.costs[get_statistic_id(definition)] for definition in request.definitions]
 
 
 def _create_successor(

@@ -1,0 +1,96 @@
+"""A request has one release per network snapshot, also where a drop has left earlier definitions."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
+from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_waiting_count
+from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
+
+
+class UpgradedLog(CoordinatorLog):
+    """Until `start_incarnation`, an admission has only the fields of version 0.5.0."""
+
+    def __init__(self):
+        super().__init__(rules_version=0)
+
+    def submit_command(self, command):
+        if isinstance(command, commands.Admit) and not self.machine.state.rules_version:
+            command = replace(command, source=b"", has_margin=False)
+        return super().submit_command(command)
+
+
+def get_explicit_statistic(request):
+    return {"rho": json.loads(request.definitions[0])["rho"]}
+
+
+def test_refused_release_does_not_answer_the_repeat_of_a_later_one():
+    log = CoordinatorLog()
+    old = log.requests[log.admit_count(MARGIN).release_id]
+    log.change_roster(SITES[:2])
+    log.refuse_release(log.get_final_release(old.release_id).release_id)
+    log.publish_release(saved_id := log.admit_count(MARGIN, key="key").release_id)
+    assert log.admit_count(get_explicit_statistic(old)).release_id in log.requests
+    assert [log.admit_count(MARGIN, key=key).release_id for key in (None, "key")] == [saved_id] * 2
+
+
+def test_waiting_margin_joins_the_equal_attempt_that_keeps_its_votes():
+    log = CoordinatorLog()
+    waiting_id = admit_waiting_count(log, MARGIN)
+    log.rotate_snapshot(SITES[2], "s1")
+    reserved_id = log.admit_count(MARGIN).release_id
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)
+
+
+def test_request_under_an_older_schema_waits_for_the_sweep():
+    log = CoordinatorLog()
+    log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
+    log.rotate_snapshot(SPARE_SITE, "s1", schema_version=2)
+    log.change_roster(NEW_SITES)
+    for age in range(SWEEP_STEP_REQUESTS):
+        log.admit_count({"where": f"age = {age}", "rho": 1})
+    old_id = log.admit_count(NOT_MALE).release_id
+    log.change_roster(SITES[:2])
+    assert log.admit_count(NOT_MALE, key="key").refusal.code == STALE_SCHEMA
+    log.finish_roster_change()
+    expected_id = log.get_final_release(old_id).release_id
+    assert log.admit_count(NOT_MALE, key="key").release_id == expected_id
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(is_waiting):
+    log = UpgradedLog()
+    old_id = admit_waiting_count(log, MARGIN) if is_waiting else log.admit_count(MARGIN).release_id
+    log.start_incarnation()
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    assert log.admit_count(MARGIN).release_id == log.get_final_release(old_id).release_id
+
+
+@pytest.mark.xfail(strict=True, reason="version 0.5.0 did not log that the request has a margin")
+def test_pooled_margin_from_before_the_upgrade_is_resolved_after_a_drop():
+    log = UpgradedLog()
+    log.update_policy("site-a", pooled_max_colluding=1)
+    old_id = log.admit_count(MARGIN, output="pooled").release_id
+    log.start_incarnation()
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    expected_id = log.get_final_release(old_id).release_id
+    assert log.admit_count(MARGIN, output="pooled").release_id == expected_id
+
+
+@pytest.mark.xfail(strict=True, reason="one release id cannot redirect to two releases")
+def test_drop_refuses_no_pooled_margin_that_shares_its_release_with_an_explicit_cost():
+    log = CoordinatorLog()
+    log.update_policy("site-a", pooled_max_colluding=1)
+    old_id = log.admit_count(MARGIN, output="pooled").release_id
+    log.admit_count(get_explicit_statistic(log.requests[old_id]), output="pooled")
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    assert log.machine.admission.resolve_release_id(old_id) in log.requests
