@@ -15,4 +15,7 @@ value under only its own share of the noise. Refusing the release keeps the firs
 A signed abort by the dropped site would be a proof only at t = 0, and only once that site returns; it is not
 implemented. A draw that no site has committed is refunded already.
 
+**Not tried.** These arguments hold for the present seal and masks. With a masking protocol that tolerates
+dropouts, the sites that stay could open the first total. That would weaken P1 against colluding sites.
+
 **Test.** The same file has the expected failure.

@@ -315,6 +315,10 @@ class Coordinator:
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
+        sites, proposed = self.machine.state.sites, self._proposed_events
+        unlogged_sites = {name for name in proposed if proposed[name] > sites[name].event_number}
+        if self.driver.delay_event(event, unlogged_sites | {link.name}):
+            return
         if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
             # If the site is rolled back before this entry applies, its next call must show that.
             link.record_position(event.position)

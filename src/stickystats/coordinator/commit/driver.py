@@ -24,6 +24,7 @@ from stickystats.coordinator.commit.batching import Batcher, BatchInterval, spli
 from stickystats.coordinator.commit.calls import CallBuilder
 from stickystats.coordinator.commit.followers import Followers, should_leader_assemble
 from stickystats.coordinator.commit.links import Link, Links
+from stickystats.coordinator.commit.pooled_drain import PooledDrain
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
@@ -64,6 +65,7 @@ class Driver:
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
+        self._pooled_drain = PooledDrain(machine, self._get_links)
         self._calls = CallBuilder(machine, self._backlog)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
@@ -130,6 +132,11 @@ class Driver:
         self.caller.record_answer(call_round, link, self.now_ms)
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
+
+    def delay_event(self, event: messages.SiteEvent, unlogged_sites: set[str]) -> bool:
+        """Return whether `event` must not be logged yet; see `pooled_drain`."""
+        attempts = self._active.values()
+        return self._pooled_drain.delay_event(event, unlogged_sites, attempts, self.now_ms)
 
     def on_votes_recorded(self, call_id: bytes) -> None:
         self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
@@ -349,11 +356,18 @@ class Driver:
         parts: dict[Event, list[Attempt]] = defaultdict(list)
         for attempt in batch:
             if isinstance(body, messages.Prepare):
-                parts[attempt.count_votes()].append(attempt)
+                parts[self._count_votes(attempt)].append(attempt)
             else:
                 parts["in_doubt" if attempt.in_doubt_sites else "aborted"].append(attempt)
         for event, attempts in parts.items():
             self._advance_batch(attempts, event)
+
+    def _count_votes(self, attempt: Attempt) -> Event:
+        event, request = attempt.count_votes(), attempt.request
+        is_first_acceptance = event == "accepted" and not request.vote_signatures
+        if is_first_acceptance and self._pooled_drain.is_draining(request, self.now_ms):
+            return "postponed"
+        return event
 
     def _record_votes(self, call_id: bytes, site: str, votes: messages.Votes) -> None:
         for attempt in self._find_attempts(call_id, votes.refusals):

@@ -1,0 +1,73 @@
+"""Lets committed pooled attempts finish before the drop of a site that is up becomes active.
+
+A superseded pooled attempt is drawn and charged again. So the leader logs the last approval of a
+drop only once no pooled attempt is between its votes and its publication, and meanwhile records no
+further votes. The approving site repeats its event until it is logged.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from stickystats.coordinator.commit.attempts import Attempt
+from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS, Links
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import Request
+from stickystats.protocol.messages import SiteEvent
+from stickystats.query.pooled import read_mechanism
+
+DRAIN_TIMEOUT_MS = 5000.0  # A site that is up, and does not commit, cannot prevent its drop.
+
+
+class _Drain(NamedTuple):
+    remaining_sites: frozenset[str]
+    start_ms: float
+    expiry_ms: float  # Reached if the approving site stops repeating its event.
+
+
+class PooledDrain:
+    """Lives for one term of leadership."""
+
+    def __init__(self, machine: CoordinatorMachine, get_links: Callable[[Request], Links]) -> None:
+        self._machine = machine
+        self._get_links = get_links
+        self._drains: dict[str, _Drain] = {}  # By dataset.
+
+    def delay_event(
+        self, event: SiteEvent, unlogged_sites: set[str], attempts: Iterable[Attempt], now_ms: float
+    ) -> bool:
+        """Start a drain for each roster that `event` can activate. Return whether it must wait.
+
+        `unlogged_sites` have an event that is not yet applied, and include the sender of `event`.
+        """
+        machine, names = self._machine, set()
+        for name, dataset in machine.state.datasets.items():
+            roster_id, view = dataset.proposed_roster_id, event.datasets.get(name)
+            if roster_id is None or view is None or roster_id not in view.roster_ids:
+                continue
+            if unlogged_sites.issuperset(machine.registry.get_unready_sites(name, roster_id)):
+                drain = self._drains.get(name)
+                sites = frozenset(machine.archive.get_roster(roster_id).site_names)
+                if drain is None or now_ms >= drain.expiry_ms or drain.remaining_sites != sites:
+                    drain = _Drain(sites, now_ms, now_ms)
+                self._drains[name] = drain._replace(expiry_ms=now_ms + SILENCE_TIMEOUT_MS)
+                if now_ms < drain.start_ms + DRAIN_TIMEOUT_MS:
+                    names.add(name)
+        return bool(names) and any(
+            (attempt.phase == "recording" or attempt.request.vote_signatures)
+            and attempt.request.dataset in names
+            and self.is_draining(attempt.request, now_ms)
+            and all(link.is_up(now_ms) for link in self._get_links(attempt.request))
+            for attempt in attempts
+        )
+
+    def is_draining(self, request: Request, now_ms: float) -> bool:
+        """Return whether `request` is pooled, and a drop is about to supersede it."""
+        drain = self._drains.get(request.dataset)
+        if self._machine.state.datasets[request.dataset].supersession_sweep is not None:
+            loses_site = self._machine.admission.supersession.needs_dropped_site(request)
+        elif drain is not None and now_ms < drain.expiry_ms:
+            sites = (link.name for link in self._get_links(request))
+            loses_site = not drain.remaining_sites.issuperset(sites)
+        else:
+            return False
+        return loses_site and read_mechanism(request.definitions[0]) is not None
