@@ -1,4 +1,4 @@
-"""A request has one release per network snapshot, also where a drop has left earlier definitions."""
+"""A request has one release per network snapshot, also after a drop."""
 
 import json
 
