@@ -276,3 +276,11 @@ def test_coverage_of_a_total_of_over_a_thousand_noise_terms(cost):
     terms = sample_noise(key, key, key, noise.cost, 1, 1001 * SEED_COUNT * TRIAL_COUNT)
     _, low, high = estimate_counts(terms.reshape(-1, 1001).sum(axis=1, keepdims=True), noise)
     assert np.mean((low <= 0) & (high >= 0)) >= MIN_COVERAGE
+
+
+@pytest.mark.parametrize(
+    ("sums", "name", "expected"), [([1, 600], "low", 0), ([600, 1], "high", 10)]
+)
+def test_sampled_mean_within_half_a_row_of_a_clamp_includes_the_clamp(sums, name, expected):
+    result = create_result({"kind": "mean", "column": "age", "upper": 10, **EXACT}, [sums])
+    assert result.get_means(sampling_error=True)[name] == [expected]

@@ -239,3 +239,19 @@ def test_new_dataset_breaks_no_page_and_charges_no_other_dataset(page, network, 
     expect(page.get_by_label("Quota for cohort (epsilon)")).to_be_visible()
     expect(get_button(page, "Edit default: cohort")).to_be_visible()
     assert list_descriptions(network) == descriptions
+
+
+def test_auto_repeat_of_enter_neither_closes_the_confirmation_nor_submits(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("age = 19")
+    wait_for_estimate(page)
+    page.get_by_role("main").focus()
+    page.keyboard.down("Enter")  # Until `up`, each further `down` is an auto-repeat.
+    page.evaluate("() => addEventListener('submit', () => (window.isSubmitted = true))")
+    page.get_by_label("Value").focus()
+    page.keyboard.down("Enter")
+    assert not page.evaluate("() => window.isSubmitted")
+    submit_edit(page, "Value", "10")
+    expect(get_button(page, "Cancel")).to_be_focused()
+    page.keyboard.down("Enter")
+    assert page.locator("dialog[open]").count() == 1

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from stickystats.query.description import format_where
 from stickystats.query.form_version import CURRENT_FORM_VERSION
 from stickystats.query.request import Pooling, ReleaseRequest, canonicalize_request
+from stickystats.query.schema import parse_schema
 from stickystats.query.statistic_codec import decode_statistic, encode_statistic
 from tests.query.test_properties import draw_dataset, evaluate_predicate, property_settings
 from tests.support import strategies
@@ -28,6 +29,20 @@ CONDITIONS = [
     "NOT has_code(diagnoses, 'N18*')",
 ]
 MEAN = {"kind": "mean", "column": "hba1c"}
+
+
+def create_schema(sexes=("f", "m")):
+    return parse_schema(f"""
+        dataset = "patients"
+        key = "id"
+        [columns]
+        age = {{type = "integer", min = 0, max = 120}}
+        zip = {{type = "integer", min = 0, max = 99999}}
+        sex = {{type = "category", values = {list(sexes)}}}
+        smoker = {{type = "boolean"}}
+        diagnoses = {{type = "codes"}}
+        drugs = {{type = "codes"}}
+    """)
 
 
 def normalize_where(where, schema=PATIENTS, **fields):
@@ -95,3 +110,32 @@ def test_form_selects_the_same_rows_as_its_source(tmp_path_factory, data):
 def test_distribution_preserves_the_form_of_an_original_lineage():
     expected = build_statistic(where="age >= 18 AND (age < 65 OR smoker)")
     assert build_statistic(where="age >= 18 AND age < 65 OR age >= 18 AND smoker") == expected
+
+
+def test_form_stays_within_the_limit_on_code_patterns():
+    first, second = (
+        f"has_code(diagnoses, {', '.join(repr(str(start + index)) for index in range(800))})"
+        for start in (100_000, 200_000)
+    )
+    second = second.replace("diagnoses", "drugs")
+    where = f"(age >= 65 AND smoker OR age BETWEEN 40 AND 80 AND {first}) AND {second}"
+    statistic = normalize_where(where, create_schema())
+    assert decode_statistic(encode_statistic(statistic)) == statistic
+
+
+def test_form_does_not_repeat_a_long_list():
+    values = ",".join(map(str, range(10_000, 52_000, 7)))
+    where = f"age >= 65 AND smoker OR age BETWEEN 40 AND 80 AND zip IN ({values})"
+    statistic = normalize_where(where, create_schema())
+    assert normalize_where(format_where(statistic), create_schema()) == statistic
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the form depends on the values of a category"
+)
+@pytest.mark.parametrize(
+    "where", ["sex <> 'm'", "sex = 'f' AND age < 50 OR sex = 'm' AND age < 60"]
+)
+def test_added_category_value_keeps_the_draws_of_older_snapshots(where):
+    extended_schema = create_schema(["f", "m", "x"])
+    assert normalize_where(where, extended_schema) == normalize_where(where, create_schema())

@@ -104,9 +104,10 @@ def estimate_proportions(
     sampling_term = _NORMAL_QUANTILE**2 * totals * sampling_error
     leading = totals**2 - part_term - rest_term
     leading = np.where(leading > 0, leading + sampling_term, np.nan)
+    correction = _CONTINUITY_CORRECTION * sampling_error
 
     def solve_bound(sign: int) -> FloatArray:
-        corrected = parts + sign * _CONTINUITY_CORRECTION * sampling_error
+        corrected = parts + sign * correction
         rests = totals - corrected
         center = corrected * totals - part_term + sampling_term / 2
         # The discriminant is expanded, because its two products cancel for large totals.
@@ -119,6 +120,9 @@ def estimate_proportions(
     # An interval outside [0, 1] would be clipped to one point, so it keeps its half-width.
     half_width = np.abs(high - low) / 2
     low, high = np.where(low >= 1, 1 - half_width, low), np.where(high <= 0, half_width, high)
+    # If the corrected part lies outside [0, total], its root is not a bound.
+    low = np.where(parts <= correction, 0.0, low)
+    high = np.where(totals - parts <= correction, 1.0, high)
     return intervals.clip_interval(estimate, low, high, 1.0)
 
 

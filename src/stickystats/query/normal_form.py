@@ -19,6 +19,9 @@ from stickystats.query.simplify import Simplifier
 # A group or a result above these limits keeps its simplified form. Changing one changes identities.
 _MAX_LEAVES = 48
 _MAX_CODE_PATTERNS = 2000
+# A whole filter may have `_MAX_ITEMS` ranges and patterns, or `_MAX_ADDED_ITEMS` more than it had.
+_MAX_ITEMS = 2000
+_MAX_ADDED_ITEMS = 100
 _STEPS_PER_BRANCH = 16
 
 
@@ -32,7 +35,10 @@ class Normalizer:
     def normalize_predicate(self, predicate: Predicate, non_null_name: str | None) -> Predicate:
         """`predicate` is simplified. Rows with a null in column `non_null_name` do not matter."""
         result = self._normalize_node(predicate, non_null_name)
-        return predicate if result == predicate else self._simplifier.simplify_predicate(result)
+        if result == predicate:
+            return predicate
+        result = self._simplifier.simplify_predicate(result)
+        return predicate if _exceeds_filter_limits(result, predicate) else result
 
     def _normalize_node(self, node: Predicate, non_null_name: str | None) -> Predicate:
         if (result := self._results.get((node, non_null_name))) is None:
@@ -116,6 +122,20 @@ def _is_within_limits(term: Term) -> bool:
     leaves = list(islice(_iterate_term_leaves(term), _MAX_LEAVES + 1))
     pattern_count = sum(count_items(leaf) for leaf in leaves if isinstance(leaf, HasCode))
     return len(leaves) <= _MAX_LEAVES and pattern_count <= _MAX_CODE_PATTERNS
+
+
+def _exceeds_filter_limits(result: Predicate, source: Predicate) -> bool:
+    """An expansion repeats leaves, so groups within their own limits can exceed a filter's."""
+    (item_count, pattern_count), (source_item_count, _) = map(_measure_filter, (result, source))
+    max_item_count = max(_MAX_ITEMS, source_item_count + _MAX_ADDED_ITEMS)
+    return pattern_count > _MAX_CODE_PATTERNS or item_count > max_item_count
+
+
+def _measure_filter(predicate: Predicate) -> tuple[int, int]:
+    """Return the number of ranges and code patterns, and that of code patterns alone."""
+    leaves = [leaf for leaf in iterate_leaves(predicate) if isinstance(leaf, Leaf)]
+    code_sets = [leaf for leaf in leaves if isinstance(leaf, HasCode)]
+    return sum(map(count_items, leaves)), sum(map(count_items, code_sets))
 
 
 def _convert_term(term: Term) -> Predicate:

@@ -95,6 +95,13 @@ async function showPage() {
   }
 }
 
+/** The auto-repeat of Enter would cancel a confirmation, and then submit its form again. */
+function ignoreRepeatedEnter(event) {
+  const isRepeatedEnter = event.repeat && event.key === "Enter";
+  if (isRepeatedEnter && !event.target.matches("textarea")) event.preventDefault();
+}
+
+addEventListener("keydown", ignoreRepeatedEnter);
 history.scrollRestoration = "manual";
 followConnection(document.querySelector("#banner"));
 addEventListener("hashchange", showPage);

@@ -4,9 +4,10 @@ from collections.abc import Iterable, Sequence
 from hashlib import blake2b
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.predicate import And, Predicate, format_predicate
+from stickystats.query.predicate import And, CategorySet, Or, Predicate, RangeSet, format_predicate
 from stickystats.query.request import Pooling, ReleaseRequest, canonicalize_request
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic
@@ -42,8 +43,44 @@ class Search(msgspec.Struct, frozen=True):
 def create_search_entry(
     statistics: Iterable[Statistic], descriptions: Iterable[str]
 ) -> SearchEntry:
-    filters = {statistic.where for statistic in statistics}
+    filters = map(_add_implied_conjuncts, {statistic.where for statistic in statistics})
     return SearchEntry("\n".join(descriptions).casefold(), frozenset(map(_hash_conjuncts, filters)))
+
+
+def _add_implied_conjuncts(where: Predicate) -> And:
+    """The normal form can move an AND-ed condition into every alternative of an OR."""
+    terms = where.terms if isinstance(where, And) else (where,)
+    implied = [_find_implied_sets(term) for term in terms if isinstance(term, Or)]
+    return And((*terms, *(leaf for leaves in implied for leaf in leaves.values())))
+
+
+def _find_implied_sets(node: Predicate) -> dict[str, RangeSet | CategorySet]:
+    """Return, by column, a set that contains the value of every row that `node` matches."""
+    if isinstance(node, And):
+        terms = sorted(node.terms, key=lambda term: not isinstance(term, Or))  # A leaf overrides.
+        return {name: leaf for term in terms for name, leaf in _find_implied_sets(term).items()}
+    if isinstance(node, Or):
+        branches = list(map(_find_implied_sets, node.terms))
+        names = set(branches[0]).intersection(*branches)
+        return {name: _unite_sets([branch[name] for branch in branches]) for name in names}
+    return {node.column: node} if isinstance(node, RangeSet | CategorySet) else {}
+
+
+def _unite_sets(leaves: Sequence[RangeSet | CategorySet]) -> RangeSet | CategorySet:
+    """Unlike `sets.unite_leaves`, this needs no schema, and takes categories by name."""
+    union = replace(leaves[0], includes_null=any(leaf.includes_null for leaf in leaves))
+    if isinstance(union, CategorySet):
+        values = {x for leaf in leaves if isinstance(leaf, CategorySet) for x in leaf.values}
+        return replace(union, values=tuple(sorted(values)))
+    ranges: list[tuple[int, int]] = []
+    for low, high in sorted(
+        x for leaf in leaves if isinstance(leaf, RangeSet) for x in leaf.ranges
+    ):
+        if ranges and low <= ranges[-1][1] + 1:
+            ranges[-1] = (ranges[-1][0], max(ranges[-1][1], high))
+        else:
+            ranges.append((low, high))
+    return replace(union, ranges=tuple(ranges))
 
 
 def _hash_conjuncts(where: Predicate) -> Conjuncts:
