@@ -19,3 +19,7 @@ a repeat. Other paths ignored that preference, so a repeat got another document,
 
 **Open**, with expected failures in the same file: a pooled margin from before the upgrade is not resolved again,
 and a drop refuses a pooled release whose requests are no longer equivalent.
+Equal margins that became attempts at different site counts also keep their costs through a further drop.
+
+**What failed.** The first fix compared only the waiting request's present definitions. After two drops those have
+been resolved once already, so the leader now canonicalizes its bodies in every inherited context, as the API does.

@@ -9,6 +9,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
 from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_waiting_count
+from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
 
 
@@ -94,3 +95,19 @@ def test_drop_refuses_no_pooled_margin_that_shares_its_release_with_an_explicit_
     log.change_roster(SITES[:2])
     log.finish_roster_change()
     assert log.machine.admission.resolve_release_id(old_id) in log.requests
+
+
+TWO_ATTEMPTS = pytest.mark.xfail(strict=True, reason="each attempt keeps its own cost")
+
+
+@pytest.mark.parametrize("quota", ["1", pytest.param("2", marks=TWO_ATTEMPTS)])
+def test_equal_margins_share_a_release_after_two_drops(quota):
+    log = CoordinatorLog()
+    waiting_id = admit_waiting_count(log, MARGIN)
+    log.rotate_snapshot(SITES[1], "s1")
+    reserved_id = log.admit_count(MARGIN).release_id
+    for sites in (SITES[:2], SITES[:1]):
+        log.change_roster(sites)
+        log.finish_roster_change()
+        log.submit_command(commands.UpdateQuota("ada", {DATASET: quota}))
+    assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)

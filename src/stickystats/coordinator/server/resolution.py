@@ -18,6 +18,7 @@ from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.supersession import get_source_digest
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.form_version import get_form_version
+from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
 from stickystats.query.request import Pooling
 
@@ -35,12 +36,34 @@ def create_resolution_job(
     mechanism = machine.admission.mechanisms.get_current(network_id)
     sources = tuple(request.sources)
     return partial(
-        _resolve_sources,
+        _resolve_in_contexts,
         ResolveRequest(request.release_id, network_id, tuple(map(get_source_digest, sources))),
         sources,
         dataset.schemas[schema_version - 1],
         Pooling(dataset.unit, site_count, mechanism, get_form_version(dataset.lineage)),
+        {
+            context: dataset.schemas[context[0] - 1]
+            for context in machine.archive.list_inherited_contexts(network_id)
+        },
     )
+
+
+def _resolve_in_contexts(
+    command: ResolveRequest,
+    sources: tuple[bytes, ...],
+    schema: bytes,
+    pooling: Pooling,
+    inherited_schemas: dict[tuple[int, int], bytes],
+) -> ResolveRequest:
+    inherited_ids = []
+    for context, inherited_schema in inherited_schemas.items():
+        inherited_pooling = Pooling(pooling.unit, context[1], None, pooling.form_version)
+        result = _resolve_sources(command, sources, inherited_schema, inherited_pooling)
+        if statistic_ids := list(map(get_statistic_id, result.definitions)):
+            release_id = get_release_id(command.network_snapshot_id, statistic_ids)
+            inherited_ids.append((release_id, context))
+    command = replace(command, inherited_ids=tuple(inherited_ids))
+    return _resolve_sources(command, sources, schema, pooling)
 
 
 def _resolve_sources(

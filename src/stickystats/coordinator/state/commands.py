@@ -67,6 +67,8 @@ class ResolveRequest(Message, frozen=True, tag=60):
     definitions: tuple[bytes, ...] = ()
     costs: tuple[str, ...] = ()  # In the unit of the budgets, one per definition.
     value_count: int = 0
+    # Its release id in each inherited context of the network snapshot, with that context.
+    inherited_ids: tuple[tuple[bytes, tuple[int, int]], ...] = ()
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):

@@ -13,6 +13,8 @@ canonicalized its sources again, outside `apply`, and has logged the result in a
 from collections.abc import Callable
 from hashlib import sha256
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.commands import ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
@@ -90,12 +92,12 @@ class Supersession:
             return
         if tuple(map(get_source_digest, old.sources)) != command.source_digests:
             return
-        inherited = _create_successor(old, network_id, old.definitions, _list_amounts(old))
-        context = self._archive.get_network(old.network_snapshot_id).record.context
-        if context in self._archive.list_inherited_contexts(inherited.release_id):
-            # An equal attempt has kept its definitions, and answers every repeat on this snapshot.
-            self._state.datasets[old.dataset].needs_retry = True
-            return self._replace_request(old, inherited, False, ())
+        for release_id, context in command.inherited_ids:
+            if context in self._archive.list_inherited_contexts(release_id):
+                # That release is open or saved, and answers every repeat on this snapshot.
+                self._state.datasets[old.dataset].needs_retry = True
+                inherited = replace(old, release_id=release_id)
+                return self._replace_request(old, inherited, False, command.source_digests)
         if not command.definitions:
             return self._refuse_request(old)
         mechanism = read_mechanism(command.definitions[0])
