@@ -29,6 +29,7 @@ steward's change that the coordinator had not logged. `Reporter` now waits for t
 The stricter check of refusals failed on seed 211 of the preset `restores`. A site had voted no and lost that
 vote, and the other sites had aborted. The request was then refused with a message that blamed a rollback of
 the coordinator. Admitting it again would be unsafe, since it looks like one whose refusal an analyst saw
-before such a rollback. So the message was corrected, and the check accepts that no vote as the cause.
+before such a rollback. So the message was corrected, and the check accepts that no vote as the cause,
+if the vote itself had a cause and was sent between the backup and the rollback.
 
 **Cost.** A policy that was loosened in the lost time must be loosened again. 10 bytes per publication in an event.

@@ -94,11 +94,16 @@ def check_recovery(network: Network, history: History) -> Iterator[str]:
         start_s = time.monotonic()
         with ThreadPoolExecutor(MAX_AUDIT_PROCESS_COUNT) as repair_executor:
             repair = partial(run_command, "cluster", "reconcile", "--repair")
-            list(repair_executor.map(repair, directories))
+            results = list(repair_executor.map(partial(repair, check=False), directories))
         print(f"repaired after {time.monotonic() - start_s:.0f} s", flush=True)
         yield from check_budgets(network, history, "after the repair")
         if lost_count := sum(executor.map(partial(is_lost, client, history), releases)):
             yield f"{lost_count} releases do not read back by their id after the repair"
+        for directory, result in zip(directories, results, strict=True):
+            if "repair again" in result.stdout:  # It can depend on another site's repair.
+                repair(directory)
+            elif result.returncode:
+                yield f"the repair of {directory} failed: {result.stdout}{result.stderr}"
         yield from filter(None, executor.map(partial(request_again, client, history), releases))
         print(f"requested every release after {time.monotonic() - start_s:.0f} s", flush=True)
     yield from check_budgets(network, history, "after the requests")

@@ -187,9 +187,14 @@ def test_budget_probe_counts_a_delayed_request_that_competes_with_it(probe_compe
     assert run_passing_seeds(range(6), "protocol")["probe had a competitor"]
 
 
-def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(probe_competitor):
-    """After a site's restore, no other check knows the total that a refusal refers to."""
+def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(
+    probe_competitor, monkeypatch
+):
+    """The check of each refusal detects it first. The probe must also detect it alone."""
     run_passing_seeds(range(6), "rollback")
+    _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
+    assert any("refused without cause" in failure.message for failure in failures)
+    monkeypatch.setattr(Analysts, "_check_refusal", lambda self, submission: None)
     _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
     assert any("requests fit, but these failed" in failure.message for failure in failures)
 
