@@ -74,6 +74,19 @@ def test_erasure_deletes_the_builds_of_this_machine_and_names_those_of_another(n
     assert run_erasure(network).returncode == 0
 
 
+def test_erasure_names_a_build_whose_site_directory_was_moved(network, tmp_path):
+    (found_build := network.directory / SITE / ".publish-a").mkdir()
+    with StewardClient(network.directory / SITE) as client:
+        for name in (found_build.name, ".publish-b"):
+            build = methods.Build(socket.gethostname(), str(tmp_path / "moved" / name))
+            client.call_leader(methods.RecordBuild(build))
+    for _ in range(2):
+        result = run_erasure(network)
+        assert result.returncode == 1 and "moved/.publish-b" in result.stdout
+        assert found_build.name not in result.stdout and not found_build.exists()
+    assert run_erasure(network, "--erased-machine", socket.gethostname()).returncode == 0
+
+
 def test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store(network):
     disks = save_group(network, SITE)
     ages.publish_rows(network, SITE, "s2", 11, retire_previous=True)

@@ -1,5 +1,6 @@
 """Confirming that no copy of a site's retired rows remains."""
 
+import os
 import socket
 from collections.abc import Collection
 from pathlib import Path
@@ -21,6 +22,7 @@ def erase_retired_rows(
     The steward states that `erased_machines` hold no build directory.
     """
     failures, builds = {}, set(list_local_builds(site_directory))
+    local_names = {Path(build.path).name for build in builds}
     for name, result in client.call_replicas(EraseRetiredStores(), ERASE_TIMEOUT_S).items():
         try:
             if result is not None:
@@ -29,20 +31,26 @@ def erase_retired_rows(
         except RpcError as error:
             failures[name] = str(error)
     for build in sorted(builds):
-        if build.machine in erased_machines and build.machine != socket.gethostname():
+        path, location = Path(build.path), f"{build.machine}:{build.path}"
+        # Without its parent directory, a build may have been moved or unmounted.
+        if build.machine == socket.gethostname() and os.path.isdir(path.parent):
+            if reason := _erase_local_build(client, build):
+                failures[location] = reason
+        elif build.machine in erased_machines or (
+            build.machine == socket.gethostname() and path.name in local_names
+        ):
             forget_build(client, build)
-        elif reason := _erase_local_build(client, build):
-            failures[f"{build.machine}:{build.path}"] = reason
+        else:
+            failures[location] = (
+                f"a `site publish` or `site validate` has not finished; run `site erasure` on "
+                f"{build.machine} with that copy of the site's directory, or delete the build and "
+                f"pass --erased-machine {build.machine}"
+            )
     return failures
 
 
 def _erase_local_build(client: StewardClient, build: Build) -> str | None:
     """Return why `build` may remain, or None once it is erased."""
-    if build.machine != socket.gethostname():
-        return (
-            f"a `site publish` or `site validate` has not finished; run `site erasure` on "
-            f"{build.machine}, or delete that directory and pass --erased-machine {build.machine}"
-        )
     try:
         erase_build(client, build)
     except BlockingIOError:
