@@ -14,7 +14,7 @@ from stickystats.protocol.source_file import SourceFile
 from stickystats.query.schema import parse_schema
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.site.commit.store_copies import StoreCopies, StoreKey
-from stickystats.site.server import methods, store_sync
+from stickystats.site.server import methods, source_checks, store_sync
 from stickystats.site.server.source_checks import SourceChecks
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.site.server.transfer import fetch_store, upload_to_majority
@@ -171,3 +171,29 @@ def test_threads_of_replaced_source_checks_end_without_a_garbage_collection(repl
         asyncio.run(check_publications())
     finally:
         gc.enable()
+
+
+def test_concurrent_publications_each_hash_their_sources_once(replica, tmp_path, monkeypatch):
+    is_hash_finished, monitors = threading.Event(), []
+
+    def create_monitor(sources, verified_files, on_hash):
+        def read_report(is_strict):
+            while not is_hash_finished.wait(0.001):
+                on_hash()
+
+        monitors.append(Mock(read_report=read_report))
+        return monitors[-1]
+
+    async def poll_checks():
+        checks = SourceChecks(replica, tmp_path)
+        for name in 3 * "abcd":
+            await checks.check_sources(
+                methods.CheckSources("people", (SourceFile(name, 1, b""),), b"")
+            )
+
+    monkeypatch.setattr(source_checks, "SourceMonitor", create_monitor)
+    try:
+        asyncio.run(poll_checks())
+    finally:
+        is_hash_finished.set()
+    assert len(monitors) == 4

@@ -196,3 +196,16 @@ def test_publication_can_be_repeated_after_any_failed_call(tmp_path, is_killed):
             break
         publish_rows(StoreDirectory(directory), directory / "second")
     assert call_index > 40
+
+
+@pytest.mark.parametrize("digit", b"23")
+def test_store_with_a_damaged_format_number_is_replaced(built_store, installed, digit):
+    stores, key, path = installed
+    content = (path / "manifest.json").read_bytes()
+    (path / "manifest.json").write_bytes(content.replace(b'"format":4', b'"format":%c' % digit, 1))
+    with pytest.raises(StoreUnavailable):
+        stores.migrate(key)
+    assert not stores.renew(key)
+    upload_files(stores, built_store[0])
+    stores.install(UPLOAD_ID, key)
+    assert stores.renew(key) and stores.verify(key).format == 4

@@ -29,6 +29,7 @@ AUDIT_INTERVAL_S = 5.0
 HASH_POLL_INTERVAL_S = PROMPT_CHECK_MS / 4000
 POLL_TIMEOUT_S = 1.0  # After this long without progress, a check is "pending".
 MAX_POLLED_CHECKS = 16
+ABANDONED_CHECK_TIMEOUT_S = 30.0  # Since the latest poll.
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +50,7 @@ class _SourceCheck:
         self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
         self._loop = asyncio.get_running_loop()
         self._hashed_at_s = -math.inf
+        self._polled_at_s = -math.inf
         self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
         self._requests: SimpleQueue[_Request | None] = SimpleQueue()
         threading.Thread(target=self._run_passes, name="sources", daemon=True).start()
@@ -57,19 +59,25 @@ class _SourceCheck:
         if (future := self._futures.pop(check_id, None)) is None:
             future = self._loop.create_future()
             self._requests.put(_Request(future, is_for_vote))
+        self._futures[check_id], self._polled_at_s = future, time.monotonic()
         is_hashing = False
         # Counting intervals keeps a pause of this process from ending the wait.
         for _ in range(round(POLL_TIMEOUT_S / HASH_POLL_INTERVAL_S)):
             await asyncio.wait([future], timeout=HASH_POLL_INTERVAL_S)
             if future.done():
+                self._futures.pop(check_id, None)
                 return future.result()
             # Without a prompt answer, the leader would stop waiting for a file that was written.
             if is_hashing := time.monotonic() - self._hashed_at_s < POLL_TIMEOUT_S:
                 break
-        self._futures[check_id] = future
         if len(self._futures) > MAX_POLLED_CHECKS:
             del self._futures[next(iter(self._futures))]
         return "hashing" if is_hashing else "pending"
+
+    def is_awaited(self) -> bool:
+        """Return whether a caller has yet to receive its result, and is still polling."""
+        idle_duration_s = time.monotonic() - self._polled_at_s
+        return bool(self._futures) and idle_duration_s < ABANDONED_CHECK_TIMEOUT_S
 
     def close(self) -> None:
         """End the thread, once it has answered the earlier requests."""
@@ -140,7 +148,7 @@ class SourceChecks:
         # A follower's applied state can be behind, so the latest check stays as well.
         dataset = self._replica.machine.state.datasets.get(name)
         for check in checks[:-1]:
-            if dataset is None or check.sources != dataset.sources:
+            if (dataset is None or check.sources != dataset.sources) and not check.is_awaited():
                 checks.remove(check)
                 check.close()
         checks.append(_SourceCheck(sources, self._verified_files))

@@ -70,6 +70,8 @@ class _Entry:
     scanned_at_s: float = -math.inf
     is_current: bool = False
     migration_size_bytes: int = 0  # Of the latest MigrationPending.
+    # The latest migration found damage. No checksum covers the format number, so `verify` may not.
+    is_migration_input_damaged: bool = False
 
     def close(self) -> None:
         """Wait for the readers to finish, then close the store."""
@@ -206,18 +208,23 @@ class StoreDirectory:
         with entry.condition:
             if entry.store is not None and entry.store.manifest.format != STORE_FORMAT:
                 entry.close()
+            entry.is_migration_input_damaged = False
             try:
                 migrate_store(self._get_path(key), entry.migration_size_bytes)
             except MigrationPending as error:
                 entry.migration_size_bytes = error.size_bytes
                 raise
             except DamagedStore as error:
+                entry.is_migration_input_damaged = True
                 raise StoreUnavailable(str(error)) from error
 
     def renew(self, key: StoreKey, is_full_read: bool = True) -> bool:
         """Return whether the store is intact and durable, and reset its age."""
+        entry = self._get_entry(key.directory_name)
         try:
-            with self._get_entry(key.directory_name).condition:
+            with entry.condition:
+                if entry.is_migration_input_damaged:
+                    return False
                 os.utime(self._get_path(key))
             self.check_dispute(self.verify(key, is_full_read))
         except (FileNotFoundError, StoreUnavailable, MigrationPending):
@@ -267,6 +274,7 @@ class StoreDirectory:
                     self.erase(key.directory_name)
                     self._stores_directory.mkdir(mode=0o700, exist_ok=True)
                     upload_directory.rename(self._get_path(key))
+                    entry.is_migration_input_damaged = False
             self._sync_directories()
             self.verify(key)  # Opens the store, so that its first scan does not hash it.
         except DamagedStore as error:
