@@ -306,3 +306,54 @@ def test_old_snapshot_that_no_host_reads_is_served_once_every_host_has_reported(
     assert leader.votes == ["yes"] and "no replica can read" in leader.get_problems()
     leader.start_term()
     assert leader.get_vote("unreachable") == "yes"
+
+
+def answer_background_checks(leader, **results):
+    """Each result is a state, and a `version_id`. Every host reports one `copy_id`."""
+    leader.advance_time(1000)
+    for host, (state, version_id) in results.items():
+        leader.answer_check(host, SourceReport(host, 2 * state, b"a", version_id=version_id))
+
+
+def get_vote_without_holder(leader):
+    leader.start_term()
+    leader.prompt_results = {"local": 2 * UNCHANGED, "holder": "unreachable"}
+    leader.run_jobs()
+    return leader.votes.pop()
+
+
+@pytest.mark.parametrize("state", [UNCHANGED, CHANGED])
+def test_copy_that_has_differed_does_not_end_the_drift_of_a_dead_host(state):
+    leader = Leader(holder=b"a", local=b"a")
+    for _ in range(2):
+        answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
+    for _ in range(2):
+        answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(state, b"2"))
+    answer_background_checks(leader, holder=(CHANGED, b"3"))
+    assert get_vote_without_holder(leader) == "no"
+
+
+def test_write_between_concurrent_checks_does_not_separate_shared_storage():
+    leader = Leader(holder=b"a", local=b"a")
+    answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
+    answer_background_checks(leader, holder=(CHANGED, b"2"), local=(UNCHANGED, b"1"))
+    answer_background_checks(leader, local=(UNCHANGED, b"3"), holder=(CHANGED, b"2"))
+    assert get_vote_without_holder(leader) == "yes"
+
+
+@pytest.mark.xfail(strict=True, reason="a host that saw a deletion is not awaited while it is down")
+def test_vote_waits_for_a_host_on_which_a_deleted_source_was_recreated(leader):
+    leader.get_vote(2 * ABSENT)
+    leader.run_jobs()
+    leader.answer_check("holder", "unreachable")
+    leader.advance_time(1000)
+    leader.answer_check("holder", 2 * CHANGED)
+    assert leader.votes == ["no"]
+
+
+@pytest.mark.xfail(strict=True, reason="a clone counts as shared storage until the next check")
+def test_drift_of_a_cloned_disk_outlasts_an_immediate_failover():
+    leader = Leader(holder=b"a", local=b"a")
+    answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
+    answer_background_checks(leader, holder=(CHANGED, b"2"))
+    assert get_vote_without_holder(leader) == "no"

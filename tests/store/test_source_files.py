@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from stickystats.protocol.source_file import SourceState
 from stickystats.store.source_files import SourceMonitor, describe_sources
+from stickystats.store.source_listing import list_matching_files
+from stickystats.store.timestamps import has_reliable_timestamps
 from tests.support.loading import write_csv
 from tests.support.network import wait_until
 
@@ -77,7 +79,9 @@ def test_saved_signature_spares_the_hash_only_of_the_same_file_and_digest(tmp_pa
     sources = describe_sources([path])
     monitor = SourceMonitor(sources)
     verified_files = wait_until(lambda: monitor.check() is False and monitor.audit_files())
-    assert SourceMonitor(sources, verified_files, on_hash).check() is False
+    with path.open("rb") as file:
+        is_strict = has_reliable_timestamps(file.fileno())  # Otherwise a strict check must hash.
+    assert SourceMonitor(sources, verified_files, on_hash).read_report(is_strict).has_all_sources()
     on_hash.assert_not_called()
     assert SourceMonitor([replace(sources[0], digest=bytes(32))], verified_files).check() is True
     path.write_text("a,c\n")
@@ -153,3 +157,54 @@ def test_check_opens_no_file_that_a_replica_locks(tmp_path, monkeypatch, name):
     sources = [replace(source, listing="content") for source in describe_sources([tmp_path])]
     deny_access(monkeypatch, write_csv(tmp_path, "locked", name))
     assert SourceMonitor(sources).check() is False
+
+
+def test_hash_for_unreliable_timestamps_reports_progress():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        sources = describe_sources([write_csv(Path(directory), "a\n")])
+        monitor = SourceMonitor(sources, on_hash=(on_hash := Mock()))
+        wait_until(lambda: monitor.check() is False and monitor.audit_files())
+        on_hash.reset_mock()
+        assert monitor.check() is False
+        on_hash.assert_called()
+
+
+@pytest.mark.parametrize(
+    ("source", "patterns"),
+    [("../export", []), ("../export/1.csv", ["../export/*.csv"])],
+)
+def test_source_does_not_depend_on_the_working_directory(tmp_path, source, patterns):
+    (working_directory := tmp_path / "job").mkdir()
+    (export_directory := tmp_path / "export").mkdir()
+    write_csv(export_directory, "a\n", "1.csv")
+    patterns = [f"{working_directory}/{pattern}" for pattern in patterns]
+    monitor = SourceMonitor(describe_sources([working_directory / source], patterns))
+    working_directory.rmdir()
+    assert monitor.check() is False
+    for name in ("1.csv", "2.csv"):
+        write_csv(export_directory, "b\n", name)
+    assert list(monitor.read_report().states) == 2 * [SourceState.CHANGED]
+
+
+@pytest.mark.parametrize("pattern", ["link/../*.csv", "export/j*/../*.csv"])
+def test_parent_reference_after_a_link_or_a_wildcard_is_no_drift(tmp_path, pattern):
+    (tmp_path / "export/job").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("export/job")
+    write_csv(tmp_path / "export", "a\n")
+    pattern = f"{tmp_path}/{pattern}"
+    (path,) = list_matching_files(pattern)
+    assert SourceMonitor(describe_sources([path], [pattern])).check() is False
+
+
+@pytest.mark.parametrize("target", ["parts", "export/parts"])
+def test_deleted_target_of_a_linked_subdirectory_is_no_change(tmp_path, target):
+    (tmp_path / "export").mkdir()
+    (tmp_path / target).mkdir()
+    path = write_csv(tmp_path / target, "a\n")
+    (tmp_path / "export/latest").symlink_to(path.parent)
+    monitor = SourceMonitor(describe_sources([tmp_path / "export"]))
+    path.unlink()
+    path.parent.rmdir()
+    assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.NO_NEW_FILE]
+    (tmp_path / "export/new").symlink_to(tmp_path / "unmounted")
+    assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.UNREADABLE]

@@ -11,7 +11,13 @@ from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
-from stickystats.store.source_listing import has_new_file, list_data_files, list_other_entries
+from stickystats.store.mounts import list_mount_points, read_mount_table
+from stickystats.store.source_listing import (
+    has_new_file,
+    list_data_files,
+    list_other_entries,
+    remove_parent_references,
+)
 from stickystats.store.timestamps import has_reliable_timestamps
 
 AUDIT_CORE_SHARE = 0.002  # Spent on hashing files that look unchanged.
@@ -40,7 +46,8 @@ def describe_sources(paths: Iterable[Path], patterns: Iterable[str] = ()) -> lis
 
     `patterns` are absolute glob patterns, whose present matches must be among `paths`.
     """
-    absolute_paths = [Path(path).absolute() for path in paths]
+    absolute_paths = [Path(remove_parent_references(str(Path(it).absolute()))) for it in paths]
+    patterns = map(remove_parent_references, patterns)
     files = [
         SourceFile(str(path), path.stat().st_size, hash_file(path))
         for path in dict.fromkeys(list_data_files(absolute_paths))
@@ -105,7 +112,7 @@ class FileMonitor:
                 return
             if hasattr(os, "posix_fadvise"):  # NFS validates its cache by timestamps too.
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        self._is_changed = hash_file(self.path) != self.digest
+        self._is_changed = hash_file(self.path, self._on_hash) != self.digest
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
@@ -193,20 +200,18 @@ class SourceMonitor:
         }
         self._next_audit_s: float | None = None
         self._report = SourceReport("", b"")
+        self._report_version = 0  # The sum of the file monitors' versions for `_report`.
 
     def read_report(self, is_strict: bool = True) -> SourceReport:
         """Return a report without a `host`. `is_strict` is as in `FileMonitor.has_changed`."""
         start_s = time.thread_time() if self._next_audit_s is None else None
         errors: list[str] = []
         states = bytes(self._read_state(file, is_strict, errors) for file in self._files)
-        report = self._report
-        if states != report.states or errors or SourceState.ABSENT in states:
-            parents = {parent for it in self._monitors.values() for parent in it.path.parents}
-            mount_points = tuple(sorted(map(str, filter(os.path.ismount, parents))))
-            copy_id = self._compute_copy_id(states)
-            report = self._report = SourceReport(
-                "", states, copy_id, "".join(errors[:1]), mount_points
-            )
+        report, version = self._report, sum(it.version for it in self._monitors.values())
+        is_outdated = (states, version) != (report.states, self._report_version)
+        if is_outdated or errors or SourceState.ABSENT in states:
+            report = self._report = self._create_report(states, "".join(errors[:1]))
+            self._report_version = version
         if start_s is not None:
             self._schedule_audit(start_s)
         return report
@@ -241,15 +246,28 @@ class SourceMonitor:
         cpu_time_s = time.thread_time() - start_thread_time_s
         self._next_audit_s = time.monotonic() + cpu_time_s / AUDIT_CORE_SHARE
 
-    def _compute_copy_id(self, states: bytes) -> bytes:
-        """Hash the inode numbers and ctimes. The device number differs between hosts."""
+    def _create_report(self, states: bytes, error: str) -> SourceReport:
+        mount_table, version_id = read_mount_table(), self._compute_version_id(states)
+        return SourceReport(
+            "",
+            states,
+            version_id if SourceState.UNCHANGED in states else b"",
+            error,
+            list_mount_points((it.path for it in self._monitors.values()), mount_table),
+            mount_table if SourceState.ABSENT in states else (),
+            version_id,
+        )
+
+    def _compute_version_id(self, states: bytes) -> bytes:
+        """The device number is left out, because it differs between hosts."""
         identities = [
-            (file.path, signature[1], signature[4])
+            (file.path, signature[1], signature[2], signature[4])
             for file, state in zip(self._files, states, strict=True)
-            if state == SourceState.UNCHANGED
+            if state in (SourceState.UNCHANGED, SourceState.CHANGED)
+            and not file.is_directory
             and (signature := self._monitors[file.path].last_signature)
         ]
-        return hashlib.sha256(repr(identities).encode()).digest()[:16] if identities else b""
+        return hashlib.sha256(repr(identities).encode()).digest()[:16]
 
     def _read_state(self, file: SourceFile, is_strict: bool, errors: list[str]) -> SourceState:
         try:

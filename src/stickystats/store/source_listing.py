@@ -67,6 +67,17 @@ def list_data_files(paths: Iterable[Path]) -> list[Path]:
     return files
 
 
+def remove_parent_references(path: str) -> str:
+    """Remove each `NAME/..` whose NAME is a directory, so that deleting NAME hides no source."""
+    if ".." not in (parts := Path(path).parts):
+        return path
+    result = Path()
+    for part in parts:
+        is_removable = part == ".." != result.name and result.is_dir() and not result.is_symlink()
+        result = result.parent if is_removable else result / part
+    return str(result)
+
+
 def _raise_error(error: OSError) -> None:
     raise error
 
@@ -133,7 +144,10 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
     is_data_file = _has_data_suffix if record.listing == "suffix" else _is_data_file
     errors: list[OSError] = []
     if is_pattern := record.listing == "pattern":
-        paths = list_matching_files(record.path, errors.append)
+        paths = [
+            path if path in known_paths else Path(remove_parent_references(str(path)))
+            for path in list_matching_files(record.path, errors.append)
+        ]
     else:
         directories = _walk_directories(Path(record.path), errors.append)
         paths = [path for _, files in directories for path in files]
@@ -147,10 +161,17 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
             ):
                 return True
         except OSError as error:
-            errors.append(error)
+            if not (isinstance(error, FileNotFoundError) and _is_source_link(path, known_paths)):
+                errors.append(error)
     if errors:
         raise errors[0]
     return False
+
+
+def _is_source_link(link: Path, known_paths: Collection[Path]) -> bool:
+    """Return whether the dangling `link` led to a source file, whose own check covers it."""
+    target = os.path.realpath(link)
+    return any(Path(os.path.realpath(path)).is_relative_to(target) for path in known_paths)
 
 
 def list_other_entries(directory: Path, known_paths: Collection[Path]) -> list[Path]:

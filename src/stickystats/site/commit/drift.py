@@ -15,6 +15,7 @@ them too. Without one, the batch waits. A host whose check is not needed is awai
 A suspended host is still asked, and its results still count when they arrive.
 """
 
+import hashlib
 import math
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
@@ -96,6 +97,25 @@ class _Probe:
     checked_number: int = 0  # Of the latest complete check.
     checked_result: SourceReport | None = None
     report_number: int = 0  # Of the arrival of the latest report.
+    fingerprint: bytes = b""  # Of the `states` and `version_id` of `checked_result`.
+    # Of the arrivals of the first and the latest of the consecutive results with `fingerprint`.
+    first_arrival_number: int = 0
+    last_arrival_number: int = 0
+
+    def record_complete_check(self, number: int, result: SourceReport) -> None:
+        self.checked_number, self.checked_result = number, result
+        self.last_arrival_number = self.report_number
+        fingerprint = hashlib.sha256(result.version_id + result.states).digest()[:16]
+        if result.version_id and fingerprint != self.fingerprint:
+            self.fingerprint, self.first_arrival_number = fingerprint, self.report_number
+
+    def has_separate_copy(self, other: "_Probe") -> bool:
+        """Return whether `other` found other files, between two equal checks on this host."""
+        return (
+            b"" != self.fingerprint != other.fingerprint != b""
+            and self.first_arrival_number < other.checked_number
+            and other.last_arrival_number < self.checked_number
+        )
 
 
 @dataclass(slots=True)
@@ -124,6 +144,12 @@ class _Watch:
     def list_required_hosts(self, checked_hosts: list[str]) -> list[str]:
         reachable_hosts = [probe.host for probe in self.probes if probe.is_reachable]
         return self.holders.list_required_hosts(checked_hosts, reachable_hosts)
+
+    def separate_copies(self, probe: _Probe) -> None:
+        """Cloned disks start with one `copy_id`, and a host can leave shared storage."""
+        for other in filter(probe.has_separate_copy, self.probes):
+            fingerprints = {it.host: it.fingerprint for it in self.probes if it.fingerprint}
+            self.holders.separate_copies((probe.host, other.host), fingerprints)
 
 
 class DriftConfirmation:
@@ -305,7 +331,8 @@ class DriftConfirmation:
                 self._take_number(),
             )
             if not probe.error:
-                probe.checked_number, probe.checked_result = check.number, result
+                probe.record_complete_check(check.number, result)
+                watch.separate_copies(probe)
         elif result == "pending":
             probe.error, probe.is_suspended = "its file system is slow or hangs", True
             self._poll_check(watch, probe, check)

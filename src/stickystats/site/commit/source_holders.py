@@ -1,6 +1,6 @@
 """Which hosts hold a snapshot's source files, and whose checks a vote therefore needs."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -17,21 +17,32 @@ def merge_report(
     """Return the report to log after a check's `result`, and why that check is incomplete."""
     previous = previous or SourceReport(result.host, b"")
     old_states = previous.states or bytes([SourceState.ABSENT]) * len(sources)
-    changed_mounts = set(previous.mount_points or result.mount_points) ^ set(result.mount_points)
+    changed_mounts = _find_changed_mounts(previous, result)
     states, error = bytearray(old_states), ""
     for index, (old_state, state) in enumerate(zip(old_states, result.states, strict=True)):
         if state == SourceState.UNREADABLE:
             if old_state != SourceState.ABSENT or sources[index].is_directory:
                 error = result.error or f"cannot read {sources[index].path}"
-        elif state != SourceState.ABSENT:
+        elif state in _HELD_STATES:
             states[index] = state
         elif old_state in _HELD_STATES and changed_mounts:
             error = f"the file system at {max(changed_mounts)} was mounted or unmounted"
+        elif state == SourceState.NO_NEW_FILE:
+            states[index] = state
         elif old_state == SourceState.UNCHANGED:  # Deleting a changed file does not restore it.
             states[index] = SourceState.DELETED
     mount_points = (error and previous.mount_points) or result.mount_points
     copy_id = previous.copy_id or result.copy_id
     return SourceReport(result.host, bytes(states), copy_id, mount_points=mount_points), error
+
+
+def _find_changed_mounts(previous: SourceReport, result: SourceReport) -> set[str]:
+    """Return the mount points whose addition or removal may be why a file is absent."""
+    if not previous.mount_points or SourceState.ABSENT not in result.states:
+        return set()
+    # After the deletion of a symbolic link, its target's mount point is only in `mount_table`.
+    removed_mounts = set(previous.mount_points).difference(result.mount_points, result.mount_table)
+    return removed_mounts | set(result.mount_points).difference(previous.mount_points)
 
 
 class SourceHolders:
@@ -61,6 +72,17 @@ class SourceHolders:
         is_shared = report.copy_id and report.copy_id == self.reports[result.host].copy_id
         if is_shared and SourceState.CHANGED not in result.states:
             self.record_result(replace(result, host=host, mount_points=report.mount_points))
+
+    def separate_copies(self, hosts: Collection[str], fingerprints: Mapping[str, bytes]) -> None:
+        """`hosts` read different files. If they have one `copy_id`, replace it on every host.
+
+        `fingerprints` are by host, and equal for hosts whose latest checks found the same files.
+        """
+        copy_ids = {self.reports[host].copy_id for host in hosts}
+        if len(copy_ids) == 1 and any(copy_ids):
+            for host, fingerprint in fingerprints.items():
+                if self.reports[host].copy_id in copy_ids:
+                    self.reports[host] = replace(self.reports[host], copy_id=fingerprint)
 
     def list_required_hosts(
         self, checked_hosts: Collection[str], reachable_hosts: Collection[str]
