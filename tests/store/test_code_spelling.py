@@ -75,3 +75,12 @@ def test_one_diagnosis_without_its_point_is_refused(tmp_path):
 def test_code_without_its_point_is_refused_in_any_undeclared_column(name, pattern):
     with pytest.raises(InvalidRequest):
         build_code_test(Column(name, "codes"), [pattern])
+
+
+def test_icd_9_external_cause_is_not_icd_10_without_the_point(tmp_path):
+    schema = parse_schema(f'dataset = "d"\nkey = "id"\ncolumns.diagnoses = {{ {PLAIN} }}')
+    text = "id,diagnoses\n1,401.9|E887\n2,E950.0|E956|E880.9\n"
+    assert validate_csv(tmp_path, text, schema).row_count == 2
+    build_code_test(schema.columns[0], ["E950*", "E956", "E887", "E880.*"])
+    with pytest.raises(InvalidRequest, match=r"ICD-9 category, write 'E880\.\*'.*'E88\.0\*'"):
+        build_code_test(schema.columns[0], ["E880*"])

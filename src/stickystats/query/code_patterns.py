@@ -86,6 +86,8 @@ def _describe_exception(column: Column, pattern: str, normalized: str) -> str:
     """Return a message clause that says how to query `pattern` if it is a real code."""
     if not _describe_pattern_error(column, normalized):
         return f" (if it is one code, write {quote_input(normalized)})"
+    if column.pattern is None and (category := re.match(r"E[08]\d\d(?![\w.])", pattern)):
+        return f" (for an ICD-9 category, write '{category[0]}.*')"
     if column.pattern is None and describe_code_error(column, pattern.partition("*")[0]):
         return " (if it is one code, the schema must declare a pattern that allows it)"
     return ""

@@ -66,6 +66,8 @@ _ICD_CODE_WITH_SUFFIX = re.compile(
     r"(?:[A-Za-z]\d\d|\d{3})\.\d[\w.]*+[^\w.]|[A-Za-z]\d\d[\w.]*+[^-/:\w.]"
 )
 _ICD_CODE_WITHOUT_POINT = re.compile(r"[A-Z]\d\d(?:\d[\dA-Z]{0,3}|X[\dA-Z]{1,3})")
+# ICD-9-CM's external causes that ICD-10 cannot mean, and those that have no subdivisions.
+_ICD_9_EXTERNAL_CAUSE = re.compile(r"E(?:9\d\d|030|84[678]|85[167]|867|88[27]|89[245679])")
 _ICD_COLUMN_NAME = re.compile(r"diagnos(?!tic)|icd(?!.*(?:pcs|proc))|(?<!i)dx", re.IGNORECASE)
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. A short one, such as i10, could also be a local code, so
@@ -135,6 +137,7 @@ def _describe_point_error(column: Column, code: str) -> str | None:
     """E1165 is also a code of HCPCS, so only the column's name identifies it as ICD-10."""
     is_missing = (
         _ICD_CODE_WITHOUT_POINT.fullmatch(code)
+        and not _ICD_9_EXTERNAL_CAUSE.fullmatch(code)
         and "." not in column.ignore_characters
         and _ICD_COLUMN_NAME.search(column.name)
     )
