@@ -115,3 +115,10 @@ def test_stray_quotes_never_join_rows_silently(tmp_path, delimiter, template):
         validate_csv(tmp_path, text, schema)
     assert validate_csv(tmp_path, text, schema, quoting="none").row_count == 4
     assert validate_csv(tmp_path, text, schema, quoting="double").row_count == 2
+
+
+def test_declared_date_order_is_enforced_on_later_blocks(tmp_path):
+    rows = [f"{index},1,,,13/01/2024,,{'A' * 80}" for index in range(30_000)]
+    text = "\n".join([HEADER, *rows, "-1,1,,,01/13/2024,,"])
+    with pytest.raises(LoadError, match=r"line 30002.*conflicts with the date order dmy"):
+        validate_csv(tmp_path, text, date_order="dmy", memory_limit_bytes=256 << 20, threads=4)

@@ -1,5 +1,7 @@
 import datetime
+import math
 import shlex
+from statistics import NormalDist
 
 import pytest
 
@@ -175,3 +177,14 @@ def test_first_row_never_becomes_the_column_names(tmp_path, value):
     with pytest.raises(LoadError, match=r"line 1: .* add a header line") as error_info:
         draft_schema([write_csv(tmp_path, "\n".join(rows))])
     assert "MRN0" not in str(error_info.value)
+
+
+@pytest.mark.parametrize("row_count", [300, 5000])
+def test_draft_accepts_the_tail_of_a_log_normal_column(tmp_path, row_count):
+    def create_row(index):
+        return f"{index},{math.exp(NormalDist(2, 1).inv_cdf((index + 0.5) / row_count)):.1f}"
+
+    path = write_table(tmp_path, "id,crp", create_row, row_count)
+    draft = draft_schema([path])
+    assert not draft.warnings
+    assert validate_sources(parse_schema(draft.text), [path]).null_counts == {"crp": 0}

@@ -235,3 +235,37 @@ def test_batches_of_distinct_text_hold_no_copies_of_a_dictionary(tmp_path):
     sizes = [batch.table.get_total_buffer_size() for batch in source.read_batches(["x"])]
     assert len(sizes) > 2
     assert sum(sizes) < 1.5 * texts.nbytes
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Period,2024-01-01,2024-12-31,,",
+        "From,2024-01-01,To,2024-12-31",
+        "Generated,2024-01-31,08:30",
+        "Diabetes registry,,,,31/01/2024",
+        "31/01/2024,Patient export,,",
+        ",,2024-01-31,,",
+        "Rows: ,1,User:,kim",
+        "Diabetes registry,,,Page,1",
+        pytest.param(
+            "Hospital,St Mary,Site,12",
+            marks=pytest.mark.xfail(strict=True, raises=LoadError, reason="12 may be a key"),
+        ),
+    ],
+)
+def test_title_with_dates_or_labelled_numbers_is_skipped(tmp_path, title):
+    assert load_rows(write_csv(tmp_path, f"{title}\nid,x\n7,2\n"), DOSE) == [2000]
+
+
+def test_declared_category_value_is_no_summary_label(tmp_path):
+    declaration = 'type = "category", values = ["partial", "total"]'
+    path = write_csv(tmp_path, "x,id\nPartial,1\nTotal,2\n")
+    assert load_rows(path, declaration) == [0, 1]
+    with pytest.raises(LoadError, match="summary row"):
+        load_rows(path, declaration.replace("total", "other") + ', rare_value = "other"')
+
+
+def test_first_field_can_equal_the_name_of_its_column(tmp_path):
+    text = "smoker,id,x\nnever,P1,5\nsmoker,P2,\n"
+    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2

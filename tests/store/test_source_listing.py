@@ -148,3 +148,23 @@ def test_files_of_a_site_are_never_opened(tmp_path, monkeypatch, listing):
     monkeypatch.setattr(type(path), "open", lambda it, *_, **__: pytest.fail(f"opened {it}"))
     assert list_data_files([tmp_path]) == [path]
     assert not has_new_file(SourceFile(str(tmp_path), 0, b"", True, listing), {path})
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "~$export.xlsx",
+        "export_manifest.json",
+        "export.csv-metadata.json",
+        "export.schema.json",
+        "export_log.txt",
+        "README_export.txt",
+        "codebook.odt",
+    ],
+)
+def test_lock_file_or_description_of_an_export_is_skipped_and_is_no_drift(tmp_path, name):
+    path = write_csv(tmp_path, "id,x\n1,true\n", "export.csv")
+    record = describe_sources([tmp_path])[-1]
+    (tmp_path / name).write_bytes(b"\0")
+    assert list_data_files([tmp_path]) == [path]
+    assert not has_new_file(record, {path})

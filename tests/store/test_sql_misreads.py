@@ -288,3 +288,60 @@ def test_subtotal_among_events_is_refused(load_query):
     sql = "SELECT id, sum(parse_integer(cost)) AS x FROM t GROUP BY id"
     with pytest.raises(LoadError, match="summary row"):
         load_query(sql, {"t.csv": "id,ward,cost\n1,a,2\n1,b,3\n1,Total,5\n2,a,4\n2,Total,4\n"})
+
+
+def test_token_does_not_erase_an_alphabetic_key(load_query):
+    sql = "SELECT 1 AS id, count(*) AS x FROM person JOIN t USING (id)"
+    files = {"person.csv": "id\nMZ\nNA\nNB\n", "t.csv": "id,v\nMZ,NA\nNA,1\nNB,2\n"}
+    with pytest.raises(LoadError, match="'NA' matches a --null token, but may be a key"):
+        load_query(sql, files, null_tokens=("NA",))
+    assert load_query(sql, files, null_tokens=("v=NA",)) == [30]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["01/2024", "03/2023"],
+        ["Jan 2024", "Mar 2023"],
+        ["15/03/2024 0830", "16/03/2023 0830"],
+        ["Fri Mar 15 08:00:00 CET 2024", "Thu Mar 16 08:00:00 CET 2023"],
+        ["10:05", "9:30"],
+        ["01:05 PM", "09:30 AM"],
+    ],
+)
+def test_date_or_time_that_no_parser_reads_is_not_ordered_as_text(load_query, values):
+    for condition in ("v = (SELECT max(v) FROM t)", f"v >= '{values[0]}'"):
+        with pytest.raises(LoadError, match=r"use strptime\(v, FORMAT\)"):
+            load_query(f"SELECT id, ({condition})::INT AS x FROM t", create_table(values))
+
+
+@pytest.mark.parametrize("bound", ["'2024'", "'2024-01'", "'2024-01-01'"])
+def test_timestamp_is_compared_only_with_the_start_of_a_period(load_query, bound):
+    sql = "SELECT id, ({})::INT AS x FROM t"
+    files = create_table(["2024-01-01 00:00:00", "2023-12-31 23:59:59"])
+    for condition in (f"v >= {bound}", f"{bound} <= v", f"NOT v < {bound}", f"NOT {bound} > v"):
+        assert load_query(sql.format(condition), files) == [10, 0]
+    for condition in (f"v > {bound}", f"v <= {bound}", f"{bound} >= v", "left(v, 4) >= '2024-01'"):
+        with pytest.raises(LoadError, match="compares or sorts it"):
+            load_query(sql.format(condition), files)
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the check cannot prove the order safe")
+@pytest.mark.parametrize("order", ["day || ' ' || clock", "drug"])
+def test_concatenated_timestamps_and_names_can_be_ordered(load_query, order):
+    files = {"t.csv": "id,v,day,clock,drug\n1,1,2024-01-01,08:00,5-FU\n1,2,2024-01-01,09:00,iron\n"}
+    assert load_query(f"SELECT id, arg_max(v, {order}) AS x FROM t GROUP BY id", files) == [20]
+
+
+@pytest.mark.xfail(strict=True, reason="the check does not trace these constants")
+@pytest.mark.parametrize(
+    ("condition", "value"),
+    [
+        ("v LIKE '2024%'", "15/03/2024"),
+        ("v IN (FROM unnest(['7']))", "7.0"),
+        ("v COLLATE nocase = '7'", "7.0"),
+    ],
+)
+def test_constant_in_another_format_is_refused(load_query, condition, value):
+    with pytest.raises(LoadError, match="is text"):
+        load_query(f"SELECT id, ({condition})::INT AS x FROM t", create_table([value]))

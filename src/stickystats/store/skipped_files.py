@@ -17,10 +17,16 @@ _FORMAT_SUFFIXES = re.compile(
 )
 # Documents, images, programs, configuration, logs and checksums.
 _NON_DATA_NAME = re.compile(
-    r".*\.(md|rst|pdf|docx?|html?|png|jpe?g|svg|sql|py|r|sas|sps|do|ipynb|sh|bat|ps1|jar"
+    r".*\.(md|rst|pdf|docx?|pptx?|odt|rtf|html?|png|jpe?g|svg"
+    r"|sql|py|r|sas|sps|do|ipynb|sh|bat|ps1|jar"
     r"|toml|ya?ml|ini|cfg|lock|pid|log(\.\d+)?(\.gz)?|md5|sha\d+(sum)?|crc|sig)"
     r"|(readme|licen[cs]e|changelog|manifest|metadata|schema|datapackage|checksums?"
-    r"|(md5|sha\d+)sums?)(\.(txt|json|xml))?|thumbs\.db"
+    r"|(md5|sha\d+)sums?)(\.(txt|json|xml))?|thumbs\.db|readme[-_. ].*\.txt"
+    r"|~\$.*"  # Microsoft Office creates this lock file while a document is open.
+)
+# After a data file's name, as in `export_manifest.json` and `export.csv-metadata.json`.
+_DESCRIPTION_SUFFIX = re.compile(
+    r"[-_. ](readme|manifest|metadata|schema|info|log)\.(txt|json|xml)$"
 )
 
 
@@ -35,6 +41,9 @@ class SkipRules:
         """Raises OSError if the result depends on content that cannot be read."""
         name, stem = path.name.lower(), remove_format_suffixes(path)
         if name.endswith(BACKUP_SUFFIXES) or _NON_DATA_NAME.fullmatch(name) or stem in self._stems:
+            return False
+        described_name = _DESCRIPTION_SUFFIX.sub("", name)
+        if remove_format_suffixes(path.parent / described_name) in self._stems:
             return False
         try:
             status = path.stat()

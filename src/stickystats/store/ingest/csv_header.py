@@ -7,7 +7,14 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from stickystats.store.ingest.spelling import fold_name, has_digit, is_number_or_date, parse_number
+from stickystats.query.schema import Schema
+from stickystats.store.ingest.spelling import (
+    fold_name,
+    has_digit,
+    is_number_or_date,
+    parse_date,
+    parse_number,
+)
 from stickystats.store.options import LoadError, LoadOptions
 
 DELIMITERS = (",", ";", "\t", "|")
@@ -23,6 +30,7 @@ class HeaderHints:
     names: Collection[str] = ()
     is_match_required: bool = False
     key_name: str = ""  # Counts twice, because a title or a value is unlikely to equal it.
+    schema: Schema | None = None
 
 
 def create_reader(
@@ -84,6 +92,11 @@ def is_other_header(fields: Sequence[str], header: Sequence[str]) -> bool:
     )
 
 
+def has_key_shape(field: str, key: str) -> bool:
+    """Return whether `field` has a digit, and letters, digits and punctuation as `key` does."""
+    return has_digit(field) and _get_shape(field) == _get_shape(key)
+
+
 def _score_records(
     records: Records, hints: HeaderHints
 ) -> Iterator[tuple[int, tuple[int, int, int]]]:
@@ -140,17 +153,27 @@ def _check_titles(
 
 
 def _is_title(fields: list[str], first_shapes: Collection[str]) -> bool:
-    """A title has no number and no date, unless it is a date alone, a label's value, or prose."""
+    """A title has no number that can be a key, unless that is a label's value or in prose."""
     if not any(map(is_number_or_date, fields)):
         return True
     first, *others = fields
-    if is_number_or_date(first):
-        return not any(map(str.strip, others)) and not parse_number(first.strip())
     if _is_filled(fields) and _get_shape(first) in first_shapes:
+        return False
+    texts = list(map(str.strip, fields))
+    if not any(map(_may_be_key, texts, ["", *texts])):
+        return True
+    if is_number_or_date(first):
         return False
     is_prose = all(field.startswith(" ") for field in others if field)
     is_label = bool(first.strip()) and not re.fullmatch(r"\S*\d\S*", first.strip())
     return is_label and (first.endswith(":") or is_prose or not any(map(str.strip, others[1:])))
+
+
+def _may_be_key(field: str, previous_field: str) -> bool:
+    """Return whether `field` has a digit, and is neither a date, a time nor a label's value."""
+    is_date = parse_date(field) and not parse_number(field)
+    is_labelled = previous_field.endswith(":") or previous_field.lower() == "page"
+    return has_digit(field) and not (is_date or is_labelled or re.match(r"\d\d?:\d\d\b", field))
 
 
 def _is_filled(fields: Sequence[str]) -> bool:

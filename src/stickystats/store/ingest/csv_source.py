@@ -25,11 +25,12 @@ from stickystats.store.ingest.csv_header import (
     HeaderHints,
     create_reader,
     find_header,
+    has_key_shape,
     is_other_header,
 )
 from stickystats.store.ingest.keys import TOTAL_LABEL
 from stickystats.store.ingest.source import Source, SourceBatch
-from stickystats.store.ingest.spelling import fold_name
+from stickystats.store.ingest.spelling import fold_case, fold_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
@@ -44,6 +45,7 @@ class CsvSource(Source):
     def __init__(self, path: Path, hints: HeaderHints, options: LoadOptions) -> None:
         self.name = str(path)
         self._options = options
+        self._schema = hints.schema
         self._compression = "gzip" if path.suffix.lower() == ".gz" else "detect"
         # The limit is process-wide, and its default of 128 KiB refuses fields that Arrow reads.
         csv.field_size_limit(max(csv.field_size_limit(), MAX_BLOCK_BYTES))
@@ -93,7 +95,7 @@ class CsvSource(Source):
                     record_indexes = record_count + np.flatnonzero(is_row)
                     yield SourceBatch(table, record_indexes)
                     for index in np.flatnonzero(is_row)[[0, -1] if table.num_rows else []].tolist():
-                        is_total = re.match(TOTAL_LABEL, batch[0][index].as_py()) is not None
+                        is_total = self._is_total_label(batch[0][index].as_py())
                         is_total_by_index[record_count + index] = is_total
                     record_count += batch.num_rows
                     row_count += table.num_rows
@@ -126,6 +128,26 @@ class CsvSource(Source):
             if index in locations:
                 locations[index] += f" (line {line})"
         return locations
+
+    def _is_total_label(self, first_field: str) -> bool:
+        """A declared category value is no label. A draft validates later, with its schema."""
+        if self._schema is None or not re.match(TOTAL_LABEL, first_field):
+            return False
+        return not any(
+            fold_case(first_field.strip()) in map(fold_case, column.values)
+            for column in self._schema.columns
+            if fold_name(column.name) == fold_name(self.column_names[0])
+        )
+
+    def _has_key(self, batch: pa.RecordBatch, index: int) -> bool:
+        """Return whether the record at `index` has a key like that of an adjacent record."""
+        if self._schema is None or batch.num_rows < 2:
+            return False
+        return any(
+            has_key_shape(array[index].as_py(), array[abs(index - 1)].as_py())
+            for name, array in zip(self.column_names, batch.columns, strict=True)
+            if fold_name(name) == fold_name(self._schema.key) != fold_name(array[index].as_py())
+        )
 
     @cached_property
     def _may_be_truncated(self) -> bool:
@@ -184,7 +206,7 @@ class CsvSource(Source):
             record = [array[index].as_py() for array in batch.columns]
             if list(map(fold_name, record)) == names:
                 is_row[index] = False
-            elif is_other_header(record, self.column_names):
+            elif is_other_header(record, self.column_names) and not self._has_key(batch, index):
                 (location,) = self.locate_records([first_index + index]).values()
                 raise LoadError(
                     f"{location} is a header that differs from the one on line "

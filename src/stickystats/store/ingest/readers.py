@@ -31,7 +31,11 @@ def open_sources(
             yield [sql], source_files
     elif paths:
         source_files = describe_sources(paths)
-        hints = HeaderHints(get_required_names(schema), True) if schema else HeaderHints()
+        hints = (
+            HeaderHints(get_required_names(schema), True, schema=schema)
+            if schema
+            else HeaderHints()
+        )
         sources = [open_file(path, hints, key, options) for path in list_data_files(paths)]
         check_null_columns(options, (name for it in sources for name in it.column_names), key)
         yield sources, source_files

@@ -57,6 +57,7 @@ class ColumnCleaner:
         self.common_type: pa.DataType | None = None  # Set if the view's files differ in type.
         self.error: str | None = None
         self.null_texts: set[str] = set()  # The values that matched a token.
+        self.alphabetic_key_lengths: set[int] = set()  # Of the other keys without a digit.
         self.has_formatted_fraction = False
         self._schema = schema
         self._options = options
@@ -66,10 +67,19 @@ class ColumnCleaner:
         """Trim text, and make empty text, NaN and the `--null` tokens null."""
         try:
             array = batch.table[self.header].combine_chunks()
-            return self._convert_to_common_type(self._clean_array(array, batch.record_indexes))
+            array = self._clean_array(array, batch.record_indexes)
+            self._record_key_lengths(array)
+            return self._convert_to_common_type(array)
         except (ColumnTypeError, pa.ArrowException) as error:
             self.error = self.error or f"{self.source.name}, column {self.header!r}: {error}"
             return pa.nulls(batch.table.num_rows, self.common_type or self.data_type)
+
+    def _record_key_lengths(self, array: pa.Array) -> None:
+        key_name = spelling.fold_name(self._schema.key) if self._schema else None
+        is_key = spelling.fold_name(self.header) == key_name
+        if is_key and self.tokens.unqualified and self.data_type == pa.string():
+            keys = array.filter(pc.match_substring_regex(array, r"^\D+$"))
+            self.alphabetic_key_lengths.update(pc.unique(pc.utf8_length(keys)).to_pylist())
 
     def _clean_array(self, array: pa.Array, record_indexes: np.ndarray) -> pa.Array:
         if is_list_type(array.type):

@@ -76,7 +76,9 @@ class SqlSource(Source):
         self._files_by_view = query.files_by_view | views.group_by_view(self._names_by_file, names)
         self._key_name = schema.key if schema else ""
         self._hints = HeaderHints(
-            {*names, *(get_required_names(schema) if schema else ())}, key_name=self._key_name
+            {*names, *(get_required_names(schema) if schema else ())},
+            key_name=self._key_name,
+            schema=schema,
         )
         self._input_directory = work_directory.absolute() / "inputs"
         self._input_directory.mkdir()

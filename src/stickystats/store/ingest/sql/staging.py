@@ -40,6 +40,15 @@ class StagedView:
 
     def find_column_error(self, name: str) -> str | None:
         errors = [self.column_errors.get(name), *(it.error for it in self.cleaners[name])]
+        key_lengths = {length for it in self.cleaners[name] for length in it.alphabetic_key_lengths}
+        errors += (
+            f"{it.source.name}, column {it.header!r}: {text!r} matches a --null token, but may be "
+            "a key; instead pass --null COLUMN=TOKEN for each column in which it means null, or "
+            "use nullif in the query"
+            for it in self.cleaners[name]
+            for text in sorted(it.null_texts)
+            if len(text) in key_lengths
+        )
         return next(filter(None, errors), None)
 
     def format_query(self) -> str:

@@ -22,6 +22,14 @@ from stickystats.store.options import DecimalSeparator, LoadError
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:[\d:.]+Z?)?")
 _ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
+_ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
+# Dates, months and times that the parsers need not read, and whose order as text is wrong.
+_CALENDAR_TEXT = re.compile(
+    r"^\d\d?([-/.])(\d\d?\1\d\d(\d\d)?|(19|20)\d\d)\b|^\d:\d\d|:\d\d ?[ap]m$"
+    r"|\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]+\d",
+    re.IGNORECASE,
+)
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
@@ -60,10 +68,11 @@ class TextChecker:
         if problem := describe_problem(use, columns, texts):
             functions = {it: _choose_parse_function(self._facts.get_examples(it)) for it in columns}
             column = next(filter(functions.get, columns), columns[0])
+            function = functions[column] or "lower"
+            arguments = column.name + ", FORMAT" * (function == "strptime")
             raise LoadError(
                 f"column {column.name!r} of {column.view} is text, and the query {problem}; use "
-                f"{functions[column] or 'lower'}({column.name}), or as_text({column.name}) to "
-                "treat it as text"
+                f"{function}({arguments}), or as_text({column.name}) to treat it as text"
             )
 
     def _describe_order_problem(
@@ -72,7 +81,7 @@ class TextChecker:
         constants = {it for it in use.origins if isinstance(it, str) and spelling.has_digit(it)}
         is_computed = Computed.TEXT in use.origins
         if use.literals and all(
-            it[:1].isalpha() and not _get_date_format(it) for it in use.literals
+            it[:1].isalpha() and not _is_ordered_value(it) for it in use.literals
         ):
             is_safe = True  # As in `code BETWEEN 'E10' AND 'E14'`.
         elif is_computed:
@@ -81,6 +90,9 @@ class TextChecker:
             values = [spelling.BOOLEANS[text.lower()] for text in sorted(texts | constants)]
             is_safe = values == sorted(values)
         elif any(map(_is_ordered_value, texts)):
+            if use.has_period_start:  # A prefix sorts before every text that starts with it.
+                periods = filter(_ISO_PERIOD.fullmatch, use.literals)
+                constants -= {it for it in periods if len(it) < min(map(len, texts))}
             is_safe = self._has_one_iso_format(columns, texts, constants)
         else:
             is_safe = True
@@ -188,13 +200,16 @@ class TextChecker:
 def _choose_parse_function(texts: Collection[str]) -> str | None:
     if any(_get_date_format(it) and not it.isdigit() for it in texts):
         return "parse_date"
+    if any(_CALENDAR_TEXT.search(it) and not spelling.parse_number(it) for it in texts):
+        return "strptime"
     if any(map(_is_ordered_value, texts)):
         return "parse_number"
     return "parse_boolean" if all(it.lower() in spelling.BOOLEANS for it in texts) else None
 
 
 def _is_ordered_value(text: str) -> bool:
-    return bool(_QUANTITY.fullmatch(text) or spelling.parse_number(text) or _get_date_format(text))
+    is_number = _QUANTITY.fullmatch(text) or spelling.parse_number(text)
+    return bool(is_number or _get_date_format(text) or _CALENDAR_TEXT.search(text))
 
 
 def _get_date_format(text: str) -> str | None:

@@ -38,6 +38,13 @@ _SUBSTRING_FUNCTION = re.compile(
     r"!?~~\*?|left|right|substr(ing)?|array_slice|(starts|ends)_with|prefix|suffix|\^@|try_strptime"
 )
 _CONVERTED_TYPE = re.compile(r"\w*INT(EGER)?|FLOAT|DOUBLE|DECIMAL|BOOLEAN|DATE|TIMESTAMP.*")
+# The index of the operand that is an inclusive lower or an exclusive upper bound of the other.
+_PERIOD_START_INDEXES = {
+    "COMPARE_GREATERTHANOREQUALTO": 1,
+    "COMPARE_LESSTHAN": 1,
+    "COMPARE_LESSTHANOREQUALTO": 0,
+    "COMPARE_GREATERTHAN": 0,
+}
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
@@ -58,6 +65,7 @@ class TextUse:
     target_type: Node | None = None  # Of a cast.
     is_comparison: bool = False  # As opposed to sorting or grouping the values of one expression.
     literals: frozenset[str] = frozenset()  # Set if one operand is compared with constants only.
+    has_period_start: bool = False  # The comparison is `operand >= constant`, or its negation.
 
 
 class PlanTracer:
@@ -244,9 +252,8 @@ class PlanTracer:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
         elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function) or is_list_search:
-            self._add_comparison(
-                "order" if _ORDERING_NODE.fullmatch(kind) else "equality", operands
-            )
+            use_kind = "order" if _ORDERING_NODE.fullmatch(kind) else "equality"
+            self._add_comparison(use_kind, operands, _PERIOD_START_INDEXES.get(kind))
         elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
             self._uses.append(TextUse("order", origins))
         elif node.get("distinct") or node.get("aggregate_type") == "DISTINCT":
@@ -261,15 +268,17 @@ class PlanTracer:
         elif kind == "OPERATOR_CAST" and get_type(node)["id"] in ("BLOB", "VARIANT"):
             self._uses.append(TextUse("order", origins))  # Later uses cannot be traced.
 
-    def _add_comparison(self, kind: str, operands: list[Origins]) -> None:
+    def _add_comparison(
+        self, kind: str, operands: list[Origins], start_index: int | None = None
+    ) -> None:
         if Origins([Computed.DECLARED_TEXT]) in operands:
             return
         variables = [it for it in operands if not all(isinstance(origin, str) for origin in it)]
         literals = frozenset(str(text) for it in operands if it not in variables for text in it)
         origins = Origins().union(*operands)
-        self._uses.append(
-            TextUse(kind, origins, None, True, literals if len(variables) == 1 else frozenset())
-        )
+        literals = literals if len(variables) == 1 else frozenset()
+        has_period_start = start_index is not None and operands[start_index] not in variables
+        self._uses.append(TextUse(kind, origins, None, True, literals, has_period_start))
 
 
 class DependencyTracer(PlanTracer):

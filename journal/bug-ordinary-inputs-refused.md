@@ -1,0 +1,19 @@
+# Stricter loading refused ordinary inputs
+
+**Found by.** An independent tester (a model), comparing loads with 0.5.0. No release had it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The title `Period,2024-01-01,2024-12-31` was a row. | Any date or number beyond a label's first value counted as data. | A line is a title if no field with a digit can be a key. |
+| Manifests stopped a load, and Excel's `~$export.xlsx` was `data_drift`. | Only exact names such as `manifest.json` were skipped. | Lock files and descriptions of a data file are skipped. |
+| The category value `Total` in the last row was a summary. | The check ignored the schema. | A declared value is no label. |
+| The row `smoker,P2,` was a second header. | Its first field equals the column's name. | A record whose key has the shape of the previous row's key is a row. |
+| `timestamp >= '2024-01-01'` was refused. | The formats differ, which matters only for `>` and `<=`. | `>=` and `<` accept an ISO prefix. |
+| A draft refused its own source in 6 of 6 log-normal samples. | Its margin was half the range, and it no longer declares `rare_outliers`. | A right-skewed column gets a margin of five times its range. |
+
+**Test.** `test_misreads.py`, `test_sql_misreads.py`, `test_source_listing.py` and `test_draft.py` in `tests/store`.
+
+**Cost.** A mean that is clamped to a skewed column's drafted bounds has more noise, and a rare marker
+such as 999 is likelier to lie within them. A draft still refuses
+an extreme value, since accepting it would either erase or publish it. A title with an unlabelled number,
+and ordering concatenated text or names such as `5-FU`, are still refused, and have expected failures.
