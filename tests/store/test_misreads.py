@@ -269,3 +269,9 @@ def test_declared_category_value_is_no_summary_label(tmp_path):
 def test_first_field_can_equal_the_name_of_its_column(tmp_path):
     text = "smoker,id,x\nnever,P1,5\nsmoker,P2,\n"
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="no declaration shows it to be a value")
+def test_value_of_an_unused_column_is_no_summary_label(tmp_path):
+    text = "resection,id,x\nPartial,1,1\nTotal,2,1\nPartial,3,1\nTotal,4,1\n"
+    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 4
