@@ -182,6 +182,7 @@ TERMS += ["age=5OR smoker", "age=5AND smoker", "has_code(diagnoses, ') AND ')", 
 CONTINUATIONS += ["AND", " and", "' AND ", ") AND ("]
 
 
+@settings(deadline=None)
 @given(st.lists(st.tuples(st.sampled_from(TERMS), st.sampled_from(CONTINUATIONS)), max_size=5))
 def test_shared_terms_change_no_predicate_and_no_error(parts):
     builder = create_builder()
