@@ -158,3 +158,17 @@ def test_machine_with_only_its_own_replica_backs_up_and_invites_for_all(create_n
     for node in nodes:
         check_node_files(node.config)
         assert (node.config.data_directory / "records.sqlite").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backup cannot know a later replacement"
+)
+def test_restore_does_not_trust_an_authority_that_was_dropped_since(network, tmp_path):
+    directory, path = network.directory / "site-01", tmp_path / "backup"
+    backup.create_backup(directory, path, PASSPHRASE)
+    old_authority = (directory / "authority.pem").read_bytes()
+    network.stop_node("site-01-r1")
+    for step in ("replace-authority", "renew", "drop-authority"):
+        run_command("certificates", step, directory)
+    restore_group(path, tmp_path / "restored")
+    assert old_authority not in (tmp_path / "restored" / "authority.pem").read_bytes()
