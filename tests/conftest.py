@@ -1,6 +1,11 @@
 from contextlib import ExitStack
 
 import pytest
+from hypothesis import settings
+
+# The default deadline times each example, and so fails on a busy machine.
+settings.register_profile("untimed", settings.default, deadline=None)
+settings.load_profile("untimed")
 
 
 @pytest.fixture
