@@ -29,7 +29,7 @@ from stickystats.cluster.groups import (
 from stickystats.cluster.network import check_removed_sites
 from stickystats.cluster.node import check_node_files, get_node_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
-from stickystats.cluster.staging import lock_directory, stage_directory
+from stickystats.cluster.staging import stage_directory
 from stickystats.cluster.status import (
     Node,
     StatusClient,
@@ -46,6 +46,7 @@ from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_confi
 from stickystats.runtime.files import (
     copy_private_file,
     evict_cached_pages,
+    lock_directory,
     open_private_file,
     write_private_file,
 )

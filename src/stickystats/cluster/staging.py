@@ -3,14 +3,13 @@
 The files are written below the directory itself, which may be the mount point of an encrypted disk.
 """
 
-import fcntl
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
-from stickystats.runtime.files import write_private_file
+from stickystats.runtime.files import lock_directory, write_private_file
 from stickystats.runtime.segment_files import create_directory
 from stickystats.store.manifest import sync_path
 
@@ -55,18 +54,6 @@ def discard_incomplete_files(directory: Path) -> None:
     if (directory / STAGING_NAME).exists():
         with lock_directory(directory):
             _discard_staged_files(directory)
-
-
-@contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    with ExitStack() as cleanup:
-        descriptor = os.open(directory, os.O_RDONLY)
-        cleanup.callback(os.close, descriptor)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise OSError(f"directory {directory} is in use by another command") from None
-        yield
 
 
 def _discard_staged_files(directory: Path) -> None:

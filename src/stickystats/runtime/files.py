@@ -1,5 +1,6 @@
 """Files that only their owner can read."""
 
+import fcntl
 import os
 import shutil
 import tempfile
@@ -47,3 +48,16 @@ def evict_cached_pages(path: Path) -> None:
     with open(path, "rb") as file:
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError(f"directory {directory} is in use by another process") from None
+        yield
+    finally:
+        os.close(descriptor)

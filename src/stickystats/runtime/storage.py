@@ -1,8 +1,6 @@
 """A replica's data directory: its lock, its files and the thread that writes checkpoints."""
 
-import fcntl
 import hashlib
-import os
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -12,6 +10,7 @@ from typing import Any
 from stickystats.consensus.disk import Disk, DiskJob
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.files import lock_directory
 from stickystats.runtime.memory import trim_heap
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.runtime.reinstatement import (
@@ -32,12 +31,7 @@ def open_disk(
     """Lock `config.data_directory` and open its files until `resources` is closed."""
     directory = config.data_directory.resolve()
     create_directory(directory)
-    descriptor = os.open(directory, os.O_RDONLY)
-    resources.callback(os.close, descriptor)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise OSError(f"data directory {directory} is in use by another process") from None
+    resources.enter_context(lock_directory(directory))
 
     # The genesis file tells clusters at one path apart and, unlike a certificate, never changes.
     identity = hashlib.sha256(bytes(directory) + b"\0" + config.genesis_file.read_bytes()).digest()
