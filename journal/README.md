@@ -3,6 +3,8 @@
 One entry per design decision: the problem, the options with their numbers, and what failed. Figures
 describe the code at the time; [docs/performance.md](../docs/performance.md) has the current ones.
 
+Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it is open, and its test.
+
 | Entry | Subject |
 |---|---|
 | [answer-checks.md](answer-checks.md) | An oracle fast enough to check every site's values in a benchmark |
