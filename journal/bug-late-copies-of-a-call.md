@@ -16,3 +16,7 @@ one record per logged call.
 A deadline in the entry was rejected because it needs agreeing clocks, and a version check at the replica because it
 misses a copy that is delayed before the replica reads it. An HTTP client that retries without the header is not
 protected: two calls without a common id cannot be told from two intended writes.
+
+A quota change for an unknown name is logged, so that its late copy is refused too. The first version logged an empty
+change, which returned 200 without effect if the analyst was created meanwhile. An independent tester (a model) found
+that (`tests/coordinator/api/test_quota_race.py`).

@@ -21,3 +21,7 @@ revoke each other, so the list depends on the backup alone.
 A second independent tester (a model) found two mistakes in this fix. A restore during an authority's replacement
 issued certificates that the other side did not trust yet, so it now keeps the old ones there. A revocation with a
 clock far ahead would have covered all later certificates, so such a list is refused.
+
+A third tester broke both repairs. Keeping the old certificates also kept a revoked `admin`, which is now replaced in
+every case. Refusing a future time at load dropped valid lists under a clock that was behind, so a stored list is kept,
+and only its future times are ignored.

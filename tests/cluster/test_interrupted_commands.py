@@ -93,13 +93,13 @@ def test_replica_whose_directory_is_elsewhere_gets_a_new_certificate(tmp_path):
     check_group(tmp_path / "site-01", 2)
 
 
-def test_restore_issues_no_certificate_from_an_authority_that_is_not_yet_in_use(tmp_path):
+def test_restore_issues_no_replica_certificate_from_an_unused_authority(tmp_path):
     create_cluster(tmp_path)
     directory = tmp_path / "site-01"
     add_authority(directory)
-    certificate = (directory / "admin.pem").read_bytes()
+    certificate = (directory / "site-01-r1" / "certificate.pem").read_bytes()
     credentials.replace_restored_certificates(directory, datetime.now(UTC))
-    assert (directory / "admin.pem").read_bytes() == certificate
+    assert (directory / "site-01-r1" / "certificate.pem").read_bytes() == certificate
 
 
 def test_restore_replaces_a_damaged_certificate(tmp_path):

@@ -2,8 +2,6 @@
 
 from datetime import UTC, datetime
 
-import pytest
-
 from stickystats.cluster.authority import add_authority
 from stickystats.cluster.credentials import replace_restored_certificates
 from stickystats.cluster.groups import read_authority
@@ -12,9 +10,6 @@ from stickystats.runtime.net.revocations import RevocationStore
 from tests.cluster.test_interrupted_commands import create_cluster
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the restore logs a warning and revokes nothing"
-)
 def test_restore_revokes_the_admin_certificate_of_the_backup(tmp_path):
     create_cluster(tmp_path)
     add_authority(directory := tmp_path / "site-01")

@@ -3,15 +3,10 @@
 import time
 from unittest.mock import patch
 
-import pytest
-
 from stickystats.runtime.net.certificates import CLOCK_SKEW, create_authority
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="load_lists ignores a list with a future cutoff"
-)
 def test_stored_revocation_is_loaded_under_a_clock_two_days_behind(tmp_path):
     authority, now_s = create_authority("site-01"), time.time()
     revocations = Revocations(frozenset([7]), {"admin": int(now_s - CLOCK_SKEW.total_seconds())})

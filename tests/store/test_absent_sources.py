@@ -9,9 +9,6 @@ from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SkipRules omits the names of deleted data files"
-)
 @pytest.mark.parametrize("skipped_name", ["export.xlsx", "export_manifest.json"])
 def test_deleting_a_source_beside_a_skipped_file_is_no_drift(tmp_path, skipped_name):
     source_path = write_csv(tmp_path, "id,x\n1,true\n", "export.csv")

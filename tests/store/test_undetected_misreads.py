@@ -30,9 +30,6 @@ def draft_column(directory, values):
     return draft_schema([write_csv(directory, "id,age,x\n" + rows)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the name dx1 has the shape of the key PT001"
-)
 def test_reordered_second_header_is_not_read_as_a_row(tmp_path):
     sql = "SELECT 1 AS id, count(dx1) AS x FROM person JOIN claims USING (id)"
     files = {
@@ -43,7 +40,6 @@ def test_reordered_second_header_is_not_read_as_a_row(tmp_path):
         assert load_query(tmp_path, sql, files) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="_CALENDAR_TEXT omits these formats")
 @pytest.mark.parametrize(
     ("newer_month", "older_month"),
     [("JAN2024", "MAR2023"), ("01/24", "03/23"), ("2024m10", "2024m9")],
@@ -55,17 +51,11 @@ def test_months_are_not_ordered_as_text(tmp_path, newer_month, older_month):
         assert load_query(tmp_path, sql, files) == [9]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SKEWED_MARGIN_FACTOR raises max from 40 to 200"
-)
 def test_draft_warns_of_a_missing_value_code_in_a_skewed_column(tmp_path):
     scores = [int(-3.5 * math.log((index + 0.5) / 2000)) for index in range(2000)]  # 0 to 29.
     assert draft_column(tmp_path, scores + [99] * 5).warnings
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with SKEWED_MARGIN_FACTOR, max exceeds MAX_WIDTH"
-)
 def test_draft_declares_a_skewed_column_whose_values_fit_the_width_limit(tmp_path):
     costs = [math.exp(NormalDist(13, 1.2).inv_cdf((index + 0.5) / 2000)) for index in range(2000)]
     draft = draft_column(tmp_path, (f"{cost:.2f}" for cost in costs))  # Up to 29 million.

@@ -104,15 +104,13 @@ def replace_restored_certificates(group_directory: Path, backup_time: datetime) 
         authority = read_authority(group_directory).certificate
         leaves = [leaf.certificate_file.read_bytes() for leaf in list_leaves(group_directory)]
         newest, *others = list_fingerprints(authority)
-        if others and find_oldest_issuer(leaves, authority) != newest:
-            raise ValueError(
-                "the other side may not trust the new authority yet; finish its replacement"
-            )
+        # The other side may not trust a new authority yet. It never sees the admin certificate.
+        holder = ADMIN_NAME if others and find_oldest_issuer(leaves, authority) != newest else None
     except ValueError as error:  # Versions up to 0.5.0 did not verify the key before a backup.
         return logger.warning("the certificates were not replaced: %s", error)
     cutoff_s = int((min(backup_time, datetime.now(UTC)) - CLOCK_SKEW).timestamp())
     earlier = _list_earlier_certificates(
-        group_directory, _issue_certificates(group_directory, None)
+        group_directory, _issue_certificates(group_directory, holder)
     )
     revocations = Revocations(earlier.serials, dict.fromkeys(earlier.cutoffs_s, cutoff_s))
     _sign_list(group_directory, _open_store(group_directory), revocations)
@@ -179,7 +177,7 @@ def _sign_list(group_directory: Path, store: RevocationStore, revocations: Revoc
     group, authority = load_group_config(group_directory).group, read_authority(group_directory)
     previous_number = max((item.number for item in store.lists.get(group, ())), default=0)
     number = max(previous_number + 1, time.time_ns() // 1_000_000)
-    merged = store.get_revocations(group).merge_with(revocations)
+    merged = store.get_revocations(group).get_effective().merge_with(revocations)
     store.update_list(
         group, create_revocation_list(*authority, number, merged), authority.certificate
     )

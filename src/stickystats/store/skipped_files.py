@@ -34,7 +34,8 @@ class SkipRules:
     """Classifies the files that are not among `data_files`."""
 
     def __init__(self, data_files: Iterable[Path]) -> None:
-        self._stems = {remove_format_suffixes(path) for path in data_files}
+        self._data_files = set(data_files)
+        self._stems = set(map(remove_format_suffixes, self._data_files))
         self._series_names = set(map(_get_series_name, self._stems))
 
     def may_hold_rows(self, path: Path) -> bool:
@@ -50,7 +51,7 @@ class SkipRules:
             if not stat.S_ISREG(status.st_mode) or status.st_size == 0:
                 return False
             if name.endswith(".zip"):
-                return not _is_extracted_archive(path)
+                return not _is_extracted_archive(path, self._data_files)
             if _get_series_name(stem) in self._series_names or status.st_size > MAX_NOTE_BYTES:
                 return True
             return not _is_note(path.read_bytes())
@@ -69,7 +70,8 @@ def _get_series_name(stem: Path) -> str:
     return re.sub(r"[\W\d_]+", "", stem.name)
 
 
-def _is_extracted_archive(path: Path) -> bool:
+def _is_extracted_archive(path: Path, data_files: set[Path]) -> bool:
+    """A member that is among `data_files` may have been deleted since its publication."""
     try:
         with zipfile.ZipFile(path) as archive:
             sizes = {
@@ -79,7 +81,10 @@ def _is_extracted_archive(path: Path) -> bool:
             }
     except zipfile.BadZipFile:
         return False
-    return all(file.is_file() and file.stat().st_size == size for file, size in sizes.items())
+    return all(
+        file.stat().st_size == size if file.is_file() else file in data_files
+        for file, size in sizes.items()
+    )
 
 
 def _is_note(content: bytes) -> bool:

@@ -151,7 +151,7 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
     else:
         directories = _walk_directories(Path(record.path), errors.append)
         paths = [path for _, files in directories for path in files]
-    rules = SkipRules(path for path in paths if path in known_paths)
+    rules = SkipRules(path for path in known_paths if path.is_relative_to(record.path))
     for path in paths:
         try:
             if path not in known_paths and (

@@ -12,9 +12,6 @@ from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import CoordinatorLog
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the handler logs an empty quota for an unknown name"
-)
 @pytest.mark.parametrize("method_name", ["set_quota", "update_quota"])
 def test_accepted_quota_change_applies_after_a_concurrent_creation(method_name):
     log, outcomes = CoordinatorLog(), []

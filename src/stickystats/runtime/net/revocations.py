@@ -37,8 +37,15 @@ class Revocations(NamedTuple):
     cutoffs_s: Mapping[str, int] = {}
 
     def is_revoked(self, identity: Identity) -> bool:
-        cutoff_s = self.cutoffs_s.get(identity.name, identity.not_before_s)
+        cutoff_s = self.get_effective().cutoffs_s.get(identity.name, identity.not_before_s)
         return identity.serial in self.serials or identity.not_before_s < cutoff_s
+
+    def get_effective(self) -> "Revocations":
+        """Omit the cutoffs in the future, which would also revoke every new certificate."""
+        now_s = time.time()
+        return self._replace(
+            cutoffs_s={key: it for key, it in self.cutoffs_s.items() if it <= now_s}
+        )
 
     def merge_with(self, other: "Revocations") -> "Revocations":
         cutoffs_s = dict(sorted([*self.cutoffs_s.items(), *other.cutoffs_s.items()]))
@@ -101,8 +108,6 @@ def parse_revocation_list(pem: bytes, authority: bytes) -> RevocationList:
     for extension in parsed.extensions:
         if extension.oid.dotted_string == _CUTOFFS_OID:
             cutoffs_s = msgspec.json.decode(extension.value.value, type=dict[str, int])
-    if max(cutoffs_s.values(), default=0) > time.time():  # It would revoke every later certificate.
-        raise ValueError("the revocation list was signed with a clock that is over a day ahead")
     serials = frozenset(entry.serial_number for entry in parsed)
     return RevocationList(number, Revocations(serials, cutoffs_s), pem)
 
@@ -148,6 +153,13 @@ class RevocationStore:
         if pem in (b"", self.get_pem(group)):
             return False
         verified, error = _parse_lists(pem, authority)
+        if future_lists := [
+            it for it in verified if it.revocations != it.revocations.get_effective()
+        ]:
+            verified = [item for item in verified if item not in future_lists]
+            error = ValueError(
+                "the revocation list was signed with a clock that is over a day ahead"
+            )
         if error and not verified:
             raise error
         lists = _remove_redundant_lists([*self.lists.get(group, ()), *verified])

@@ -143,10 +143,13 @@ class CsvSource(Source):
         """Return whether the record at `index` has a key like that of an adjacent record."""
         if self._schema is None or batch.num_rows < 2:
             return False
+        key_name = fold_name(self._schema.key)
+        if any(fold_name(array[index].as_py()) == key_name for array in batch.columns):
+            return False
         return any(
             has_key_shape(array[index].as_py(), array[abs(index - 1)].as_py())
             for name, array in zip(self.column_names, batch.columns, strict=True)
-            if fold_name(name) == fold_name(self._schema.key) != fold_name(array[index].as_py())
+            if fold_name(name) == key_name
         )
 
     @cached_property

@@ -145,9 +145,13 @@ class AnalystHandlers:
         await self._authenticator.authenticate_administrator(request)
         name = request.match_info["name"]
         # The log refuses an unknown name, so that a late copy of this call is refused too.
-        quota: Quota = {}
-        if (analyst := self._backend.machine.state.analysts.get(name)) is not None:
-            quota = _parse_quota(read_json(request, dict[str, Any]), analyst.is_administrator)
+        analyst = self._backend.machine.state.analysts.get(name)
+        is_administrator = analyst is not None and analyst.is_administrator
+        try:
+            quota = _parse_quota(read_json(request, dict[str, Any]), is_administrator)
+        except Problem:
+            self._backend.machine.registry.analysts.get_analyst(name)  # 404 precedes 400.
+            raise
         return await self._change_analyst(request, command_type(name, quota))
 
     async def replace_token(self, request: ApiRequest) -> ApiResponse:

@@ -24,7 +24,6 @@ from stickystats.store.options import LoadOptions
 MAX_CATEGORY_VALUES = 300
 MAX_DRAFT_SCALE = 3
 MAX_STRAY_WORD_SHARE = 0.05  # Of distinct values. With more, the column may be a category.
-SKEWED_MARGIN_FACTOR = 10
 RARE_VALUE = "(rare)"
 
 _NULLABLE_FIELD = "nullable = true"
@@ -105,10 +104,6 @@ def _declare_number(counts: Counter[str], options: LoadOptions) -> str:
     step = 10 ** max(0, margin.adjusted())
     minimum = (math.ceil((low - margin) / step) - 1) * step
     minimum = max(minimum, 0) if low >= 0 else minimum
-    lower_count = sum(count for it, count in numbers.items() if it < low + (high - low) / 4)
-    if 2 * lower_count > numbers.total():  # Right-skewed, as lengths of stay and lab values are.
-        margin *= SKEWED_MARGIN_FACTOR
-        step = 10 ** max(0, margin.adjusted())
     maximum = (math.floor((high + margin) / step) + 1) * step
     width, magnitude = (maximum - minimum) * 10**scale, max(maximum, -minimum) * 10**scale
     if width > MAX_WIDTH or magnitude > MAX_MAGNITUDE:

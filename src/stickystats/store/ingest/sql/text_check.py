@@ -27,7 +27,8 @@ _ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
 _CALENDAR_TEXT = re.compile(
     r"^\d\d?([-/.])(\d\d?\1\d\d(\d\d)?|(19|20)\d\d)\b|^\d:\d\d|:\d\d ?[ap]m$"
     r"|\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
-    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]+\d",
+    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d"
+    r"|^\d\d/\d\d$|^(19|20)\d\d[-/m]\d$|^q[1-4][-/ ]\d",
     re.IGNORECASE,
 )
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
