@@ -21,4 +21,5 @@ and ordering concatenated text or names such as `5-FU`, are still refused, and h
 A further independent tester (a model) broke four of these changes (`tests/store/test_undetected_misreads.py` and
 `test_absent_sources.py`). The wider margin for skewed columns is undone: it loaded a missing-value code of 99
 silently, which is worse than a refusal. A record that holds the key's name is no longer exempt from the header
-check. More spellings of months count as ordered. Files beside a deleted source stay skipped.
+check. More spellings of months count as ordered. Files beside a deleted source stay skipped. The suggestion for
+`E9500` is now `E950.0`.

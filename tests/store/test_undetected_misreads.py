@@ -1,4 +1,4 @@
-"""Inputs that the heuristics for headers, months, bounds and codes misread without an error."""
+"""Headers, months, bounds and codes that must not be misread without an error."""
 
 import math
 from contextlib import suppress
@@ -62,9 +62,6 @@ def test_draft_declares_a_skewed_column_whose_values_fit_the_width_limit(tmp_pat
     assert [column.name for column in parse_schema(draft.text).columns] == ["age", "x"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the point is always inserted after 3 characters"
-)
 def test_suggestion_for_an_icd_9_external_cause_has_the_point_after_four_characters():
     with pytest.raises(InvalidRequest, match=r"'E950\.0'"):
         classify_patterns(Column("diagnoses", "codes"), ["E9500"], ["E9500"], checks_spelling=True)

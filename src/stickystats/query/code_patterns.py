@@ -40,7 +40,7 @@ def classify_patterns(
         needs_check = checks_spelling or "*" in text[:-1]
         error = _describe_pattern_error(column, pattern) if needs_check else None
         # A list with both E119 and E11.9 selects the intended rows.
-        if error and not (error == MISSING_POINT_ERROR and f"{text[:3]}.{text[3:]}" in texts):
+        if error and not (error == MISSING_POINT_ERROR and _insert_point(text) in texts):
             raise UnmatchableCode(
                 f"code {quote_input(pattern)} {error}, so it can match no code of column "
                 f"{column.name!r}{_describe_exception(column, pattern.strip(), text)}; "
@@ -122,6 +122,11 @@ def _expand_range(text: str) -> list[str]:
     return [f"{stem}{number:0{len(low)}}*" for number in range(int(low), int(high) + 1)]
 
 
+def _insert_point(code: str) -> str:
+    """ICD-10 has no category from E90 on, so E900 to E999 are ICD-9's external causes."""
+    return re.sub(r"^([Ee]9\d\d|\w{3})(?=\w)", r"\g<0>.", code)
+
+
 def _find_valid_spelling(column: Column, pattern: str) -> str | None:
     stem = pattern.removesuffix("*")
     if match := PLACEHOLDER_CODE.fullmatch(stem) or CATEGORY_NOTATION.fullmatch(stem):
@@ -129,6 +134,6 @@ def _find_valid_spelling(column: Column, pattern: str) -> str | None:
     elif FLOAT_SPELLING.fullmatch(pattern):
         pattern = re.sub(r"\.0+$", "", pattern)
     pattern = _FOREIGN_WILDCARD.sub("*", pattern)
-    spellings = [pattern, pattern.replace(".", ""), re.sub(r"^\w{3}(?=\w)", r"\g<0>.", pattern)]
+    spellings = [pattern, pattern.replace(".", ""), _insert_point(pattern)]
     candidates = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
     return next((text for text in candidates if not _describe_pattern_error(column, text)), None)
