@@ -7,7 +7,9 @@ release succeeds. Work is capped in CPU time, which does not depend on the machi
 import gzip
 import itertools
 import json
+import os
 import random
+import signal
 import socket
 import ssl
 import struct
@@ -22,7 +24,7 @@ from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.net.connection import WIRE_VERSION, Hello, create_tls_context
 from tests.support.api import build_count, check_problem, create_analyst
-from tests.support.network import start_network
+from tests.support.network import start_network, wait_until
 
 COORDINATOR, SITE = "coordinator-r1", "site-01-r1"
 MEMORY_CAP_BYTES = 400 << 20
@@ -266,23 +268,52 @@ def test_slow_clients_delay_nobody(network):
         assert network.request_release([build_count(2, next(_costs))]).status == 200
 
 
+def list_child_pids(pid):
+    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
+def list_worker_pids(network):
+    """Unlike a front end, a worker has no TCP socket."""
+    (fork_server_pid,) = list_child_pids(network.get_pid(COORDINATOR))
+    pids = []
+    for pid in list_child_pids(fork_server_pid):
+        with suppress(OSError):  # It has exited, or is a front end that has closed a connection.
+            paths = [it for it in Path(f"/proc/{pid}/fd").iterdir() if it.is_socket()]
+            protocols = {os.getxattr(path, "system.sockprotoname")[:3] for path in paths}
+            pids += [pid] if protocols and b"TCP" not in protocols else []
+    return pids
+
+
 def test_one_analyst_cannot_occupy_every_worker(network):
-    """Another caller is answered while most of the costly bodies still wait."""
+    """Another caller is answered while every costly body waits for the analyst's paused worker."""
     source, token = random.Random(4), create_analyst(network)
     bodies = [encode_counts([build_nested_where(source, 50_000)] * 2 + ["?"]) for _ in range(16)]
     code_list = f"has_code(diagnoses, {', '.join(repr(f'A{index:07}') for index in range(2000))})"
-    with ExitStack() as cleanup:
-        streams = [cleanup.enter_context(connect_to_api(network)) for _ in bodies]
-        for stream, body in zip(streams, bodies, strict=True):
-            stream.sendall(encode_post(token, body))
-        assert streams[0].recv(12)[9:] in (b"400", b"413")
-        assert network.call_api("POST", "/v1/estimates", encode_counts([code_list])).status == 200
-        answered_count = 0
-        for stream in streams[1:]:
+    for pid in list_worker_pids(network):
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not list_worker_pids(network))
+    assert network.call_api("POST", "/v1/releases", bodies[0], token=token).status in (400, 413)
+    (worker_pid,) = list_worker_pids(network)
+
+    def peek_responses():
+        responses = []
+        for stream in streams:
             stream.setblocking(False)
             with suppress(BlockingIOError):
-                answered_count += bool(stream.recv(12))
-    assert answered_count < len(bodies) // 2
+                responses.append(stream.recv(4096, socket.MSG_PEEK))
+        return responses
+
+    with ExitStack() as cleanup:
+        os.kill(worker_pid, signal.SIGSTOP)
+        cleanup.callback(os.kill, worker_pid, signal.SIGCONT)
+        # Three copies overflow the analyst's queue, which shows that the first job has started.
+        streams = [cleanup.enter_context(connect_to_api(network)) for _ in 3 * bodies]
+        for stream, body in zip(streams, 3 * bodies, strict=True):
+            stream.sendall(encode_post(token, body))
+        wait_until(lambda: any(b"waiting for a worker" in it for it in peek_responses()))
+        estimate = network.call_api("POST", "/v1/estimates", encode_counts([code_list]))
+        assert estimate.status == 200
+        assert {response[9:12] for response in peek_responses()} == {b"429"}
 
 
 def list_tls_ports(network):
