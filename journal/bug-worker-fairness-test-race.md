@@ -7,4 +7,5 @@ before another caller's estimate, where it allowed 7.
 callers had a worker of their own, so the result depended on the machine and not on fairness.
 
 **Fix.** The test now pauses the analyst's worker. The estimate must succeed while none of the bodies has been parsed,
-which is stricter and involves no duration.
+which is stricter and involves no duration. It needs two slots for heavy jobs, so it is skipped below four cores. An
+independent tester (a model) found that limit, and checked that the test fails with no lock or one shared lock.

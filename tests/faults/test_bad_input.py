@@ -21,6 +21,7 @@ import msgspec
 import pytest
 
 from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
+from stickystats.coordinator.server.pool import get_core_count
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.net.connection import WIRE_VERSION, Hello, create_tls_context
 from tests.support.api import build_count, check_problem, create_analyst
@@ -284,13 +285,15 @@ def list_worker_pids(network):
     return pids
 
 
+@pytest.mark.skipif(get_core_count() < 4, reason="the paused job would hold the only heavy slot")
 def test_one_analyst_cannot_occupy_every_worker(network):
     """Another caller is answered while every costly body waits for the analyst's paused worker."""
     source, token = random.Random(4), create_analyst(network)
     bodies = [encode_counts([build_nested_where(source, 50_000)] * 2 + ["?"]) for _ in range(16)]
     code_list = f"has_code(diagnoses, {', '.join(repr(f'A{index:07}') for index in range(2000))})"
     for pid in list_worker_pids(network):
-        os.kill(pid, signal.SIGKILL)
+        with suppress(ProcessLookupError):  # The pool has stopped an idle worker.
+            os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not list_worker_pids(network))
     assert network.call_api("POST", "/v1/releases", bodies[0], token=token).status in (400, 413)
     (worker_pid,) = list_worker_pids(network)
@@ -311,7 +314,10 @@ def test_one_analyst_cannot_occupy_every_worker(network):
         for stream, body in zip(streams, 3 * bodies, strict=True):
             stream.sendall(encode_post(token, body))
         wait_until(lambda: any(b"waiting for a worker" in it for it in peek_responses()))
-        estimate = network.call_api("POST", "/v1/estimates", encode_counts([code_list]))
+        # The estimate is heavy too, so it would queue behind bodies that hold every heavy slot.
+        estimate = network.call_api(
+            "POST", "/v1/estimates", encode_counts([code_list]), timeout_s=SOCKET_TIMEOUT_S
+        )
         assert estimate.status == 200
         assert {response[9:12] for response in peek_responses()} == {b"429"}
 
