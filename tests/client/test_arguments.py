@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 from typer.testing import CliRunner
 
-from stickystats import Client, Count, Edges, Histogram
+from stickystats import Cases, Client, Count, Edges, Histogram
 from stickystats.cli.main import create_app
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.errors import ConfigurationError, InvalidRequest
@@ -66,6 +66,12 @@ def test_missing_value_is_refused_in_every_argument(client, value):
     ):
         with pytest.raises(InvalidRequest):
             call()
+
+
+@pytest.mark.parametrize("create_axis", [Cases, lambda cases: {"cases": cases}])
+def test_set_of_cases_is_refused(create_axis):
+    with pytest.raises(InvalidRequest, match="must be a list"):
+        encode_statistic(Histogram(create_axis({"smoker", "age > 60"}), rho=1))
 
 
 def test_false_value_is_not_an_absent_one(client):

@@ -292,11 +292,18 @@ def test_each_refusal_has_a_class(start_server, code, expected_class):
 
 
 def test_pinning_leaves_the_original_client_unpinned(start_server):
-    server = start_server(SAVED, SAVED)
+    dataset = {"name": "patients", "schema": {}, "snapshot": "dd", "roster": "cc", "sites": []}
+    server = start_server((200, dataset, {}), SAVED, SAVED)
     client = Client([server.url], "secret")
     client.pin_snapshot("patients", "bb").count("patients", rho=1)
     client.count("patients", rho=1)
-    assert [json.loads(body).get("snapshot") for _, _, body in server.requests] == ["bb", None]
+    assert [json.loads(body).get("snapshot") for _, _, body in server.requests[1:]] == ["bb", None]
+
+
+def test_pinning_an_unknown_dataset_is_an_error(start_server):
+    server = start_server(build_problem(404, "not_found"))
+    with pytest.raises(errors.NotFound):
+        Client([server.url], "secret").pin_snapshot("patient", "bb")
 
 
 @pytest.mark.parametrize(

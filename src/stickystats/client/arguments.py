@@ -23,6 +23,8 @@ def convert_argument(name: str, value: Any) -> Any:
         return {str(key): convert_argument(f"{name}.{key}", item) for key, item in value.items()}
     if getattr(value, "ndim", 0) > 0:
         value = list(value.__array__())  # Its items keep their dtype.
+    if isinstance(value, set | frozenset) and name.endswith(".cases") and len(value) > 1:
+        raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
     if isinstance(value, list | tuple | range | set | frozenset):
         return [convert_argument(f"{name}[{index}]", item) for index, item in enumerate(value)]
     try:

@@ -130,10 +130,11 @@ class Client:
 
     def pin_snapshot(self, dataset: str, snapshot: str | None = None) -> Self:
         """Return a client whose requests on `dataset` use `snapshot` (default: the current one)."""
-        snapshot = self.get_dataset(dataset).snapshot if snapshot is None else snapshot
-        if snapshot is None:
+        if snapshot is not None:
+            check_text("snapshot", snapshot)
+        current_snapshot = self.get_dataset(dataset).snapshot  # An unknown `dataset` is an error.
+        if (snapshot := snapshot or current_snapshot) is None:
             raise Unavailable(f"dataset {dataset!r} has no snapshot until every site publishes")
-        check_text("snapshot", snapshot)
         pinned = copy.copy(self)
         pinned._pinned_snapshots = {**self._pinned_snapshots, dataset: snapshot}
         return pinned
