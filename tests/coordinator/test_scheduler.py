@@ -19,15 +19,15 @@ class Queue:
 
     def add(self, analyst, value_count=1, supersedes=(), definition=b"{}"):
         request = Request(b"", "patients", b"", (definition,), {}, [Requester(analyst, "")])
-        request.attempt = request.attempt_index = next(self._numbers)
+        request.attempt = next(self._numbers)
         request.value_count, request.supersedes = value_count, list(supersedes)
         self.backlog.add(request)
         self.scheduler.add(request, self.now_ms)
         return request
 
     def start_all(self):
-        started, oldest = [], self.backlog.get_oldest_request("patients")
-        while request := self.scheduler.find_next(oldest, self.now_ms):
+        started = []
+        while request := self.scheduler.find_next(self.now_ms):
             self.scheduler.start(request, self._site_count)
             started.append(request)
         return started
@@ -85,28 +85,15 @@ def test_large_definitions_reach_even_a_single_site_one_release_at_a_time():
     assert queue.start_all() == [large[1]]
 
 
-@pytest.mark.xfail(strict=True, reason="a queued heavy attempt keeps the sites' floor from rising")
 def test_light_attempts_never_wait_for_a_queue_of_heavy_ones():
     queue = Queue()
     heavy = [queue.add("ana", HEAVY) for _ in range(500)]
-    for index in range(2 * limits.MAX_OVERTAKING_ATTEMPTS):
+    for index in range(32_768):
         light = queue.add("ben")
         assert light in queue.start_all()
         queue.close(light)
         if index % 100 == 0:
             queue.close(heavy.pop(0))
-
-
-def test_open_attempt_is_overtaken_a_bounded_number_of_times(monkeypatch):
-    monkeypatch.setattr(limits, "MAX_OVERTAKING_ATTEMPTS", 3)
-    queue = Queue()
-    oldest = queue.add("ana")
-    others = [queue.add("ben") for _ in range(5)]
-    assert queue.start_all() == [oldest, *others[:3]]
-    queue.close(*others[:3])
-    assert queue.start_all() == []
-    queue.close(oldest)
-    assert queue.start_all() == others[3:]
 
 
 def test_floor_includes_superseded_attempts():

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.coordinator.commit import batching, followers, links, publisher, scheduler
+from stickystats.coordinator.commit import batching, followers, links, publisher
 from stickystats.protocol import packing
 from stickystats.query import weight
 from stickystats.query.form_version import CURRENT_FORM_VERSION
@@ -114,7 +114,7 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, 
     monkeypatch.setattr(replies, "MAX_COPIED_BYTES", 150)
     monkeypatch.setattr(replies, "MAX_COPIED_COLLECTOR_BYTES", 150)
     monkeypatch.setattr(weight, "MAX_LIGHT_STATISTICS", 1)
-    monkeypatch.setattr(scheduler, "MAX_OVERTAKING_ATTEMPTS", 4)
+    monkeypatch.setattr("stickystats.site.commit.limits.SPARSE_FLOOR_THRESHOLD", 0)
     monkeypatch.setattr(publisher, "PART_BYTES", 150)
     monkeypatch.setattr(publisher, "MAX_PUBLISHED_BYTES", 300)
     assert {"follower assembled", "document part"} <= run_passing_seeds(range(60)).keys()

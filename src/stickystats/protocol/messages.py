@@ -246,6 +246,13 @@ class Failure(Message, frozen=True, tag=5):
 Answer = Votes | Committed | Aborted | NotPrepared | Failure
 
 
+class SparseFloor(Message, frozen=True):
+    """Every attempt below `number`, in any dataset, is closed, except those of `open_numbers`."""
+
+    number: Number
+    open_numbers: tuple[Number, ...]
+
+
 class Acknowledgement(Message, frozen=True, tag=2):
     """The coordinator leader's answer to a `Status`."""
 
@@ -260,6 +267,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     schema_part: SchemaPart | None = None  # Answers `Status.schema_range`.
     revocation_ids: RevocationIds = ()  # Sent with `offers`.
     rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
+    sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -293,6 +301,7 @@ class Status(Message, frozen=True, tag=2):
     schema_range: SchemaRange | None = None
     lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
     drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
+    needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

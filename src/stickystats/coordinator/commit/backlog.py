@@ -22,13 +22,10 @@ class Backlog:
         self._by_dataset[request.dataset].pop(request.attempt)
         self._oldest_predecessors.get(request.dataset, {}).pop(request.attempt, None)
 
-    def get_oldest_request(self, dataset: str) -> Request:
-        return next(iter(self._by_dataset[dataset].values()))
-
     def has_attempts(self, dataset: str) -> bool:
         return bool(self._by_dataset.get(dataset))
 
     def get_floor(self, dataset: str) -> int:
         """Return the lowest number that sites must remember, superseded attempts included."""
         predecessors = self._oldest_predecessors.get(dataset, {})
-        return min((self.get_oldest_request(dataset).attempt, *predecessors.values()))
+        return min((next(iter(self._by_dataset[dataset])), *predecessors.values()))

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable
+from functools import cache, partial
 
 import msgspec
 from msgspec.structs import replace
@@ -368,6 +369,7 @@ class Coordinator:
     def _flush_acknowledgements(self, driver: Driver) -> list[tuple[Peer, bytes]]:
         state, registry, floors = self.machine.state, self.machine.registry, driver.get_floors()
         oldest_versions = self.machine.get_oldest_roster_versions()
+        get_sparse_floor = cache(partial(numbering.create_sparse_floor, state))
         output = []
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
@@ -385,6 +387,7 @@ class Coordinator:
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
+                    sparse_floor=get_sparse_floor() if link.needs_sparse_floor else None,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

@@ -245,9 +245,8 @@ class Driver:
         # Until the sweep ends, another attempt can be merged into a successor.
         if not scheduler.has_queued() or self._state.datasets[dataset].supersession_sweep:
             return
-        oldest, now_ms = self._backlog.get_oldest_request(dataset), self.now_ms
-        checked_links = None
-        while (request := scheduler.find_next(oldest, now_ms)) is not None:
+        now_ms, checked_links = self.now_ms, None
+        while (request := scheduler.find_next(now_ms)) is not None:
             links = self._get_links(request)
             # While a site is known to be down, a request reserves nothing at the others.
             if links is not checked_links and not all(link.is_up(now_ms) for link in links):

@@ -52,6 +52,7 @@ class Link:
     last_attempt: int = 0  # The highest attempt number that the site reports.
     event_number: int = 0  # The latest that the site reports.
     schema_range: SchemaRange | None = None  # For the next acknowledgement.
+    needs_sparse_floor: bool = False
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
@@ -107,6 +108,7 @@ class Link:
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
+        self.needs_sparse_floor = status.needs_sparse_floor
         self.replicas[peer] = None
         return True
 

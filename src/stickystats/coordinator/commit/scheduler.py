@@ -26,9 +26,6 @@ SOLE_ANALYST_HEAVY_ATTEMPTS = 4
 ANALYST_PRESENCE_MS = 60_000.0
 # The limit grows by one per this many active light attempts, so it never caps a mixed workload.
 LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT = 6
-# A site remembers every attempt since the oldest open one, and drops prepares at 50,000. If more
-# could overtake a queued attempt, its own prepare would be dropped for ever.
-MAX_OVERTAKING_ATTEMPTS = 16_384
 # Among hundreds of busy analysts, round-robin alone would take minutes over one analyst's burst.
 # So one start in this many is offered to the oldest queued attempt, once it has waited this long.
 AGING_PERIOD = 4
@@ -79,8 +76,8 @@ class Scheduler:
         else:
             self._update_usage(request, -1, -size_bytes)
 
-    def find_next(self, oldest: Request, now_ms: float) -> Request | None:
-        """Return an attempt that may start now. `oldest` is the dataset's oldest open attempt."""
+    def find_next(self, now_ms: float) -> Request | None:
+        """Return an attempt that may start now."""
         light, heavy = self._light, self._heavy
         if light.count + heavy.count >= MAX_ACTIVE_ATTEMPTS:
             return None
@@ -93,13 +90,12 @@ class Scheduler:
             heavy_limit = 1 if now_ms < self._shared_until_ms else SOLE_ANALYST_HEAVY_ATTEMPTS
             heavy_limit += light.count // LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT
         for analyst, is_heavy_queue in chain(self._find_overdue_queues(now_ms), self._queues):
-            request = next(iter(self._queues[analyst, is_heavy_queue].values()))
-            if request.attempt_index - oldest.attempt_index <= MAX_OVERTAKING_ATTEMPTS and (
+            if (
                 self._heavy_counts[analyst] < heavy_limit
                 if is_heavy_queue
                 else light.size_bytes < MAX_ACTIVE_BYTES
             ):
-                return request
+                return next(iter(self._queues[analyst, is_heavy_queue].values()))
         return None
 
     def start(self, request: Request, site_count: int) -> None:

@@ -418,8 +418,6 @@ class Admission:
 
     def _reserve_request(self, request: Request, demand: Demand) -> None:
         request.attempt = allocate_attempt_number(self._state)
-        dataset = self._state.datasets[request.dataset]
-        dataset.attempt_count = request.attempt_index = dataset.attempt_count + 1
         self.ledger.reserve(request, demand)
         self._observer.on_reserved(request)
 

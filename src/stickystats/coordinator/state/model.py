@@ -94,7 +94,6 @@ class Dataset(msgspec.Struct):
     totals: dict[str, int] = {}  # Budgets, by site.
     # By site: its account, less `common_account` if it is one of `common_sites`.
     account_offsets: dict[str, Account] = msgspec.field(default_factory=dict, name="accounts")
-    attempt_count: int = 0
     # By the id of a roster in use: the roster of its sites that stay, if the proposed one has more.
     transitional_roster_ids: dict[bytes, bytes] = {}
     # Most releases cost every site of the roster the same, and change only this account.
@@ -170,7 +169,6 @@ class Request(msgspec.Struct):
     attempt: int = 0
     reserved_quota: int = 0
     supersedes: list[int] = []
-    attempt_index: int = 0  # Counts the attempts of the dataset, with no gaps.
     value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
     document_part_keys: list[bytes] = []  # Saved, but not yet published.
     is_quota_per_site: bool = False  # False if admitted by version 0.3.0 or an earlier one.

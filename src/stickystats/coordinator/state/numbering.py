@@ -8,6 +8,7 @@ reuse the numbers of the history that it lost, even before the sites have report
 
 from stickystats.coordinator.state.commands import StartIncarnation, Submission
 from stickystats.coordinator.state.model import RULES_VERSION, CoordinatorState
+from stickystats.protocol.messages import SparseFloor
 
 COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
@@ -40,6 +41,14 @@ def allocate_attempt_number(state: CoordinatorState) -> int:
     if not state.incarnation_term:  # A log of version 0.3.0 or earlier followed the clock.
         state.last_attempt = max(state.last_attempt, state.time_ms * 1000)
     return state.last_attempt
+
+
+def create_sparse_floor(state: CoordinatorState) -> SparseFloor:
+    """An attempt stays open until its successor has closed, and every site has settled it."""
+    open_numbers = {number for site in state.sites.values() for number in site.unsettled_attempts}
+    for request in state.requests.values():
+        open_numbers.update((request.attempt, *request.supersedes))
+    return SparseFloor(state.last_attempt + 1, tuple(sorted(open_numbers)))
 
 
 def get_max_reported_attempt(time_ms: int) -> int:

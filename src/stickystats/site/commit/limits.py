@@ -12,6 +12,7 @@ from stickystats.site.state.model import Dataset
 MAX_ATTEMPTS_IN_PROGRESS = 4096
 MAX_BYTES_IN_PROGRESS = 128 * 2**20
 MAX_ATTEMPTS_PER_DATASET = 50_000
+SPARSE_FLOOR_THRESHOLD = 16_384  # With more attempts in a dataset, a site asks for a sparse floor.
 MAX_ATTEMPTS_PER_FLUSH = 8192
 MAX_SEALED_BYTES_PER_FLUSH = 32 * 2**20
 DEFINITION_OVERHEAD_BYTES = 64
@@ -21,6 +22,10 @@ class Load(NamedTuple):
     attempt_count: int
     size_bytes: int
     new_attempt_count: int  # That the call adds to the dataset's state, tombstones included.
+
+
+def needs_sparse_floor(dataset: Dataset) -> bool:
+    return len(dataset.attempts) > SPARSE_FLOOR_THRESHOLD
 
 
 def measure_call(dataset: Dataset, call: CallBody) -> Load:

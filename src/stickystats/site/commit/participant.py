@@ -25,6 +25,7 @@ from stickystats.site.commit.delegation import (
 )
 from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, ForwardingMessage
 from stickystats.site.commit.jobs import DrawJob, DrawValues
+from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.planning import PreparePlanner
 from stickystats.site.commit.recovery import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
@@ -184,6 +185,8 @@ class Participant:
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._responder.abort_closed_attempts(message.floors)
+            if message.sparse_floor:
+                self._raise_sparse_floors(message.sparse_floor)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
         message = _decode_message(payload)
@@ -306,6 +309,11 @@ class Participant:
         state = self.machine.state
         if state.is_restore_unchecked or rollback_id != state.coordinator_rollback_id:
             self._propose(commands.CheckCoordinator(self._get_time_ms(), rollback_id))
+
+    def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
+        for name, dataset in self.machine.state.datasets.items():
+            if needs_sparse_floor(dataset) and dataset.list_forgettable_attempts(floor):
+                self._propose(commands.RaiseSparseFloor(self._get_time_ms(), name, floor))
 
     def _unpin_rosters(self, oldest_versions: dict[str, int]) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer, SiteEvent, Status
+from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.machine import SiteMachine
 
@@ -72,6 +73,7 @@ class Reporter:
             drifted_datasets=tuple(
                 name for name, item in state.datasets.items() if item.drifted_hosts
             ),
+            needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
         )
 
     def receive(

@@ -249,7 +249,7 @@ def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAtt
 
 def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttempt]:
     def needs_entry(number: int) -> bool:
-        if (attempt := dataset.attempts.get(number)) is None and number >= dataset.floor:
+        if (attempt := dataset.attempts.get(number)) is None and not dataset.is_forgotten(number):
             return True  # A tombstone, against a late prepare.
         is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
         return is_decided or (attempt is not None and attempt.state == "prepared")

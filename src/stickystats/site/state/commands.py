@@ -14,6 +14,7 @@ from stickystats.protocol.messages import (
     Position,
     Refusal,
     ReleaseOrigin,
+    SparseFloor,
 )
 from stickystats.protocol.roster import Member, Roster
 from stickystats.protocol.source_file import SourceFile
@@ -267,6 +268,11 @@ class UnpinRosters(Entry, frozen=True, tag=8):
     below_version: int
 
 
+class RaiseSparseFloor(Entry, frozen=True, tag=50):
+    dataset: str
+    floor: SparseFloor
+
+
 class SaveRevocations(Entry, frozen=True, tag=40):
     revocation_ids: tuple[bytes, ...]
 
@@ -283,6 +289,7 @@ AnyEntry = (
     | RecordRestore
     | CheckCoordinator
     | UnpinRosters
+    | RaiseSparseFloor
 )
 
 _entry_decoder: msgspec.msgpack.Decoder[AnyEntry] = msgspec.msgpack.Decoder(AnyEntry)

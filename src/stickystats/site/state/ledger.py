@@ -72,7 +72,7 @@ def _advance_attempt(dataset: Dataset, number: int, event: AttemptEvent) -> Atte
     """Return the attempt in its next state, or `None` if its state does not allow `event`."""
     attempt = dataset.attempts.get(number)
     state = ATTEMPT_TRANSITIONS[None if attempt is None else attempt.state].get(event)
-    if state is None or number < dataset.floor:
+    if state is None or dataset.is_forgotten(number):
         return None
     if attempt is None:
         attempt = dataset.attempts[number] = Attempt(state)
@@ -141,7 +141,7 @@ class Ledger:
         coordinator could revive every vote that it has aborted.
         """
         number = entry.signed_attempt
-        if not number or number < dataset.floor or number in dataset.attempts:
+        if not number or dataset.is_forgotten(number) or number in dataset.attempts:
             return False
         # A restore closes a superseded attempt, and puts its successor in doubt.
         return not dataset.is_closed_by_restore(number) or any(
@@ -181,7 +181,7 @@ class Ledger:
         )
 
     def prepare(self, dataset: Dataset, entry: PrepareAttempt) -> None:
-        if entry.attempt in dataset.attempts or entry.attempt < dataset.floor:
+        if entry.attempt in dataset.attempts or dataset.is_forgotten(entry.attempt):
             return
         if self._state.rules_version:
             spending.record_clock_day(dataset, self._state.get_day())

@@ -91,6 +91,8 @@ class SiteMachine:
                 self.administration.restoration.record_restore(entry)
             case commands.CheckCoordinator():
                 self.administration.restoration.check_coordinator(entry)
+            case commands.RaiseSparseFloor() if self.is_serving:
+                state.datasets[entry.dataset].raise_sparse_floor(entry.floor)
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
             case commands.AdoptRules() if entry.rules_version > state.rules_version:

@@ -1,6 +1,7 @@
 """The bounded part of a site's replicated state. Draws and the audit trail are records."""
 
 from bisect import bisect_left
+from itertools import filterfalse
 
 import msgspec
 
@@ -12,6 +13,7 @@ from stickystats.protocol.messages import (
     Position,
     Refusal,
     SnapshotView,
+    SparseFloor,
 )
 from stickystats.protocol.roster import Member
 from stickystats.protocol.schema_transfer import get_schema_digest
@@ -71,6 +73,8 @@ class Dataset(msgspec.Struct):
     source_hosts: dict[str, tuple[int, ...]] = {}
     erasure_count: int = 0  # Publications with `retire_previous`; see uploads.py.
     floor: int = 0
+    sparse_floor: int = 0  # As `floor`, for all numbers but `open_numbers`.
+    open_numbers: dict[int, None] = {}
     attempts: dict[int, Attempt] = {}
     # The draws of attempts whose commit a rollback may have lost, reserved until the outcome.
     in_doubt_draws: dict[int, tuple[bytes, ...]] = {}
@@ -100,8 +104,12 @@ class Dataset(msgspec.Struct):
                 snapshot.schema_version = digests.index(snapshot.missing_schema_digest) + 1
                 snapshot.missing_schema_digest = b""
 
+    def is_forgotten(self, number: int) -> bool:
+        is_below_sparse_floor = number < self.sparse_floor and number not in self.open_numbers
+        return number < self.floor or is_below_sparse_floor
+
     def is_closed(self, number: int) -> bool:
-        return number < self.floor or self.is_closed_by_restore(number)
+        return self.is_forgotten(number) or self.is_closed_by_restore(number)
 
     def is_closed_by_restore(self, number: int) -> bool:
         """Return whether `number` is in a closed range, and has no outcome at this site."""
@@ -112,7 +120,7 @@ class Dataset(msgspec.Struct):
 
     def get_last_attempt(self) -> int:
         last_closed = self.closed_ranges[-1][1] if self.closed_ranges else 0
-        return max(max(self.attempts, default=self.floor), last_closed)
+        return max(max(self.attempts, default=self.floor), last_closed, self.sparse_floor - 1)
 
     def is_attempt_charged(self, number: int) -> bool:
         """Return whether the attempt's draws stay charged even if the coordinator refuses it."""
@@ -134,6 +142,23 @@ class Dataset(msgspec.Struct):
         """Return the numbers below `floor` that still hold a reservation."""
         numbers = [number for number, item in self.attempts.items() if item.state == "prepared"]
         return [number for number in (*numbers, *self.in_doubt_draws) if number < floor]
+
+    def list_forgettable_attempts(self, floor: SparseFloor) -> list[int]:
+        """Return the numbers in `attempts` that `floor` closes, and that hold no reservation."""
+        kept_numbers = self._find_kept_numbers(floor)
+        return [item for item in self.attempts if item < floor.number and item not in kept_numbers]
+
+    def raise_sparse_floor(self, floor: SparseFloor) -> None:
+        """A number that is forgotten stays so, whatever a later `floor` lists as open."""
+        if floor.number < self.sparse_floor:
+            return
+        kept_numbers = filterfalse(self.is_forgotten, sorted(self._find_kept_numbers(floor)))
+        self.open_numbers, self.sparse_floor = dict.fromkeys(kept_numbers), floor.number
+        for number in self.list_forgettable_attempts(floor):
+            del self.attempts[number]
+
+    def _find_kept_numbers(self, floor: SparseFloor) -> set[int]:
+        return {*floor.open_numbers, *self.list_unfinished_attempts(floor.number)}
 
     def set_current_snapshot(self, snapshot: str | None) -> None:
         self.current_snapshot = snapshot
