@@ -1,4 +1,8 @@
-"""The directories in which `site publish` and `site validate` hold rows, and their erasure."""
+"""The directories in which `site publish` and `site validate` hold rows, and their erasure.
+
+A build that is absent from its recorded path may have been moved or unmounted. So an erased build
+leaves a tombstone, an empty directory, until every replica has deleted its record.
+"""
 
 import fcntl
 import os
@@ -16,6 +20,7 @@ from stickystats.steward.client import StewardClient
 from stickystats.store.manifest import sync_path
 
 RECORD_TIMEOUT_S = 1.0
+TOMBSTONE_PREFIX = ".erased"
 
 
 @contextmanager
@@ -27,36 +32,64 @@ def create_build_directory(client: StewardClient, site_directory: Path) -> Itera
     path = site_directory.resolve() / f"{BUILD_DIRECTORY_PREFIX}{secrets.token_hex(8)}"
     request = RecordBuild(Build(socket.gethostname(), str(path)))
     with _lock_directory(site_directory, fcntl.LOCK_SH):
-        results = client.call_replicas(request, RECORD_TIMEOUT_S).values()
-        if all(isinstance(result, RpcError) for result in results):
-            client.call_leader(request)
+        path.mkdir(mode=0o700)  # Before its record, which must always name a build or a tombstone.
         try:
-            path.mkdir(mode=0o700)
+            results = client.call_replicas(request, RECORD_TIMEOUT_S).values()
+            if all(isinstance(result, RpcError) for result in results):
+                client.call_leader(request)
             yield path
         finally:
-            _remove_directory(path)
-            forget_build(client, request.build)
+            _erase_locked_build(client, request.build)
 
 
-def erase_build(client: StewardClient, build: Build) -> None:
-    """`build` must be on this machine. Raises BlockingIOError while a command may be using it."""
+def erase_build(client: StewardClient, build: Build) -> bool:
+    """Erase a build on this machine. Return False if neither it nor its tombstone is at its path.
+
+    Raises BlockingIOError while a command may be using it.
+    """
+    operation = fcntl.LOCK_EX | fcntl.LOCK_NB
+    with (
+        suppress(FileNotFoundError, NotADirectoryError),
+        _lock_directory(Path(build.path).parent, operation),
+    ):
+        return _erase_locked_build(client, build)
+    return False
+
+
+def forget_build(client: StewardClient, build: Build) -> bool:
+    """Return whether every replica deleted its record. Any other keeps it until the next call."""
+    results = client.call_replicas(RecordBuild(build, is_erased=True), RECORD_TIMEOUT_S)
+    return not any(isinstance(result, RpcError) for result in results.values())
+
+
+def _erase_locked_build(client: StewardClient, build: Build) -> bool:
     path = Path(build.path)
-    if path.name.startswith(BUILD_DIRECTORY_PREFIX):
-        operation = fcntl.LOCK_EX | fcntl.LOCK_NB
-        with suppress(FileNotFoundError), _lock_directory(path.parent, operation):
-            _remove_directory(path)
-    forget_build(client, build)
-
-
-def forget_build(client: StewardClient, build: Build) -> None:
-    """A replica that misses this call keeps its record until the next erasure."""
-    client.call_replicas(RecordBuild(build, is_erased=True), RECORD_TIMEOUT_S)
-
-
-def _remove_directory(path: Path) -> None:
+    if not path.name.startswith(BUILD_DIRECTORY_PREFIX) or path.is_symlink():
+        return False
+    tombstone = path.with_name(TOMBSTONE_PREFIX + path.name)
     with suppress(FileNotFoundError):
-        shutil.rmtree(path)
+        for entry in list(path.iterdir()):
+            if entry.is_dir() and not entry.is_symlink():
+                shutil.rmtree(entry)
+            else:
+                entry.unlink()
+        sync_path(path)
+        path.rename(tombstone)
         sync_path(path.parent)
+    if not tombstone.is_dir():
+        return False
+    if forget_build(client, build):
+        _remove_tombstones(client, path.parent)
+    return True
+
+
+def _remove_tombstones(client: StewardClient, directory: Path) -> None:
+    for tombstone in directory.glob(f"{TOMBSTONE_PREFIX}{BUILD_DIRECTORY_PREFIX}*"):
+        path = directory / tombstone.name.removeprefix(TOMBSTONE_PREFIX)
+        if not forget_build(client, Build(socket.gethostname(), str(path))):
+            return
+        with suppress(FileNotFoundError):  # A concurrent command has removed it.
+            tombstone.rmdir()
 
 
 @contextmanager

@@ -1,6 +1,5 @@
 """Confirming that no copy of a site's retired rows remains."""
 
-import os
 import socket
 from collections.abc import Collection
 from pathlib import Path
@@ -22,7 +21,6 @@ def erase_retired_rows(
     The steward states that `erased_machines` hold no build directory.
     """
     failures, builds = {}, set(list_local_builds(site_directory))
-    local_names = {Path(build.path).name for build in builds}
     for name, result in client.call_replicas(EraseRetiredStores(), ERASE_TIMEOUT_S).items():
         try:
             if result is not None:
@@ -30,15 +28,24 @@ def erase_retired_rows(
             builds.update(client.call_replica(name, ListBuilds()))
         except RpcError as error:
             failures[name] = str(error)
+    local_builds = {build for build in builds if build.machine == socket.gethostname()}
+    erased_names = set()
+    for build in sorted(local_builds):
+        try:
+            if erase_build(client, build):
+                erased_names.add(Path(build.path).name)
+                builds.remove(build)
+        except BlockingIOError:
+            failures[_format_location(build)] = (
+                "a `site publish` or `site validate` is still running"
+            )
+        except OSError as error:
+            failures[_format_location(build)] = f"cannot erase it: {error}"
     for build in sorted(builds):
-        path, location = Path(build.path), f"{build.machine}:{build.path}"
-        # Without its parent directory, a build may have been moved or unmounted.
-        if build.machine == socket.gethostname() and os.path.isdir(path.parent):
-            if reason := _erase_local_build(client, build):
-                failures[location] = reason
-        elif build.machine in erased_machines or (
-            build.machine == socket.gethostname() and path.name in local_names
-        ):
+        if (location := _format_location(build)) in failures:
+            continue
+        is_erased_after_move = build in local_builds and Path(build.path).name in erased_names
+        if is_erased_after_move or build.machine in erased_machines:
             forget_build(client, build)
         else:
             failures[location] = (
@@ -49,12 +56,5 @@ def erase_retired_rows(
     return failures
 
 
-def _erase_local_build(client: StewardClient, build: Build) -> str | None:
-    """Return why `build` may remain, or None once it is erased."""
-    try:
-        erase_build(client, build)
-    except BlockingIOError:
-        return "a `site publish` or `site validate` is still running"
-    except OSError as error:
-        return f"cannot erase it: {error}"
-    return None
+def _format_location(build: Build) -> str:
+    return f"{build.machine}:{build.path}"
