@@ -93,6 +93,9 @@ def test_only_the_sources_of_the_current_snapshot_are_checked(network):
     source = write_rows(network.sources["site-01"], 11)
     network.publish("site-01", "s2", source)
     assert request_new_counts(network, snapshot=pinned_snapshot)["site-01"] == ("s1", 10)
+    write_rows(source, 12)  # Drift refuses pinned requests too, so they need the same check.
+    response = network.request_release([create_new_count()], snapshot=pinned_snapshot)
+    assert_refused(response, "data_drift", ["site-01"])
 
 
 def test_drift_on_several_hosts_ends_with_the_restore_even_if_one_is_down(create_network, tmp_path):

@@ -257,15 +257,6 @@ def test_host_without_every_file_does_not_replace_a_holder(leader_with_copy, res
     assert leader_with_copy.votes == []
 
 
-def test_deleted_source_needs_its_host_only_while_that_is_reachable(leader):
-    assert leader.get_vote(2 * ABSENT) == "yes"
-    leader.run_jobs()
-    leader.advance_time(1900)
-    assert leader.votes == []
-    leader.answer_check("holder", "unreachable")
-    assert (leader.votes, leader.get_problems()) == (["yes"], "")
-
-
 def test_unmounted_source_is_not_a_deleted_one(leader):
     leader.run_jobs()
     leader.answer_check("holder", 2 * ABSENT, mount_points=("/",))
@@ -308,52 +299,45 @@ def test_old_snapshot_that_no_host_reads_is_served_once_every_host_has_reported(
     assert leader.get_vote("unreachable") == "yes"
 
 
-def answer_background_checks(leader, **results):
-    """Each result is a state, and a `version_id`. Every host reports one `copy_id`."""
-    leader.advance_time(1000)
-    for host, (state, version_id) in results.items():
-        leader.answer_check(host, SourceReport(host, 2 * state, b"a", version_id=version_id))
-
-
-def get_vote_without_holder(leader):
-    leader.start_term()
-    leader.prompt_results = {"local": 2 * UNCHANGED, "holder": "unreachable"}
-    leader.run_jobs()
-    return leader.votes.pop()
-
-
-@pytest.mark.parametrize("state", [UNCHANGED, CHANGED])
-def test_copy_that_has_differed_does_not_end_the_drift_of_a_dead_host(state):
-    leader = Leader(holder=b"a", local=b"a")
-    for _ in range(2):
-        answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
-    for _ in range(2):
-        answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(state, b"2"))
-    answer_background_checks(leader, holder=(CHANGED, b"3"))
-    assert get_vote_without_holder(leader) == "no"
-
-
-def test_write_between_concurrent_checks_does_not_separate_shared_storage():
-    leader = Leader(holder=b"a", local=b"a")
-    answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
-    answer_background_checks(leader, holder=(CHANGED, b"2"), local=(UNCHANGED, b"1"))
-    answer_background_checks(leader, local=(UNCHANGED, b"3"), holder=(CHANGED, b"2"))
-    assert get_vote_without_holder(leader) == "yes"
-
-
-@pytest.mark.xfail(strict=True, reason="a host that saw a deletion is not awaited while it is down")
-def test_vote_waits_for_a_host_on_which_a_deleted_source_was_recreated(leader):
-    leader.get_vote(2 * ABSENT)
+@pytest.mark.parametrize(("result", "expected"), [(ABSENT, "yes"), (CHANGED, "no")])
+def test_vote_waits_for_a_host_on_which_a_deleted_source_can_be_recreated(leader, result, expected):
+    assert leader.get_vote(2 * ABSENT) == "yes"
     leader.run_jobs()
     leader.answer_check("holder", "unreachable")
     leader.advance_time(1000)
+    assert leader.votes == [] and "until host holder has checked" in leader.get_problems()
+    leader.answer_check("holder", 2 * result)
+    assert leader.votes == [expected]
+
+
+@pytest.mark.parametrize(("local_state", "expected"), [(ABSENT, []), (UNCHANGED, ["yes"])])
+def test_host_with_a_deleted_file_is_replaced_only_by_one_that_holds_it(
+    leader_with_copy, local_state, expected
+):
+    leader = leader_with_copy
+    leader.prompt_results["local"] = UNCHANGED + local_state
+    assert leader.get_vote(UNCHANGED + ABSENT) == "yes"
+    leader.prompt_results["holder"] = "unreachable"
+    leader.run_jobs()
+    assert leader.votes == expected
+
+
+def test_drift_of_a_host_that_left_shared_storage_outlasts_an_immediate_failover():
+    leader = Leader(holder=b"a", local=b"a")
+    leader.copy_ids["holder"] = b"b"
+    leader.advance_time(1000)
     leader.answer_check("holder", 2 * CHANGED)
+    leader.start_term()
+    leader.prompt_results = {"local": 2 * UNCHANGED, "holder": "unreachable"}
+    leader.run_jobs()
     assert leader.votes == ["no"]
 
 
-@pytest.mark.xfail(strict=True, reason="a clone counts as shared storage until the next check")
-def test_drift_of_a_cloned_disk_outlasts_an_immediate_failover():
-    leader = Leader(holder=b"a", local=b"a")
-    answer_background_checks(leader, local=(UNCHANGED, b"1"), holder=(UNCHANGED, b"1"))
-    answer_background_checks(leader, holder=(CHANGED, b"2"))
-    assert get_vote_without_holder(leader) == "no"
+def test_directory_below_an_unmounted_copy_is_not_shared_storage():
+    leader = Leader(holder=b"a", local=b"b")
+    leader.prompt_results["local"], leader.copy_ids["holder"] = 2 * ABSENT, b"b"
+    leader.run_jobs()
+    leader.answer_check("holder", 2 * ABSENT, mount_points=("/",))
+    leader.prompt_results["holder"] = "unreachable"
+    leader.advance_time(2000)
+    assert leader.votes == []

@@ -4,9 +4,9 @@ import pytest
 
 from stickystats.protocol.source_file import SourceState
 from stickystats.site.commit.source_holders import merge_report
-from stickystats.store import source_files
 from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
+from tests.support.mounts import format_mount, replace_mount_table
 
 
 @pytest.mark.parametrize("skipped_name", ["export.xlsx", "export_manifest.json"])
@@ -19,25 +19,48 @@ def test_deleting_a_source_beside_a_skipped_file_is_no_drift(tmp_path, skipped_n
 
 
 @pytest.mark.parametrize(
-    "mount_count",
+    ("old_volumes", "volumes", "expected"),
     [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="mount points are compared as sets"
-            ),
-        ),
+        ("a", "", "was mounted or unmounted"),
+        ("aa", "a", "was mounted or unmounted"),
+        ("a", "aa", "was mounted or unmounted"),
+        ("a", "b", "another file system was mounted"),
+        ("ab", "ab", ""),
     ],
 )
-def test_unmounting_the_top_file_system_is_an_incomplete_check(tmp_path, monkeypatch, mount_count):
-    mount_table = ["/", *[str(tmp_path.resolve())] * mount_count]
-    monkeypatch.setattr(source_files, "read_mount_table", lambda: tuple(mount_table))
+def test_file_that_disappears_with_a_mount_is_an_incomplete_check(
+    tmp_path, monkeypatch, old_volumes, volumes, expected
+):
+    def stack_volumes(names):
+        lines = [
+            format_mount(index + 2, index + 1, tmp_path.resolve(), details=f"tmpfs {name} rw")
+            for index, name in enumerate(names)
+        ]
+        replace_mount_table(monkeypatch, lambda: lines)
+
+    stack_volumes(old_volumes)
     source_path = write_csv(tmp_path, "id,x\n1,true\n")
     sources = describe_sources([source_path])
     monitor = SourceMonitor(sources)
     report, _ = merge_report(None, monitor.read_report(), sources)
-    mount_table.pop()
+    stack_volumes(volumes)
     source_path.unlink()
-    _, error = merge_report(report, monitor.read_report(), sources)
-    assert "unmounted" in error
+    for _ in range(2):
+        report, error = merge_report(report, monitor.read_report(), sources)
+        assert expected in error and bool(error) == bool(expected)
+
+
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_mount_or_unmount_during_a_check_fails_it(tmp_path, monkeypatch, is_mounted):
+    paths = [write_csv(tmp_path, "id,x\n1,true\n"), tmp_path / "unmounted"]
+    monitor = SourceMonitor(describe_sources(paths[:1]))
+
+    def toggle_mount():
+        paths[0].rename(paths[1])
+        paths.reverse()
+        return []
+
+    if not is_mounted:
+        toggle_mount()
+    replace_mount_table(monkeypatch, toggle_mount)
+    assert list(monitor.read_report().states) == [SourceState.UNREADABLE]

@@ -8,7 +8,7 @@ from stickystats.protocol.source_file import SourceFile
 from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError
 from stickystats.store.source_files import describe_sources
-from stickystats.store.source_listing import has_new_file, list_data_files, list_matching_files
+from stickystats.store.source_listing import find_new_file, list_data_files, list_matching_files
 from tests.support.loading import create_schema, write_csv, write_parquet
 
 SCHEMA = create_schema('type = "boolean"')
@@ -32,12 +32,12 @@ def test_file_without_a_suffix_is_new_unless_an_earlier_version_bound_the_direct
     record = describe_sources([tmp_path])[-1]
     fields = {"path": str(tmp_path), "size_bytes": 0, "digest": b"", "is_directory": True}
     earlier_record = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=SourceFile)
-    assert not has_new_file(record, known_paths)
+    assert not find_new_file(record, known_paths)
     write_part(tmp_path, "000001_0")
-    assert has_new_file(record, known_paths)
-    assert not has_new_file(earlier_record, known_paths)
+    assert find_new_file(record, known_paths)
+    assert not find_new_file(earlier_record, known_paths)
     write_part(tmp_path, "b.parquet")
-    assert has_new_file(earlier_record, known_paths)
+    assert find_new_file(earlier_record, known_paths)
 
 
 @pytest.mark.parametrize(
@@ -65,7 +65,7 @@ def test_cycles_and_aliases_of_directories_add_no_file(tmp_path):
     for name, target in {"a": ".", "b": ".", "c": "..", "alias": "data"}.items():
         (root / name).symlink_to(target)
     assert list_data_files([root]) == list_matching_files(f"{root}/**/*.parquet") == [path]
-    assert not has_new_file(record, {path})
+    assert not find_new_file(record, {path})
 
 
 @pytest.mark.parametrize(
@@ -89,13 +89,13 @@ def test_part_in_another_format_is_refused_and_is_drift(tmp_path, first_name, na
     report = validate_sources(SCHEMA, [tmp_path])
     record = report.source_files[-1]
     assert report.row_count == 1
-    assert not has_new_file(record, known_paths)
+    assert not find_new_file(record, known_paths)
     write_csv(tmp_path, "id,x\n2,true\n", name)
     with pytest.raises(LoadError, match=f"{name} may be a part of the export"):
         validate_sources(SCHEMA, [tmp_path])
-    assert has_new_file(record, known_paths)
+    assert find_new_file(record, known_paths)
     # Version 0.5.0 may have skipped the file when it bound the directory.
-    assert not has_new_file(msgspec.structs.replace(record, listing="content"), known_paths)
+    assert not find_new_file(msgspec.structs.replace(record, listing="content"), known_paths)
 
 
 def test_unreadable_entry_hides_no_new_file(tmp_path):
@@ -103,9 +103,9 @@ def test_unreadable_entry_hides_no_new_file(tmp_path):
     record = describe_sources([tmp_path])[-1]
     (tmp_path / "a").symlink_to("x" * 300)
     with pytest.raises(OSError, match="too long"):
-        has_new_file(record, known_paths)
+        find_new_file(record, known_paths)
     write_part(tmp_path, "c.parquet")
-    assert has_new_file(record, known_paths)
+    assert find_new_file(record, known_paths)
 
 
 @pytest.mark.parametrize(
@@ -147,7 +147,7 @@ def test_files_of_a_site_are_never_opened(tmp_path, monkeypatch, listing):
         (tmp_path / "site" / name).write_bytes(b"\0")
     monkeypatch.setattr(type(path), "open", lambda it, *_, **__: pytest.fail(f"opened {it}"))
     assert list_data_files([tmp_path]) == [path]
-    assert not has_new_file(SourceFile(str(tmp_path), 0, b"", True, listing), {path})
+    assert not find_new_file(SourceFile(str(tmp_path), 0, b"", True, listing), {path})
 
 
 @pytest.mark.parametrize(
@@ -167,4 +167,4 @@ def test_lock_file_or_description_of_an_export_is_skipped_and_is_no_drift(tmp_pa
     record = describe_sources([tmp_path])[-1]
     (tmp_path / name).write_bytes(b"\0")
     assert list_data_files([tmp_path]) == [path]
-    assert not has_new_file(record, {path})
+    assert not find_new_file(record, {path})

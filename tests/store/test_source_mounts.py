@@ -1,7 +1,6 @@
 """An unmounted source is an incomplete check, and a deleted one is no change."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -9,22 +8,16 @@ from stickystats.protocol.source_file import SourceState
 from stickystats.site.commit.source_holders import merge_report
 from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
+from tests.support.mounts import format_mount, replace_mount_table
 
 
 @pytest.fixture
 def volume(tmp_path, monkeypatch):
     """A directory that the mount table lists while it exists. Like a bind mount, on one device."""
-    directory, read_bytes = tmp_path.resolve() / "export volume", Path.read_bytes
+    directory = tmp_path.resolve() / "export volume"
     (directory / "parts").mkdir(parents=True)
     write_csv(directory / "parts", "a\n", "1.csv")
-    entry = b"/dev/sda %s ext4 rw 0 0\n" % bytes(directory).replace(b" ", rb"\040")
-
-    def read_file(path):
-        if str(path) != "/proc/self/mounts":
-            return read_bytes(path)
-        return b"/dev/sda / ext4 rw 0 0\n" + entry * directory.exists()
-
-    monkeypatch.setattr(Path, "read_bytes", read_file)
+    replace_mount_table(monkeypatch, lambda: [format_mount(2, 1, directory)] * directory.exists())
     return directory
 
 
@@ -56,6 +49,15 @@ def test_unmount_is_detected_after_a_link_was_retargeted(tmp_path, volume):
     assert next(reports) == (False, "")
     link.unlink()
     link.symlink_to(volume / "parts/1.csv")
+    assert next(reports) == (False, "")
+    shutil.rmtree(volume)
+    assert "unmounted" in next(reports)[1]
+
+
+def test_unmount_after_a_deletion_is_an_incomplete_check(volume):
+    reports = generate_merged_reports(volume)
+    assert next(reports) == (False, "")
+    (volume / "parts/1.csv").unlink()
     assert next(reports) == (False, "")
     shutil.rmtree(volume)
     assert "unmounted" in next(reports)[1]

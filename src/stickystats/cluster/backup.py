@@ -45,7 +45,6 @@ from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
 from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_config, write_config
 from stickystats.runtime.files import (
     copy_private_file,
-    evict_cached_pages,
     lock_directory,
     open_private_file,
     write_private_file,
@@ -57,6 +56,7 @@ from stickystats.site.server.backup_marker import write_backup_marker
 from stickystats.site.server.keys_file import load_keys
 from stickystats.site.state.administration import OutdatedKeys
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
+from stickystats.store.page_cache import evict_cached_pages
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -105,7 +105,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
                 Path(f"/proc/self/fd/{output.fileno()}"),
                 work_directory / "group",
             )
-            evict_cached_pages(written_path)
+            evict_cached_pages(written_path, syncs_first=True)
             _extract_files(written_path, passphrase, restored)
             _verify_files(restored, required_index)
             _renew_replicas(restored, description)

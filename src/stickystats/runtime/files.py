@@ -40,16 +40,6 @@ def copy_private_file(source_path: Path, target_path: Path) -> None:
         shutil.copyfileobj(source, target)
 
 
-def evict_cached_pages(path: Path) -> None:
-    """Sync `path` and drop it from the page cache, so that the next read sees the device.
-
-    After a failed write-back, Linux keeps the unwritten pages as clean, and later syncs succeed.
-    """
-    with open(path, "rb") as file:
-        os.fsync(file.fileno())
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     descriptor = os.open(directory, os.O_RDONLY)

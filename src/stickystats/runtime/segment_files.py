@@ -10,8 +10,8 @@ from pathlib import Path
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime._log_writer import LogWriter
-from stickystats.runtime.files import evict_cached_pages
 from stickystats.store.manifest import sync_path
+from stickystats.store.page_cache import evict_cached_pages
 
 SEGMENT_SUFFIX = ".log"
 # A write into zero-filled blocks changes no metadata, so its sync needs no journal commit.
@@ -64,7 +64,7 @@ class SegmentFiles:
 
     def read(self, number: int) -> bytes:
         path = self._get_path(number)
-        evict_cached_pages(path)
+        evict_cached_pages(path, syncs_first=True)
         try:
             return path.read_bytes()
         except OSError:

@@ -1,46 +1,145 @@
-"""The mount points on which paths depend. They tell an unmounted file from a deleted one."""
+"""The mounts on which paths depend.
 
+They tell an unmounted file from a deleted one, and shared storage from a copy. `stat` cannot: a
+cloned disk has equal inode numbers and timestamps.
+"""
+
+import hashlib
 import os
 import re
+import socket
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
+
+MOUNT_TABLE_PATH = Path("/proc/self/mountinfo")
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+_NETWORK_TYPES = ("nfs", "nfs4", "cifs", "smb3")
+_SERVER_ADDRESS = re.compile(r"(?:^|,)addr=([^,]+)")
+_LOOPBACK_ADDRESS = re.compile(r"(::ffff:)?127\..*|[0:]+1")
 
 
-def read_mount_table() -> tuple[str, ...]:
-    """Return every mount point except autofs triggers, or nothing on a system without /proc."""
+class Mount(NamedTuple):
+    """A line of the mount table; see proc_pid_mountinfo(5)."""
+
+    mount_id: str
+    parent_id: str
+    device: str
+    root: str  # The directory of the file system that is mounted.
+    mount_point: str
+    file_system_type: str
+    source: str
+    options: str
+
+
+class MountTable:
+    """This process's mounts when the object is created. Without /proc, there are none."""
+
+    def __init__(self) -> None:
+        mounts = list(map(_parse_mount, filter(None, _read_proc(MOUNT_TABLE_PATH).split(b"\n"))))
+        # One entry per mount, so stacked mounts repeat a path. An autofs trigger holds no file.
+        self.mount_points = tuple(
+            it.mount_point for it in mounts if it.file_system_type != "autofs"
+        )
+        self._children: dict[tuple[str | None, str], Mount] = {}
+        mount_ids = {it.mount_id for it in mounts}
+        for mount in mounts:
+            is_root = mount.parent_id == mount.mount_id or mount.parent_id not in mount_ids
+            self._children[None if is_root else mount.parent_id, mount.mount_point] = mount
+        self._visible_mounts: dict[str, Mount | None] = {}
+        self._resolve_directory = cache(os.path.realpath)
+
+    def list_crossed_mount_points(self, paths: Iterable[Path]) -> tuple[str, ...]:
+        """Return the `mount_points` that the lookup of `paths` crosses, also through links."""
+        real_paths = self._list_traversed_paths(paths)
+        if not self.mount_points:  # `ismount` misses a bind mount within one file system.
+            return tuple(sorted(set(map(_format_path, filter(os.path.ismount, real_paths)))))
+        crossed_paths = set(map(_format_path, real_paths))
+        return tuple(sorted(it for it in self.mount_points if it in crossed_paths))
+
+    def read_volume_id(self, mount_point: str) -> str:
+        """Identify what is visible at `mount_point`. Mounting it again gives an equal result."""
+        if (mount := self._find_mount(mount_point)) is None:
+            return ""
+        source = mount.source
+        if source.startswith("/dev/"):  # Another disk can get the same device name.
+            with suppress(OSError):
+                source = str(os.statvfs(mount_point).f_fsid)
+        return f"{mount.file_system_type} {source} {mount.root}"
+
+    def compute_copy_id(self, paths: Iterable[Path], other_paths: Iterable[Path]) -> bytes:
+        """Return an id that two hosts share only if `paths` name the same directory entries.
+
+        It covers the mounts of `other_paths` too, and is empty if a file system is unidentified.
+        """
+        real_paths = list(map(self._resolve_path, paths))
+        locations = set()
+        for mount in set(
+            map(self._find_mount, (*real_paths, *map(self._resolve_path, other_paths)))
+        ):
+            if mount is None or not (file_system_id := _read_file_system_id(mount)):
+                return b""
+            locations.add((mount.mount_point, file_system_id, mount.root))
+        return hashlib.sha256(repr((real_paths, sorted(locations))).encode()).digest()[:16]
+
+    def _find_mount(self, real_path: str) -> Mount | None:
+        """Follow the tree of mounts, since a mount hides the earlier ones at and below its path."""
+        if real_path not in self._visible_mounts:
+            parent = os.path.dirname(real_path)
+            mount = None if parent == real_path else self._find_mount(parent)
+            while child := self._children.get((mount.mount_id if mount else None, real_path)):
+                mount = child
+            self._visible_mounts[real_path] = mount
+        return self._visible_mounts[real_path]
+
+    def _resolve_path(self, path: Path) -> str:
+        if os.path.islink(path):
+            return _format_path(os.path.realpath(path))
+        parent, name = os.path.split(path)
+        return _format_path(os.path.join(self._resolve_directory(parent), name))
+
+    def _list_traversed_paths(self, paths: Iterable[Path]) -> list[str]:
+        real_paths: dict[str, str] = {}
+        pending = list(map(str, paths))
+        while pending:
+            if (path := pending.pop()) not in real_paths:
+                parent, name = os.path.split(path)
+                real_parent = self._resolve_directory(parent)
+                real_paths[path] = os.path.join(real_parent, name)
+                pending.append(parent)
+                with suppress(OSError):  # `path` is not a symbolic link, or does not exist.
+                    pending.append(os.path.join(real_parent, os.readlink(path)))
+        return list(real_paths.values())
+
+
+def _read_file_system_id(mount: Mount) -> str:
+    """Return a name that is unique among machines, or an empty string."""
+    match = _SERVER_ADDRESS.search(mount.options)
+    is_remote = match and not _LOOPBACK_ADDRESS.fullmatch(match[1])
+    if match and is_remote and mount.file_system_type in _NETWORK_TYPES:
+        return f"{match[1]} {mount.source}"
+    # A virtual machine that is cloned while it runs keeps its boot id.
+    boot_id = _read_proc(BOOT_ID_PATH).decode()
+    return boot_id and f"{boot_id} {socket.gethostname()} {mount.device}"
+
+
+def _read_proc(path: Path) -> bytes:
     try:
-        content = Path("/proc/self/mounts").read_bytes()
+        return path.read_bytes()
     except (FileNotFoundError, PermissionError):
-        return ()
-    return tuple(
-        _format_path(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), fields[1]))
-        for line in content.split(b"\n")
-        if len(fields := line.split(b" ")) > 2 and fields[2] != b"autofs"
-    )
+        return b""
 
 
-def list_mount_points(paths: Iterable[Path], mount_table: Iterable[str]) -> tuple[str, ...]:
-    """Return the mount points that the lookup of `paths` crosses, also through symbolic links."""
-    real_paths = _list_traversed_paths(paths)
-    # `ismount` misses a bind mount within one file system, so it is used only without a table.
-    mount_points = set(mount_table) or set(map(_format_path, filter(os.path.ismount, real_paths)))
-    return tuple(sorted(mount_points.intersection(map(_format_path, real_paths))))
-
-
-def _list_traversed_paths(paths: Iterable[Path]) -> list[str]:
-    resolve_directory = cache(os.path.realpath)
-    real_paths: dict[str, str] = {}
-    pending = list(map(str, paths))
-    while pending:
-        if (path := pending.pop()) not in real_paths:
-            parent, name = os.path.split(path)
-            real_paths[path] = os.path.join(real_parent := resolve_directory(parent), name)
-            pending.append(parent)
-            with suppress(OSError):  # `path` is not a symbolic link, or does not exist.
-                pending.append(os.path.join(real_parent, os.readlink(path)))
-    return list(real_paths.values())
+def _parse_mount(line: bytes) -> Mount:
+    fields = [
+        _format_path(re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field))
+        for field in line.split(b" ")
+    ]
+    type_index = fields.index("-", 6) + 1
+    return Mount(*fields[:5], *fields[type_index : type_index + 3])
 
 
 def _format_path(path: str | bytes) -> str:

@@ -9,11 +9,14 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
-from stickystats.store.mounts import list_mount_points, read_mount_table
+from stickystats.store.mounts import MountTable
+from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.source_listing import (
-    has_new_file,
+    find_new_file,
     list_data_files,
     list_other_entries,
     remove_parent_references,
@@ -76,7 +79,7 @@ class FileMonitor:
         self._signature = verified_signature
         self._is_changed = False
         self._has_reliable_timestamps: bool | None = None
-        self.last_signature: StatSignature | None = None
+        self._last_signature: StatSignature | None = None
         self.version = 0  # Increases whenever a check finds the file written or replaced.
 
     def has_changed(self, is_strict: bool = False) -> bool:
@@ -87,8 +90,8 @@ class FileMonitor:
         with self._lock:
             status = os.stat(self.path)
             signature = get_stat_signature(status)
-            self.version += signature != self.last_signature
-            self.last_signature = signature
+            self.version += signature != self._last_signature
+            self._last_signature = signature
             if status.st_size != self._size_bytes:
                 return True
             if signature != self._signature:
@@ -108,11 +111,9 @@ class FileMonitor:
     def _hash_if_unreliable(self) -> None:
         with self.path.open("rb") as file:
             self._has_reliable_timestamps = has_reliable_timestamps(file.fileno())
-            if self._has_reliable_timestamps:
-                return
-            if hasattr(os, "posix_fadvise"):  # NFS validates its cache by timestamps too.
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        self._is_changed = hash_file(self.path, self._on_hash) != self.digest
+        if not self._has_reliable_timestamps:
+            evict_cached_pages(self.path)  # NFS validates its cache by timestamps too.
+            self._is_changed = hash_file(self.path, self._on_hash) != self.digest
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
@@ -136,6 +137,7 @@ class DirectoryMonitor:
         self._record = record
         self._known_paths = known_paths
         self._signatures: list[tuple[Path, StatSignature]] = []  # From a listing with no new file.
+        self.new_file: Path | None = None  # From the latest listing.
 
     def has_changed(self) -> bool:
         """Raises OSError if the directory cannot be read."""
@@ -146,7 +148,9 @@ class DirectoryMonitor:
             ):
                 return False
         self._signatures, signatures = [], self._read_signatures()
-        if has_new_file(self._record, self._known_paths):
+        self.new_file = None
+        if new_file := find_new_file(self._record, self._known_paths):
+            self.new_file = new_file
             return True
         self._signatures = signatures
         return False
@@ -209,9 +213,9 @@ class SourceMonitor:
         states = bytes(self._read_state(file, is_strict, errors) for file in self._files)
         report, version = self._report, sum(it.version for it in self._monitors.values())
         is_outdated = (states, version) != (report.states, self._report_version)
-        if is_outdated or errors or SourceState.ABSENT in states:
-            report = self._report = self._create_report(states, "".join(errors[:1]))
-            self._report_version = version
+        if is_outdated or not report.has_all_sources():
+            report = self._confirm_presence(self._create_report(states, "".join(errors[:1])))
+            self._report, self._report_version = report, version
         if start_s is not None:
             self._schedule_audit(start_s)
         return report
@@ -246,28 +250,32 @@ class SourceMonitor:
         cpu_time_s = time.thread_time() - start_thread_time_s
         self._next_audit_s = time.monotonic() + cpu_time_s / AUDIT_CORE_SHARE
 
+    def _confirm_presence(self, report: SourceReport) -> SourceReport:
+        """Fail the check of each file that appeared or disappeared before the mounts were read."""
+        states, error = bytearray(report.states), report.error
+        for index, file in enumerate(self._files):
+            is_absent = states[index] == SourceState.ABSENT
+            has_passed = is_absent or states[index] == SourceState.UNCHANGED
+            if has_passed and os.path.exists(file.path) == is_absent:
+                states[index] = SourceState.UNREADABLE
+                error = f"{file.path} appeared or disappeared during the check"
+        return replace(report, states=bytes(states), error=error)
+
     def _create_report(self, states: bytes, error: str) -> SourceReport:
-        mount_table, version_id = read_mount_table(), self._compute_version_id(states)
+        table, paths = MountTable(), [it.path for it in self._monitors.values()]
+        mount_points = table.list_crossed_mount_points(paths)
+        paths += [Path(it.path) for it in self._directories]
+        # A new file can be on a mount of this host alone, below a shared directory.
+        new_files = [it.new_file for it in self._directories.values() if it.new_file]
         return SourceReport(
             "",
             states,
-            version_id if SourceState.UNCHANGED in states else b"",
+            table.compute_copy_id(paths, new_files),
             error,
-            list_mount_points((it.path for it in self._monitors.values()), mount_table),
-            mount_table if SourceState.ABSENT in states else (),
-            version_id,
+            mount_points,
+            {path: table.read_volume_id(path) for path in mount_points},
+            table.mount_points if SourceState.ABSENT in states else (),
         )
-
-    def _compute_version_id(self, states: bytes) -> bytes:
-        """The device number is left out, because it differs between hosts."""
-        identities = [
-            (file.path, signature[1], signature[2], signature[4])
-            for file, state in zip(self._files, states, strict=True)
-            if state in (SourceState.UNCHANGED, SourceState.CHANGED)
-            and not file.is_directory
-            and (signature := self._monitors[file.path].last_signature)
-        ]
-        return hashlib.sha256(repr(identities).encode()).digest()[:16]
 
     def _read_state(self, file: SourceFile, is_strict: bool, errors: list[str]) -> SourceState:
         try:

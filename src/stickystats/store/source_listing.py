@@ -136,8 +136,8 @@ def _get_mode(path: Path) -> int:
         return 0
 
 
-def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
-    """Return whether a load would now read or refuse a file outside `known_paths`.
+def find_new_file(record: SourceFile, known_paths: Collection[Path]) -> Path | None:
+    """Return a file outside `known_paths` that a load would now read or refuse.
 
     An unreadable entry hides no other entry. If there is no new file, its OSError is raised.
     """
@@ -159,13 +159,13 @@ def has_new_file(record: SourceFile, known_paths: Collection[Path]) -> bool:
                 or is_data_file(path)
                 or (record.listing == "complete" and rules.may_hold_rows(path))
             ):
-                return True
+                return path
         except OSError as error:
             if not (isinstance(error, FileNotFoundError) and _is_source_link(path, known_paths)):
                 errors.append(error)
     if errors:
         raise errors[0]
-    return False
+    return None
 
 
 def _is_source_link(link: Path, known_paths: Collection[Path]) -> bool:

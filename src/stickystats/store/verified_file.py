@@ -5,12 +5,12 @@ The kernel may read a page of a mapped file from the device again at any time, w
 
 import hashlib
 import mmap
-import os
 import sys
 from contextlib import suppress
 from pathlib import Path
 
 from stickystats.store.manifest import DamagedStore, Manifest
+from stickystats.store.page_cache import evict_cached_pages
 
 _READ_SIZE_BYTES = 1 << 20
 
@@ -31,14 +31,8 @@ def read_verified_file(directory: Path, manifest: Manifest) -> mmap.mmap:
     except OSError as error:
         raise DamagedStore(f"cannot read {path}: {error.strerror}") from error
     finally:
-        evict_cached_pages(path)
+        with suppress(OSError):  # The next read reports any error.
+            evict_cached_pages(path)
     if digest.digest() != expected.checksum:
         raise DamagedStore(f"{path} does not match its checksum")
     return content
-
-
-def evict_cached_pages(path: Path) -> None:
-    """Free the file's clean pages, so that the next read reaches the device."""
-    if hasattr(os, "posix_fadvise"):
-        with suppress(OSError), path.open("rb") as file:  # That read reports any error.
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

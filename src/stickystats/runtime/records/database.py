@@ -26,7 +26,6 @@ import msgspec
 from stickystats.consensus.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.runtime.files import evict_cached_pages
 from stickystats.runtime.records import record_reader, record_sql, record_verification
 from stickystats.runtime.records.key_filter import KeyFilter
 from stickystats.runtime.records.key_pages import encode_pages, find_paged_revision
@@ -46,6 +45,7 @@ from stickystats.runtime.records.record_blocks import (
 )
 from stickystats.runtime.segment_files import MEDIA_ERRORS, set_aside_file
 from stickystats.store.manifest import sync_path
+from stickystats.store.page_cache import evict_cached_pages
 
 T = TypeVar("T")
 
@@ -116,7 +116,7 @@ class RecordDatabase:
         self.close()
         self._path.touch(mode=0o600)
         for path in self._list_files():
-            evict_cached_pages(path)
+            evict_cached_pages(path, syncs_first=True)
         self._check_file_versions()
         with self._detect_damage():
             # A cached statement keeps a copy of its last parameters, which can be many megabytes.

@@ -6,7 +6,8 @@ arrived. It proposes any news before it lets the batch vote, and the ledger refu
 a host is drifted. A leader's proposals apply in order, so no report can overtake a newer one.
 
 A yes vote needs a complete check of every holder's files, by that host or by another that holds
-them too. Without one, the batch waits. A host whose check is not needed is awaited while prompt:
+them too. Without one, the batch waits. A host stays a holder after a deletion, since other rows can
+appear at the same path. A host whose check is not needed is awaited while prompt:
 
     awaited   -> suspended   a check is late and the group's probes find the host's replicas slow,
                              or its late checks add up to MAX_DELAY_MS, as on a slow file system
@@ -15,7 +16,6 @@ them too. Without one, the batch waits. A host whose check is not needed is awai
 A suspended host is still asked, and its results still count when they arrive.
 """
 
-import hashlib
 import math
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
@@ -97,25 +97,6 @@ class _Probe:
     checked_number: int = 0  # Of the latest complete check.
     checked_result: SourceReport | None = None
     report_number: int = 0  # Of the arrival of the latest report.
-    fingerprint: bytes = b""  # Of the `states` and `version_id` of `checked_result`.
-    # Of the arrivals of the first and the latest of the consecutive results with `fingerprint`.
-    first_arrival_number: int = 0
-    last_arrival_number: int = 0
-
-    def record_complete_check(self, number: int, result: SourceReport) -> None:
-        self.checked_number, self.checked_result = number, result
-        self.last_arrival_number = self.report_number
-        fingerprint = hashlib.sha256(result.version_id + result.states).digest()[:16]
-        if result.version_id and fingerprint != self.fingerprint:
-            self.fingerprint, self.first_arrival_number = fingerprint, self.report_number
-
-    def has_separate_copy(self, other: "_Probe") -> bool:
-        """Return whether `other` found other files, between two equal checks on this host."""
-        return (
-            b"" != self.fingerprint != other.fingerprint != b""
-            and self.first_arrival_number < other.checked_number
-            and other.last_arrival_number < self.checked_number
-        )
 
 
 @dataclass(slots=True)
@@ -140,16 +121,6 @@ class _Watch:
             or probe.host not in reports
             or not readers
         ]
-
-    def list_required_hosts(self, checked_hosts: list[str]) -> list[str]:
-        reachable_hosts = [probe.host for probe in self.probes if probe.is_reachable]
-        return self.holders.list_required_hosts(checked_hosts, reachable_hosts)
-
-    def separate_copies(self, probe: _Probe) -> None:
-        """Cloned disks start with one `copy_id`, and a host can leave shared storage."""
-        for other in filter(probe.has_separate_copy, self.probes):
-            fingerprints = {it.host: it.fingerprint for it in self.probes if it.fingerprint}
-            self.holders.separate_copies((probe.host, other.host), fingerprints)
 
 
 class DriftConfirmation:
@@ -206,15 +177,15 @@ class DriftConfirmation:
                 "or accept that with `site unwatch`"
             )
         errors = {probe.host: probe.error for probe in watch.probes}
-        required_hosts = watch.list_required_hosts([host for host in errors if not errors[host]])
-        for host in required_hosts:
+        list_required_hosts = watch.holders.list_required_hosts
+        for host in list_required_hosts([host for host in errors if not errors[host]]):
             yield (
                 f"releases wait until host {host} has checked {subject}: "
                 f"{errors.get(host, 'it has no replica')}; if the files or the host are gone "
                 "for good, run `site unwatch`"
             )
         prompt_hosts = [it.host for it in watch.probes if not (it.error or it.is_suspended)]
-        skipped_hosts = watch.holders.readers.keys() - watch.list_required_hosts(prompt_hosts)
+        skipped_hosts = watch.holders.readers.keys() - list_required_hosts(prompt_hosts)
         for probe in watch.probes:
             has_problem = probe.is_reachable and (probe.is_suspended or probe.error)
             if has_problem and probe.host in skipped_hosts:
@@ -331,8 +302,7 @@ class DriftConfirmation:
                 self._take_number(),
             )
             if not probe.error:
-                probe.record_complete_check(check.number, result)
-                watch.separate_copies(probe)
+                probe.checked_number, probe.checked_result = check.number, result
         elif result == "pending":
             probe.error, probe.is_suspended = "its file system is slow or hangs", True
             self._poll_check(watch, probe, check)
@@ -377,7 +347,7 @@ class DriftConfirmation:
             return None
         checked_hosts = [probe.host for probe in watch.probes if probe.checked_number > number]
         if not (drifted_hosts := watch.holders.drifted_hosts):
-            return None if watch.list_required_hosts(checked_hosts) else False
+            return None if watch.holders.list_required_hosts(checked_hosts) else False
         if drifted_hosts.isdisjoint(checked_hosts) and any(it.is_available for it in pending):
             return None  # That check may find the files restored.
         return True

@@ -1,6 +1,7 @@
 """Which hosts hold a snapshot's source files, and whose checks a vote therefore needs."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ def merge_report(
     """Return the report to log after a check's `result`, and why that check is incomplete."""
     previous = previous or SourceReport(result.host, b"")
     old_states = previous.states or bytes([SourceState.ABSENT]) * len(sources)
-    changed_mounts = _find_changed_mounts(previous, result)
+    changed_mounts, replaced_mounts = _find_changed_mounts(previous, result)
     states, error = bytearray(old_states), ""
     for index, (old_state, state) in enumerate(zip(old_states, result.states, strict=True)):
         if state == SourceState.UNREADABLE:
@@ -25,24 +26,35 @@ def merge_report(
                 error = result.error or f"cannot read {sources[index].path}"
         elif state in _HELD_STATES:
             states[index] = state
-        elif old_state in _HELD_STATES and changed_mounts:
+        elif old_state in (*_HELD_STATES, SourceState.DELETED) and changed_mounts:
             error = f"the file system at {max(changed_mounts)} was mounted or unmounted"
+        elif old_state in _HELD_STATES and replaced_mounts:  # A reboot can change a volume's id.
+            error = f"another file system was mounted at {max(replaced_mounts)}"
         elif state == SourceState.NO_NEW_FILE:
             states[index] = state
         elif old_state == SourceState.UNCHANGED:  # Deleting a changed file does not restore it.
             states[index] = SourceState.DELETED
-    mount_points = (error and previous.mount_points) or result.mount_points
-    copy_id = previous.copy_id or result.copy_id
-    return SourceReport(result.host, bytes(states), copy_id, mount_points=mount_points), error
+    report = replace(result, states=bytes(states), error="", mount_table=())
+    if error and previous.mount_points:
+        report = replace(report, mount_points=previous.mount_points, volume_ids=previous.volume_ids)
+    if error and previous.copy_id != result.copy_id:  # `states` then describe no single copy.
+        report = replace(report, copy_id=b"")
+    return report, error
 
 
-def _find_changed_mounts(previous: SourceReport, result: SourceReport) -> set[str]:
-    """Return the mount points whose addition or removal may be why a file is absent."""
+def _find_changed_mounts(previous: SourceReport, result: SourceReport) -> tuple[set[str], set[str]]:
+    """If a file is absent, return the mount points added or removed, and those of other volumes."""
     if not previous.mount_points or SourceState.ABSENT not in result.states:
-        return set()
+        return set(), set()
+    old_counts, counts = Counter(previous.mount_points), Counter(result.mount_points)
     # After the deletion of a symbolic link, its target's mount point is only in `mount_table`.
-    removed_mounts = set(previous.mount_points).difference(result.mount_points, result.mount_table)
-    return removed_mounts | set(result.mount_points).difference(previous.mount_points)
+    removed_counts = old_counts - (counts | Counter(result.mount_table))
+    replaced_mounts = {
+        path
+        for path, volume_id in result.volume_ids.items()
+        if previous.volume_ids.get(path, volume_id) != volume_id
+    }
+    return set(removed_counts + (counts - old_counts)), replaced_mounts
 
 
 class SourceHolders:
@@ -67,41 +79,35 @@ class SourceHolders:
         return error
 
     def share_result(self, result: SourceReport, host: str) -> None:
-        """Let another host's complete check stand for `host`, if both read the same inodes."""
+        """Let another host's complete check stand for `host`, if both read the same copy."""
         report = self.reports[host]
-        is_shared = report.copy_id and report.copy_id == self.reports[result.host].copy_id
-        if is_shared and SourceState.CHANGED not in result.states:
-            self.record_result(replace(result, host=host, mount_points=report.mount_points))
+        if b"" != report.copy_id == result.copy_id and SourceState.CHANGED not in result.states:
+            self.record_result(replace(report, states=result.states))
 
-    def separate_copies(self, hosts: Collection[str], fingerprints: Mapping[str, bytes]) -> None:
-        """`hosts` read different files. If they have one `copy_id`, replace it on every host.
-
-        `fingerprints` are by host, and equal for hosts whose latest checks found the same files.
-        """
-        copy_ids = {self.reports[host].copy_id for host in hosts}
-        if len(copy_ids) == 1 and any(copy_ids):
-            for host, fingerprint in fingerprints.items():
-                if self.reports[host].copy_id in copy_ids:
-                    self.reports[host] = replace(self.reports[host], copy_id=fingerprint)
-
-    def list_required_hosts(
-        self, checked_hosts: Collection[str], reachable_hosts: Collection[str]
-    ) -> list[str]:
-        """Return the hosts that a vote still needs after complete checks on `checked_hosts`.
-
-        A host whose files were all deleted is needed only while it is reachable.
-        """
-        checked_indexes = [self.readers[host] for host in checked_hosts if host in self.readers]
+    def list_required_hosts(self, checked_hosts: Collection[str]) -> list[str]:
+        """Return the hosts that a vote still needs after complete checks on `checked_hosts`."""
         return [
             host
-            for host, indexes in self.readers.items()
-            if (indexes or host in reachable_hosts)
-            and not any(map(indexes.issubset, checked_indexes))
+            for host in self.readers
+            if not any(self._can_replace_host(other, host) for other in checked_hosts)
         ]
 
+    def _can_replace_host(self, checked_host: str, host: str) -> bool:
+        """A deleted file can be recreated, so its absence from another copy proves nothing."""
+        if not self.readers[host] <= self.readers.get(checked_host, set()):
+            return False
+        if checked_host == host or self._have_same_copy(checked_host, host):
+            return True
+        return self.readers[host] <= self._held_indexes.get(checked_host, set())
+
+    def _have_same_copy(self, *hosts: str) -> bool:
+        copy_ids = {self.reports[it].copy_id if it in self.reports else b"" for it in hosts}
+        return len(copy_ids) == 1 and all(copy_ids)
+
     def _update_readers(self) -> None:
-        # The hosts that have or had a source file, with the indexes of those that they still have.
+        # By host: the indexes of the files that it has or had, and of those that it still has.
         self.readers: dict[str, set[int]] = {}
+        self._held_indexes: dict[str, set[int]] = {}
         file_indexes = {index for index, it in enumerate(self._sources) if not it.is_directory}
         unseen_indexes = set(file_indexes)
         for host, report in self.reports.items():
@@ -110,7 +116,8 @@ class SourceHolders:
                 for index, state in enumerate(report.states)
                 if index in file_indexes and state != SourceState.ABSENT
             }:
-                self.readers[host] = {index for index in states if states[index] in _HELD_STATES}
+                self.readers[host] = set(states)
+                self._held_indexes[host] = {it for it in states if states[it] in _HELD_STATES}
                 unseen_indexes -= states.keys()
         if unseen_indexes:  # A host that has never reported may have them.
             self.readers |= {it: unseen_indexes for it in self._hosts if it not in self.reports}

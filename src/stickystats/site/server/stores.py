@@ -34,8 +34,8 @@ from stickystats.store.manifest import (
     read_manifest,
     sync_path,
 )
+from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.scan.snapshot import Store, open_store
-from stickystats.store.verified_file import evict_cached_pages
 
 # `stat` detects a modified file; only reading it again detects corruption by the device.
 SCRUB_INTERVAL_S = 24 * 3600
@@ -189,7 +189,8 @@ class StoreDirectory:
                     store.verify()
                     return manifest
                 for name in manifest.files:
-                    evict_cached_pages(path / name)
+                    with suppress(OSError):  # The verification reports any error.
+                        evict_cached_pages(path / name)
                 with suppress(DamagedStore):
                     store.verify()
                     StoreMonitor(path, manifest).verify_files()

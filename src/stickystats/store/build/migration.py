@@ -31,7 +31,8 @@ from stickystats.store.manifest import (
     write_manifest,
 )
 from stickystats.store.options import LoadOptions, ignore_progress
-from stickystats.store.verified_file import evict_cached_pages, read_verified_file
+from stickystats.store.page_cache import evict_cached_pages
+from stickystats.store.verified_file import read_verified_file
 
 MIGRATED_ROWS_NAME = "rows-4.bin"
 _OLD_ROWS_NAMES = {ROWS_NAME, "rows-3.bin"}
