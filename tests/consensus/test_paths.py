@@ -165,3 +165,25 @@ def test_prompt_answer_of_the_leader_retracts_the_reported_delays():
     assert get_reported_delay_ms() == 600
     receive_pong(leader)
     assert get_reported_delay_ms() == 0
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+@pytest.mark.parametrize("group", ["site", "coordinator"])
+def test_cut_path_is_found_while_many_other_sites_are_silent(group, is_connected):
+    network = TwoGroups()
+    silent_peers = [Peer(f"silent-{index}", "a") for index in range(3 * paths.MAX_WATCH_COUNT)]
+    network.coordinator.send_to_peer = lambda sender, peer, payload: (
+        peer in silent_peers or network._send_message(sender, peer, payload)
+    )
+    for node in network.coordinator.nodes.values():
+        node.replica.selection.paths.set_groups([*(peer.group for peer in silent_peers), "site"])
+        for peer in silent_peers * is_connected:
+            node.replica.set_peer_connected(peer, True)
+    for step in range(100):
+        if step == 30:
+            network.set_leader_delays([group], inf)
+        leader = network.coordinator.nodes[network.leaders["coordinator"]].replica
+        leader.application.outbox += [(peer, b"call") for peer in silent_peers * is_connected]
+        network.run_for(100)
+        assert len(leader.selection.paths._watches) <= paths.MAX_WATCH_COUNT
+    assert network.count_changes() == {"site": 0, "coordinator": 0, group: 1}

@@ -78,6 +78,7 @@ class Paths:
         self._probes = probes
         self._groups: dict[str, RemoteGroup] = {}
         self._watches: dict[str, Watch] = {}  # by group
+        self._waiting_names: dict[str, None] = {}  # of late groups without a watch, oldest first
         self._send_times_ms: dict[Peer, float] = {}  # of the first message since the last input
         self._check_ms = raft.now_ms
         self._received_delays: PathDelays = {}
@@ -100,12 +101,13 @@ class Paths:
         elif group := self._groups.get(peer.group):
             group.connection_times_ms.pop(peer.replica, None)
             if self._raft.leader and self._raft.settings.watches_paths:
-                self._start_watch(peer.group, WATCH_DURATION_MS)
+                self._request_watch(peer.group)
 
     def record_input(self, peer: Peer, size_bytes: int, now_ms: float) -> None:
         """Count an application's message, or part of one."""
         self._probes.record_remote_bytes(size_bytes)
         self._send_times_ms.pop(peer, None)
+        self._waiting_names.pop(peer.group, None)
         if group := self._groups.get(peer.group):
             group.check_ms = now_ms + WATCH_DURATION_MS
         if watch := self._watches.get(peer.group):
@@ -122,24 +124,36 @@ class Paths:
             if silence_ms >= WATCH_DURATION_MS:
                 self._send_times_ms[peer] = now_ms
             elif silence_ms >= RESPONSE_TIMEOUT_MS:
-                self._start_watch(peer.group, WATCH_DURATION_MS)
+                self._request_watch(peer.group)
         if now_ms >= self._check_ms:
             self._check_ms = now_ms + RESPONSE_TIMEOUT_MS
+            while self._waiting_names and len(self._watches) < MAX_WATCH_COUNT:
+                name = next(iter(self._waiting_names))
+                del self._waiting_names[name]
+                self._start_watch(name, WATCH_DURATION_MS)
             for name, group in self._groups.items():
-                if now_ms >= group.check_ms and self._start_watch(name, WATCH_DURATION_MS):
+                if now_ms >= group.check_ms:
+                    self._request_watch(name)
                     group.check_ms = now_ms + 2 * WATCH_DURATION_MS
 
-    def _start_watch(self, name: str, duration_ms: float) -> bool:
+    def _request_watch(self, name: str) -> None:
+        """Above MAX_WATCH_COUNT, groups are watched in turn, so silent ones cannot hide another."""
+        is_full = len(self._watches) >= MAX_WATCH_COUNT
+        if name not in self._watches and (is_full or self._waiting_names):
+            self._waiting_names[name] = None
+        elif not self._waiting_names:
+            self._start_watch(name, WATCH_DURATION_MS)
+
+    def _start_watch(self, name: str, duration_ms: float) -> None:
         now_ms = self._raft.now_ms
         if name not in self._watches:
             if len(self._watches) >= MAX_WATCH_COUNT or name not in self._groups:
-                return False
+                return
             self._watches[name] = Watch(now_ms, now_ms)
             self._send_pings(name, self._watches[name])
         if not self._watches[name].is_cleared:
             self._watches[name].end_ms = now_ms + duration_ms
             self._probes.keep_active(duration_ms)
-        return True
 
     def receive(self, peer: Peer, payload: bytes) -> None:
         raft, now_ms = self._raft, self._raft.now_ms
