@@ -7,11 +7,15 @@ from tests.support.raft_cluster import RaftCluster
 
 def start_group(replica_count=3, describe_record=lambda key, value: value, **options):
     cluster = RaftCluster(replica_count, **options)
-    for name, node in cluster.nodes.items():
-        cluster.start(name)
-        view = LogicalView(node.replica.application.serialize, describe_record)
-        node.replica.comparison.view = view
+    for name in cluster.nodes:
+        start_replica(cluster, name, describe_record)
     return cluster
+
+
+def start_replica(cluster, name, describe_record=lambda key, value: value):
+    cluster.start(name)
+    replica = cluster.nodes[name].replica
+    replica.comparison.view = LogicalView(replica.application.serialize, describe_record)
 
 
 def commit_commands(cluster, count=80):
@@ -30,6 +34,12 @@ def propose_commands(cluster):
 def plant_state_difference(cluster, name):
     comparison = cluster.nodes[name].replica.comparison
     comparison.view = comparison.view._replace(describe_state=lambda: name)
+
+
+def change_record(cluster, name, number, suffix=b"!"):
+    files, key = cluster.nodes[name].disk.files, b"command/%08d" % number
+    row = files.rows[key]
+    files.rows = files.rows | {key: Row(row.revision, key, row.value + suffix)}
 
 
 def list_diverged_names(cluster):
@@ -64,12 +74,45 @@ def test_one_old_record_is_compared_by_its_logical_content(is_encoding_only, mon
     cluster = start_group(describe_record=lambda key, value: value.strip())
     commit_commands(cluster)
     cluster.run_for(5000)
-    files, key = cluster.nodes["b"].disk.files, b"command/00000070"
-    row = files.rows[key]
-    value = row.value + (b" " if is_encoding_only else b"!")
-    files.rows = files.rows | {key: Row(row.revision, key, value)}
+    change_record(cluster, "b", 70, b" " if is_encoding_only else b"!")
     cluster.run_for(5000)
     assert list_diverged_names(cluster) == ([] if is_encoding_only else ["b"])
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_records_are_compared_while_a_replica_is_down(replica_count, monkeypatch):
+    monkeypatch.setattr("stickystats.consensus.comparison.PASS_INTERVAL_MS", 1000)
+    cluster = start_group(replica_count)
+    commit_commands(cluster)
+    cluster.crash("c")
+    cluster.run_for(5000)
+    change_record(cluster, "b", 70)
+    cluster.run_for(5000)
+    assert cluster.nodes["a"].replica.comparison.differing_names == {"b"}
+    assert list_diverged_names(cluster) == ([] if replica_count == 3 else ["b"])
+
+
+@pytest.mark.parametrize("outage_ms", [0, 4000, 20_000])
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_replica_that_returns_is_compared_on_every_record(is_leader, outage_ms, monkeypatch):
+    monkeypatch.setattr("stickystats.consensus.comparison.RANGE_RECORD_COUNT", 2)
+    cluster = start_group()
+    commit_commands(cluster)
+    cluster.run_for(30_000)
+    for name in cluster.nodes:
+        cluster.crash(name)
+        start_replica(cluster, name)
+    cluster.run_for(5000)  # The pass takes 10 s, and is past the first record.
+    name = next(it for it in cluster.nodes if (it == cluster.get_leader()) == is_leader)
+    cluster.crash(name)
+    change_record(cluster, name, 1)
+    cluster.run_for(outage_ms)
+    start_replica(cluster, name)
+    cluster.run_for(40_000)
+    assert list_diverged_names(cluster) == [name]
+    request = cluster.nodes[name].replica.comparison._request
+    cluster.run_for(5000)
+    assert cluster.nodes[name].replica.comparison._request is request
 
 
 def test_difference_without_a_majority_is_reported_and_stops_nobody():

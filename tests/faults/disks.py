@@ -50,14 +50,14 @@ def _inspect_disk(node: Node) -> Disk | None:
     """Return None before the checkpoint, or while the replica has yet to find injected damage."""
     group_directory = node.config_path.parents[1]
     with suppress(RpcError, DamagedState, sqlite3.DatabaseError):
-        if uvloop.run(_request_checkpoints(list_nodes(group_directory))):
+        if uvloop.run(request_checkpoints(list_nodes(group_directory))):
             snapshots = _list_stored_snapshots(node) if node.config.role == "site" else []
             fields = _read_database(node.config.data_directory / DATABASE_NAME)
             return Disk(node.config.group, node.name, *fields, snapshots)
     return None
 
 
-async def _request_checkpoints(nodes: list[Node]) -> bool:
+async def request_checkpoints(nodes: list[Node]) -> bool:
     """Return whether every replica's checkpoint already holds the group's whole log."""
     async with StatusClient() as client:
         for node in nodes:

@@ -1,14 +1,16 @@
 """A divergence that is planted in stopped replicas' databases, on real processes."""
 
+import uvloop
 from msgspec.structs import replace
 
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.messages import Row
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.site.state.model import SiteState
-from tests.faults.disks import inspect_disks
+from tests.faults.disks import request_checkpoints
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.records import create_database
@@ -17,7 +19,8 @@ from tests.support.recovery import run_load, start_ages_network
 
 def change_checkpoint(network, name, change):
     """Stop the group of `name`, store the result of `change(checkpoint)`, and start it again."""
-    list(inspect_disks([network.nodes[name]]))  # Waits until every entry is in a checkpoint.
+    nodes = [network.nodes[peer] for peer in network.nodes[name].config.peers]
+    wait_until(lambda: uvloop.run(request_checkpoints(nodes)))
     network.kill_node(*network.get_names(network.nodes[name].config.group))
     with create_database(network.get_data_directory(name)) as database:
         database.write_checkpoint(*change(database.open()))
@@ -54,10 +57,13 @@ def test_site_replica_that_lost_a_charge_is_stopped_and_repaired(create_network,
 def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, tmp_path):
     network = start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
     ages.request_new_counts(network)
-    name, release_id = "coordinator-r3", bytes(32)
+    name, release_id, revocation_id = "coordinator-r3", bytes(32), b"invitation"
 
     def add_release(checkpoint):
         revision = get_first_revision(checkpoint.index + 1) - 1
+        state = decode_state(checkpoint.state, CoordinatorState)
+        state.revocation_ids.append(revocation_id)
+        checkpoint = replace(checkpoint, state=encode_state(state))
         return checkpoint, [Row(revision, RELEASE_PREFIX + release_id, encode(Saved(0)))]
 
     change_checkpoint(network, name, add_release)
@@ -68,6 +74,7 @@ def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, t
     unconfirmed = run_command(*arguments, name, check=False)
     assert unconfirmed.returncode == 1
     assert f"the saved release {release_id.hex()}" in unconfirmed.stdout
+    assert f"the revocation {revocation_id.hex()}" in unconfirmed.stdout
     assert not (network.get_data_directory(name) / "damaged").exists()
     run_command(*arguments, name, "--yes")
     network.start_all()

@@ -24,6 +24,7 @@ from stickystats.runtime.net.rpc import GroupClient
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.records import record_reader
 from stickystats.runtime.records.record_blocks import CorruptData
+from stickystats.runtime.reinstatement import delete_old_copies
 from tests.support.raft_cluster import HashChain
 
 SETTINGS = Settings(checkpoint_bytes=20_000, retained_log_bytes=2000, segment_bytes=10_000)
@@ -436,3 +437,14 @@ async def test_state_that_the_operator_discarded_is_not_reinstated(group):
         assert group.hosts["c"].get_status()["last_index"] == 0
         await asyncio.sleep(0)  # A task that never started would not close its files.
         await group.stop("c")
+
+
+def test_files_of_a_resync_are_never_deleted(tmp_path):
+    (directory := tmp_path / "damaged").mkdir()
+    copy_names = ["000000000001.log", "records.sqlite"]
+    names = [*copy_names * 2, "diverged", *copy_names * 3]
+    paths = [directory / f"{100 + index}-{name}" for index, name in enumerate(names)]
+    for path in paths:
+        path.touch()
+    delete_old_copies(tmp_path)
+    assert set(directory.iterdir()) == set(paths[2:])

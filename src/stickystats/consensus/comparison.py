@@ -54,6 +54,9 @@ class Comparison:
         self._request_ms = self._state_request_ms = self._pass_end_ms = -inf
         self._compared_index = -1  # Of the last state that every replica has compared.
         self._next_key = b""
+        self._absent_names: set[str] = set()  # Peers that missed a round. No round waits for them.
+        self._skipped_names: set[str] = set()  # Those of them that have missed a range.
+        self._is_pass_partial = True  # A replica has joined since the first range of this pass.
 
     @property
     def is_diverged(self) -> bool:
@@ -68,10 +71,9 @@ class Comparison:
         raft, request = self._raft, self._request
         if self.view is None or raft.now_ms < self._request_ms + RANGE_INTERVAL_MS:
             return
-        is_complete = len(self._get_answers()) > len(raft.peer_names)
         if request is None or request.term != raft.term:
             compares_state = True
-        elif is_complete:
+        elif self._is_round_complete():
             is_due = raft.now_ms >= self._state_request_ms + STATE_INTERVAL_MS
             compares_state = is_due and self._compared_index != raft.log.last_index
         elif raft.now_ms >= self._request_ms + STATE_INTERVAL_MS:
@@ -92,16 +94,21 @@ class Comparison:
     def receive(self, sender: str, message: DigestRequest | Digest) -> None:
         if isinstance(message, DigestRequest):
             if self.view is not None and message.term == self._raft.term:
+                if self._request not in (None, message):
+                    self._absent_names = self._raft.peer_names - self._get_answers().keys()
                 self._request, self.due_index = message, message.index
                 if self._machine.applied_index == message.index:
                     self.send_digest()
             return
         previous = self._digests.get(sender)
-        if previous is not None and previous.nonce != message.nonce:
-            # It has restarted, perhaps with another database.
+        if has_restarted := previous is not None and previous.nonce != message.nonce:
+            # It may have another database.
             self.diverged_names.discard(sender)
             self.differing_names.discard(sender)
-            self._pass_end_ms = -inf
+        if has_restarted or sender in self._skipped_names:
+            self._pass_end_ms, self._is_pass_partial = -inf, True
+        self._absent_names.discard(sender)
+        self._skipped_names.discard(sender)
         if message.is_diverged:
             self.diverged_names.add(sender)
         self._digests[sender] = message
@@ -141,6 +148,11 @@ class Comparison:
     def _get_answers(self) -> dict[str, bytes]:
         return {name: it.value for name, it in self._digests.items() if it.request == self._request}
 
+    def _is_round_complete(self) -> bool:
+        names = self._get_answers().keys()
+        expected_names = {self._raft.name, *self._raft.peer_names} - self._absent_names
+        return len(names) > 1 and names >= expected_names
+
     def _compare_answers(self) -> None:
         raft, request, answers = self._raft, self._request, self._get_answers()
         if request is None or raft.name not in answers:
@@ -152,9 +164,12 @@ class Comparison:
                 if value != common_value and name not in self.diverged_names:
                     logger.error("%s has diverged from its group at index %d", name, request.index)
                     self.diverged_names.add(name)
-        if len(answers) > len(raft.peer_names):
-            if request.key_range is None:
+        if request.key_range is None:
+            if len(answers) > len(raft.peer_names):
                 self._compared_index = request.index
-            else:
-                self._next_key = request.key_range[1] or b""
-                self._pass_end_ms = -inf if self._next_key else raft.now_ms
+        elif self._is_round_complete():
+            first_key, end_key = request.key_range
+            self._skipped_names |= self._absent_names
+            self._is_pass_partial &= bool(first_key)
+            self._next_key = end_key or b""
+            self._pass_end_ms = -inf if end_key or self._is_pass_partial else raft.now_ms

@@ -65,14 +65,19 @@ def can_reinstate_files(directory: Path) -> bool:
 
 
 def delete_old_copies(directory: Path) -> None:
-    """Keep the newest RETAINED_COPY_COUNT copies. Valid only once the replica has caught up."""
+    """Keep the newest RETAINED_COPY_COUNT copies. Valid only once the replica has caught up.
+
+    A diverged copy is never deleted, since it can hold what no peer has.
+    """
     generations: list[list[Path]] = [[]]
     torn_paths = []
     for path in sorted((directory / DAMAGED_DIRECTORY_NAME).glob("[0-9]*-*")):
         name = path.name.partition("-")[2]
         if path.suffix == ".torn":
             torn_paths.append(path)
-        elif path.suffix == SEGMENT_SUFFIX or name in (*DATABASE_NAMES, DIVERGENCE_MARKER_NAME):
+        elif name == DIVERGENCE_MARKER_NAME:
+            del generations[-2:-1]
+        elif path.suffix == SEGMENT_SUFFIX or name in DATABASE_NAMES:
             generations[-1].append(path)
         if name == DATABASE_NAME:  # It is moved last.
             generations.append([])

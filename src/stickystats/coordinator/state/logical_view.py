@@ -34,7 +34,7 @@ def _list_commitments(state: CoordinatorState) -> list[str]:
             commitments.append(f"the revocation of the token of {name}")
         else:
             commitments.append(f"the token {analyst.token_hash[:4].hex()} of {name}")
-    return commitments
+    return commitments + [f"the revocation {item.hex()}" for item in state.revocation_ids]
 
 
 def _describe_state(state: CoordinatorState) -> dict[str, object]:

@@ -25,7 +25,7 @@ def create_logical_view(get_machine: Callable[[], SiteMachine]) -> LogicalView:
 
 
 def _list_commitments(state: SiteState) -> list[str]:
-    return [
+    return [f"the revocation {item.hex()}" for item in state.revocation_ids] + [
         f"the {event} of snapshot {snapshot_id} of {name}"
         for name, dataset in state.datasets.items()
         for snapshot_id, snapshot in dataset.snapshots.items()
