@@ -17,7 +17,7 @@ import sys
 import time
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 import uvloop
@@ -138,6 +138,15 @@ async def _run_service(
         check_node_files(load_node_config(config_path))
         loop.call_later(RESPONSE_DELAY_S, stop_service, override)
 
+    def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """The loop only logs a callback's exception, and nothing would finish its work."""
+        if "handle" in context and task.done():
+            return  # The service failed to start, and reports its own error.
+        loop.default_exception_handler(context)
+        if "handle" in context:
+            stop_service(False)
+
+    loop.set_exception_handler(handle_exception)
     service = _create_service(config, Lifecycle(overrides_quorum, request_restart))
     gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)

@@ -40,6 +40,14 @@ def copy_private_file(source_path: Path, target_path: Path) -> None:
         shutil.copyfileobj(source, target)
 
 
+def read_with_retry(path: Path) -> bytes:
+    """One error does not prove a bad sector."""
+    try:
+        return path.read_bytes()
+    except OSError:
+        return path.read_bytes()
+
+
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     descriptor = os.open(directory, os.O_RDONLY)

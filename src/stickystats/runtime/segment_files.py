@@ -10,6 +10,7 @@ from pathlib import Path
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime._log_writer import LogWriter
+from stickystats.runtime.files import read_with_retry
 from stickystats.store.manifest import sync_path
 from stickystats.store.page_cache import evict_cached_pages
 
@@ -66,11 +67,7 @@ class SegmentFiles:
         path = self._get_path(number)
         evict_cached_pages(path, syncs_first=True)
         try:
-            return path.read_bytes()
-        except OSError:
-            pass  # One error does not prove a bad sector.
-        try:
-            return path.read_bytes()
+            return read_with_retry(path)
         except OSError as error:
             if error.errno in MEDIA_ERRORS:
                 raise DamagedState(f"cannot read {path}: {error}") from error

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickystats.runtime.files import write_private_file
+from stickystats.runtime.files import read_with_retry, write_private_file
 from stickystats.runtime.net.connection import Identity
 from stickystats.runtime.segment_files import MEDIA_ERRORS
 
@@ -127,7 +127,7 @@ class RevocationStore:
             path = directory / f"{group}{LIST_SUFFIX}"
             error: Exception | None
             try:
-                verified, error = _parse_lists(path.read_bytes(), authority)
+                verified, error = _parse_lists(read_with_retry(path), authority)
             except FileNotFoundError:
                 continue
             except OSError as read_error:
