@@ -264,6 +264,12 @@ def test_progress_names_missing_sites_and_follows_redirects(start_server):
     assert server.requests[-1][0].startswith("/v1/releases/dd?")
 
 
+def test_request_is_sent_again_if_its_release_was_split(start_server):
+    server = start_server(build_pending("site-02"), build_problem(409, "release_split"), SAVED)
+    Client([server.url], "secret").count("patients", rho=1)
+    assert server.requests[-1][0].startswith("/v1/releases?")
+
+
 def test_timeout_raises_release_pending(start_server):
     server = start_server(build_pending("site-02"))
     with pytest.raises(errors.ReleasePending, match="site-02") as caught:

@@ -48,10 +48,7 @@ def test_refusal_names_its_sites_in_the_order_of_its_version(columns, expected):
     assert log.admit_names(["old", "new"], columns=columns).refusal.sites == expected
 
 
-UNKNOWN_SUM = pytest.mark.xfail(strict=True, reason="nothing shows that the account lacks the sum")
-
-
-@pytest.mark.parametrize("rules_version", [1, pytest.param(0, marks=UNKNOWN_SUM)])
+@pytest.mark.parametrize("rules_version", [1, 0])
 def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns(rules_version):
     log = CoordinatorLog(rules_version=0, has_incarnation=False)
     log.create_analyst("ada", "2")
@@ -65,6 +62,18 @@ def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns(rules_
     log.start_incarnation()
     log.rotate_snapshot("site-c", "s1")
     assert log.admit_names(["first"], "ada").refusal.code == "quota_exceeded"
+
+
+def test_upgrade_raises_no_converted_quota_if_no_site_has_returned():
+    log = CoordinatorLog(rules_version=0, has_incarnation=False)
+    log.create_analyst("ada", "3")
+    log.publish_release(log.admit_names(["first"], "ada", columns=None).release_id)
+    log.apply_entry(commands.StartIncarnation(1, 0, 1))
+    log.change_roster(SITES[:2])
+    log.publish_release(log.admit_names(["second"], "ada").release_id)
+    log.publish_release(log.admit_names(["of another analyst"]).release_id)
+    log.start_incarnation()
+    assert log.admit_names(["third"], "ada").refusal is None
 
 
 def encode_schema_with_column(name):

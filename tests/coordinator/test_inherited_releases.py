@@ -74,33 +74,62 @@ def test_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(is_waiti
     assert log.admit_count(MARGIN).release_id == log.get_final_release(old_id).release_id
 
 
-@pytest.mark.xfail(strict=True, reason="version 0.5.0 did not log that the request has a margin")
-def test_pooled_margin_from_before_the_upgrade_is_resolved_after_a_drop():
+@pytest.mark.parametrize("drop_count", [1, 2])
+def test_pooled_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(drop_count):
     log = UpgradedLog()
     log.update_policy("site-a", pooled_max_colluding=1)
     old_id = log.admit_count(MARGIN, output="pooled").release_id
     log.start_incarnation()
+    for index in range(drop_count):
+        log.change_roster(SITES[: 2 - index])
+        log.finish_roster_change()
+        expected_id = log.get_final_release(old_id).release_id
+        assert log.admit_count(MARGIN, output="pooled").release_id == expected_id
+    assert list(log.requests) == [expected_id]
+
+
+def test_retry_lets_a_pooled_margin_from_before_the_upgrade_be_resolved_again():
+    log = UpgradedLog()
+    log.update_policy("site-a", pooled_max_colluding=1)
+    old = log.requests[log.admit_count(MARGIN, key="key", output="pooled").release_id]
+    log.start_incarnation()
+    log.admit_count(MARGIN, key="key", output="pooled")
     log.change_roster(SITES[:2])
     log.finish_roster_change()
-    expected_id = log.get_final_release(old_id).release_id
-    assert log.admit_count(MARGIN, output="pooled").release_id == expected_id
+    request = log.get_final_release(old.release_id)
+    assert sum(request.costs.values()) > sum(old.costs.values())
+    for key in (None, "key"):
+        assert log.admit_count(MARGIN, key=key, output="pooled").release_id == request.release_id
 
 
-@pytest.mark.xfail(strict=True, reason="one release id cannot redirect to two releases")
 def test_drop_refuses_no_pooled_margin_that_shares_its_release_with_an_explicit_cost():
     log = CoordinatorLog()
+    log.create_analyst("ada")
     log.update_policy("site-a", pooled_max_colluding=1)
-    old_id = log.admit_count(MARGIN, output="pooled").release_id
-    log.admit_count(get_explicit_statistic(log.requests[old_id]), output="pooled")
+    old = log.requests[log.admit_count(MARGIN, output="pooled").release_id]
+    log.admit_count(get_explicit_statistic(old), "ada", output="pooled")
     log.change_roster(SITES[:2])
     log.finish_roster_change()
-    assert log.machine.admission.resolve_release_id(old_id) in log.requests
+    [old_cost] = old.costs.values()
+    assert sum(log.get_final_release(old.release_id).costs.values()) > old_cost
+    assert sum(log.get_final_release(old.release_id, "ada").costs.values()) == old_cost
 
 
-TWO_ATTEMPTS = pytest.mark.xfail(strict=True, reason="each attempt keeps its own cost")
+@pytest.mark.parametrize("is_drawn", [False, True])
+def test_waiting_margin_keeps_its_cost_only_if_a_site_has_that_draw(is_drawn):
+    log = CoordinatorLog()
+    if is_drawn:
+        log.publish_release(log.admit_count(MARGIN).release_id)
+    log.rotate_snapshot(SITES[1], "s1")
+    old = log.requests[admit_waiting_count(log, MARGIN)]
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    request = log.get_final_release(old.release_id)
+    assert (request.definitions == old.definitions) == is_drawn
+    assert log.admit_count(MARGIN).release_id == request.release_id
 
 
-@pytest.mark.parametrize("quota", ["1", pytest.param("2", marks=TWO_ATTEMPTS)])
+@pytest.mark.parametrize("quota", ["1", "2"])
 def test_equal_margins_share_a_release_after_two_drops(quota):
     log = CoordinatorLog()
     waiting_id = admit_waiting_count(log, MARGIN)

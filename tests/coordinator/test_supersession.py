@@ -10,7 +10,7 @@ from stickystats.coordinator.commit.calls import CallBuilder
 from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.model import MAX_SOURCES
+from stickystats.protocol.messages import REUSED_REFUSAL
 from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
 
 NOT_MALE = {"where": "sex <> 'male'", "rho": 1}
@@ -21,6 +21,10 @@ NEW_SITES = (*SITES[:2], SPARE_SITE)
 
 @pytest.fixture
 def log():
+    return create_extended_log()
+
+
+def create_extended_log():
     """Only the spare site has a snapshot with the value "unknown"."""
     log = CoordinatorLog()
     log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
@@ -62,16 +66,6 @@ def test_waiting_release_gains_no_site(log, statistic):
     assert log.machine.archive.get_network(request.network_snapshot_id).record.sites == ("site-b",)
     repeat = log.admit_count(statistic, snapshot=request.network_snapshot_id.hex())
     assert repeat.release_id == request.release_id
-
-
-def test_requests_that_are_no_longer_equivalent_are_refused(log):
-    old_id = log.admit_count(NOT_MALE, key="key", output="pooled").release_id
-    assert log.admit_count(FEMALE, output="pooled").release_id == old_id
-    log.change_roster(NEW_SITES)
-    log.finish_roster_change()
-    assert log.get_final_release(old_id).refusal.code == "snapshot_retired"
-    assert not any(account.reserved for account in log.dataset.accounts.values())
-    assert log.admit_count(NOT_MALE, key="key", output="pooled").refusal is None
 
 
 def test_redirect_does_not_answer_a_formerly_equivalent_request(log):
@@ -165,15 +159,15 @@ def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log)
         assert (network.record.sites, len(request.supersedes)) == (("site-b",), 2)
 
 
-def test_unresolved_request_that_gets_too_many_sources_is_refused(log):
-    snapshot = log.dataset.network_snapshot_id.hex()
-    old_id = log.admit_count(NOT_MALE, output="pooled").release_id
-    log.change_roster(NEW_SITES)
-    for count in range(MAX_SOURCES + 1):
-        rewording = NOT_MALE | {"where": NOT_MALE["where"] + " " * count}
-        log.admit_count(rewording, output="pooled", snapshot=snapshot)
+@pytest.mark.parametrize("output", ["sites", "pooled"])
+@pytest.mark.parametrize("statistic", [FEMALE, MARGIN])
+def test_request_that_may_have_been_refused_stays_free_through_a_drop(log, statistic, output):
+    old = log.requests[log.admit_count(statistic, output=output).release_id]
+    fields = (old.release_id, old.attempt, {}, REUSED_REFUSAL, ())
+    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
+    log.change_roster(SITES[:2])
     log.finish_roster_change()
-    assert log.get_final_release(old_id).refusal.code == "snapshot_retired"
+    assert log.get_final_release(old.release_id).requires_charged_draws
 
 
 def test_sites_learn_the_schema_version_of_definitions_that_an_attempt_keeps(log):

@@ -54,3 +54,20 @@ def test_last_copy_of_a_creation_has_the_valid_token(network):
     assert network.call_api("GET", "/v1/me", token=token).status == 200
     network.create_client().revoke_token("rina")
     assert create_analyst(3).status == 400
+
+
+def test_late_copies_get_the_outcomes_that_need_no_change(network):
+    def revoke_token(copy_number):
+        headers = create_headers("a", copy_number)
+        return network.call_api("DELETE", "/v1/analysts/rina/token", headers=headers)
+
+    assert revoke_token(1).status == 404
+    token = network.create_client().create_analyst("rina").token
+    assert revoke_token(0).status == 404
+    assert network.call_api("GET", "/v1/me", token=token).status == 200
+
+    statistics = [ages.create_new_count()]
+    expected = network.request_release(statistics).body
+    assert network.request_release(statistics, headers=create_headers("b", 1)).body == expected
+    ages.publish_rows(network, "site-01", "s2", 30)
+    assert network.request_release(statistics, headers=create_headers("b", 0)).body == expected

@@ -128,14 +128,3 @@ def test_form_does_not_repeat_a_long_list():
     where = f"age >= 65 AND smoker OR age BETWEEN 40 AND 80 AND zip IN ({values})"
     statistic = normalize_where(where, create_schema())
     assert normalize_where(format_where(statistic), create_schema()) == statistic
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the form depends on the values of a category"
-)
-@pytest.mark.parametrize(
-    "where", ["sex <> 'm'", "sex = 'f' AND age < 50 OR sex = 'm' AND age < 60"]
-)
-def test_added_category_value_keeps_the_draws_of_older_snapshots(where):
-    extended_schema = create_schema(["f", "m", "x"])
-    assert normalize_where(where, extended_schema) == normalize_where(where, create_schema())

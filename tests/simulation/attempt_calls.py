@@ -17,6 +17,7 @@ class Prepare(Message, frozen=True):
     schema_version: int = 0
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False
+    restrictions: tuple = ()
 
 
 class Commit(Message, frozen=True):

@@ -84,6 +84,7 @@ class RandomHistory:
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
         encoded = msgspec.json.encode(get_ledger_fields(self.dataset))
+        encoded = encoded.replace(b',"restricted_ids":[]', b"")  # Added in version 0.6.0.
         # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.
         self.records.digest.update(encoded.replace(b'",[],null]', b'",[]]'))
 

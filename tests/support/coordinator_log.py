@@ -10,6 +10,7 @@ from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.redirects import follow_analyst
 from stickystats.protocol import messages
 from stickystats.query.schema import encode_schema, parse_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
@@ -28,6 +29,18 @@ def create_schema(sex_values=("female", "male"), extra_text=""):
         columns.sex = {{ type = "category", values = {json.dumps(sex_values)} }}
     """
     return encode_schema(parse_schema(text + extra_text))
+
+
+def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None):
+    """Run the API's parser on the state of `backend.machine`."""
+
+    async def run_job(analyst, size_bytes, job):
+        return job()
+
+    request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
+    parser = BodyParser(backend, SimpleNamespace(run_job=run_job))
+    caller = SimpleNamespace(name=analyst, token_hash=None)
+    return asyncio.run(parser.build_command(caller, request, key))[0]
 
 
 class CoordinatorLog(Replayer):
@@ -124,18 +137,11 @@ class CoordinatorLog(Replayer):
 
     def admit_count(self, statistic, analyst=ADMINISTRATOR, key=None, **fields):
         """Admit a count with the fields of `statistic`, through the API's parser."""
-
-        async def run_job(analyst, size_bytes, job):
-            return job()
-
         body = {"dataset": DATASET, "statistics": [{"kind": "count"} | statistic]} | fields
-        request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
-        parser = BodyParser(self, SimpleNamespace(run_job=run_job))
-        caller = SimpleNamespace(name=analyst, token_hash=None)
-        return self.submit_command(asyncio.run(parser.build_command(caller, request, key))[0])
+        return self.submit_command(build_admit_command(self, body, analyst, key))
 
-    def get_final_release(self, release_id):
-        return self.machine.get_release(self.machine.admission.resolve_release_id(release_id))
+    def get_final_release(self, release_id, analyst=ADMINISTRATOR):
+        return self.machine.get_release(follow_analyst(self.machine.archive, release_id, analyst))
 
     def publish_release(self, release_id):
         self.apply_entry(commands.Publish(release_id, self.requests[release_id].attempt, {}, b"x"))

@@ -23,6 +23,7 @@ from stickystats.client.errors import (
     InvalidRequest,
     RateLimited,
     ReleasePending,
+    ReleaseSplit,
     Unavailable,
     UnsupportedFormat,
 )
@@ -351,6 +352,7 @@ class Client:
         wait_s = FIRST_WAIT_S
         pending: Pending | None = None
         reported: Pending | None = None
+        first_call = (method, path, body, headers)
         while True:
             now_s = time.monotonic()
             wait_s = max(0.0, min(wait_s, deadline_s - now_s))
@@ -365,6 +367,11 @@ class Client:
                     deadline_s=min(deadline_s, retry_deadline_s),
                     is_hedged=True,
                 )
+            except ReleaseSplit:
+                if method == first_call[0]:
+                    raise
+                method, path, body, headers = first_call  # The body selects one of the releases.
+                continue
             except (Unavailable, RateLimited) as error:
                 if pending is None:
                     raise

@@ -84,6 +84,12 @@ class Unavailable(ApiError):
     code = "unavailable"
 
 
+class ReleaseSplit(ApiError):
+    """The id stood for several requests, which have different releases since a roster change."""
+
+    code = "release_split"
+
+
 class Refused(ApiError):
     """Nothing was charged. The same request succeeds once the cause is gone."""
 

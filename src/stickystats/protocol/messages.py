@@ -14,6 +14,7 @@ import zstandard
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
 from stickystats.query.identity import hash_fields
+from stickystats.query.limits import MAX_STATISTICS
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +34,8 @@ MAX_REVOCATION_IDS = 16_384  # The coordinator and every site keep this many of 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+# One statistic id per definition, or none if a site draws the definitions themselves.
+RestrictedIds = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
 AttemptNumbers = Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
 CallId = Annotated[bytes, msgspec.Meta(max_length=32)]
 # Random for each leader of a site. Unlike a term, it is not used again after a rollback.
@@ -141,6 +144,23 @@ class DatasetOffer(Message, frozen=True):
     schema_digests: tuple[Digest, ...] = ()
 
 
+class Restriction(Message, frozen=True):
+    """The statistics that `sites` draw for a release, since their snapshots have an older schema.
+
+    Each id is that of a definition, or of its restriction to that schema; see `query.restriction`.
+    """
+
+    sites: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_MEMBERS)]
+    statistic_ids: RestrictedIds
+
+
+def get_restricted_ids(restrictions: tuple[Restriction, ...], site: str) -> tuple[bytes, ...]:
+    for restriction in restrictions:
+        if site in restriction.sites:
+            return restriction.statistic_ids
+    return ()
+
+
 class ReleaseRequest(Message, frozen=True):
     attempt: Number
     release_id: Digest
@@ -155,6 +175,7 @@ class ReleaseRequest(Message, frozen=True):
     # `supersedes`. A site that lost its vote in a rollback finds its own among them.
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False  # The request must cost the site nothing more.
+    restrictions: Annotated[tuple[Restriction, ...], msgspec.Meta(max_length=MAX_MEMBERS)] = ()
 
 
 class Prepare(Message, frozen=True, tag=1):
@@ -326,6 +347,7 @@ class ChargedStatistics(Message, frozen=True):
     definitions: tuple[bytes, ...]
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
     origin: ReleaseOrigin | None = None  # In the section "catalogue", and in reported commits.
+    restricted_ids: RestrictedIds = ()
 
 
 class UsedNetwork(Message, frozen=True):

@@ -15,6 +15,7 @@ from stickystats.protocol.messages import (
     Message,
     Name,
     Number,
+    RestrictedIds,
     SchemaRange,
     Text,
     UsedNetwork,
@@ -72,6 +73,7 @@ class AttemptEvent(Message, frozen=True):
     is_commit: bool
     time_ms: Number = 0
     is_restored: bool = False  # From `site restore`. It stands for both the vote and the commit.
+    restricted_ids: RestrictedIds = ()
 
 
 class CommitPage(Message, frozen=True):

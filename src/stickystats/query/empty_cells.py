@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from stickystats.query.errors import TooLarge
-from stickystats.query.predicate import FALSE, And, CategorySet, Compound, Predicate
+from stickystats.query.predicate import FALSE, And, Predicate
 from stickystats.query.schema import Schema
 from stickystats.query.sets import build_range_set
 from stickystats.query.simplify import Simplifier
@@ -26,7 +26,7 @@ class EmptyCellFinder:
         return None
 
     def _describe_empty_cells(self, statistic: Statistic) -> str | None:
-        remaining = self._index_categories(statistic.where)
+        remaining = self._simplifier.index_categories(statistic.where)
         for axis in statistic.axes:
             if isinstance(axis, EdgesAxis):
                 column = self._schema.get_column(axis.column)
@@ -36,7 +36,8 @@ class EmptyCellFinder:
                 counted = build_range_set(column, ranges, axis.has_null_cell)
                 remaining = self._intersect_predicates(remaining, counted)
             elif isinstance(axis, CasesAxis):
-                for number, case in enumerate(map(self._index_categories, axis.cases), 1):
+                cases = map(self._simplifier.index_categories, axis.cases)
+                for number, case in enumerate(cases, 1):
                     if self._intersect_predicates(remaining, case) == FALSE:
                         return f"case {number}, after the filter, the edges and earlier cases,"
                     unmatched = self._simplifier.negate_predicate(case)
@@ -45,15 +46,3 @@ class EmptyCellFinder:
 
     def _intersect_predicates(self, first: Predicate, second: Predicate) -> Predicate:
         return self._simplifier.simplify_predicate(And((first, second)))
-
-    def _index_categories(self, node: Predicate) -> Predicate:
-        """The inverse of `Simplifier.name_categories`."""
-        self._simplifier.add_steps(1)
-        if isinstance(node, Compound):
-            return type(node)(tuple(map(self._index_categories, node.terms)))
-        if not isinstance(node, CategorySet):
-            return node
-        column = self._schema.get_column(node.column)
-        self._simplifier.add_steps(len(node.values))
-        ranges = [(index, index) for index in map(column.value_indexes.__getitem__, node.values)]
-        return build_range_set(column, ranges, node.includes_null)

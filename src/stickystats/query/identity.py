@@ -32,6 +32,11 @@ def get_statistic_id(definition: bytes) -> bytes:
     return hash_fields("statistic", definition)
 
 
+def list_drawn_ids(definitions: Sequence[bytes], restricted_ids: Sequence[bytes]) -> list[bytes]:
+    """Return the ids of the statistics that a site draws for `definitions`; see `restriction`."""
+    return list(restricted_ids or map(get_statistic_id, definitions))
+
+
 def get_draw_id(lineage: bytes, snapshot: str, statistic_id: bytes) -> bytes:
     return get_draw_ids(lineage, snapshot, [statistic_id])[0]
 

@@ -11,6 +11,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from stickystats.query.decision_table import Expression, Term, Variable, build_table, expand_table
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION
 from stickystats.query.predicate import Compound, HasCode, Predicate, RangeSet, iterate_leaves
 from stickystats.query.schema import Column
 from stickystats.query.sets import Leaf, build_code_set, count_items
@@ -28,12 +29,18 @@ _STEPS_PER_BRANCH = 16
 class Normalizer:
     """Normalizes the predicates of one request, under the simplifier's limit on the total work."""
 
-    def __init__(self, simplifier: Simplifier) -> None:
+    def __init__(self, simplifier: Simplifier, form_version: int) -> None:
+        self._form_version = form_version
         self._simplifier = simplifier
         self._results: dict[tuple[Predicate, str | None], Predicate] = {}
 
     def normalize_predicate(self, predicate: Predicate, non_null_name: str | None) -> Predicate:
         """`predicate` is simplified. Rows with a null in column `non_null_name` do not matter."""
+        if non_null_name is not None:
+            column = self._simplifier.schema.get_column(non_null_name)
+            predicate = self._simplifier.assume_not_null(predicate, column)
+        if self._form_version == ORIGINAL_FORM_VERSION:
+            return predicate
         result = self._normalize_node(predicate, non_null_name)
         if result == predicate:
             return predicate

@@ -29,6 +29,11 @@ class PooledMechanism(msgspec.Struct, frozen=True, rename={"site_count": "sites"
             )
 
     @property
+    def pricing(self) -> tuple[int, int]:
+        """What the cost of a margin depends on."""
+        return self.site_count, self.max_colluding
+
+    @property
     def honest_site_count(self) -> int:
         return self.site_count - self.max_colluding
 

@@ -88,6 +88,7 @@ class Pooling(NamedTuple):
     site_count: int
     mechanism: PooledMechanism | None = None
     form_version: int = ORIGINAL_FORM_VERSION
+    inherited_pricing: tuple[int, int] | None = None  # Replaces `mechanism.pricing` for margins.
 
 
 def decode_request(body: bytes) -> ReleaseRequest:
@@ -199,7 +200,7 @@ class _Canonicalizer:
         self._schema = schema
         self._simplifier = Simplifier(schema, max_step_count)
         self._form_version = pooling.form_version if pooling else ORIGINAL_FORM_VERSION
-        self._normalizer = Normalizer(self._simplifier)
+        self._normalizer = Normalizer(self._simplifier, self._form_version)
         self._encoder = FilterEncoder(self._simplifier)
         self._expressions_by_text: dict[str, Expression] = {}
         self._predicates_by_text: dict[str, Predicate] = {}
@@ -252,8 +253,13 @@ class _Canonicalizer:
         if margin is not None:
             if self._pooling is None:
                 raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
+            unit, site_count = self._pooling[:2]
+            if self._mechanism and (pricing := self._pooling.inherited_pricing):
+                mechanism = PooledMechanism(self._mechanism.snapshot, *pricing)
+                statistic = msgspec.structs.replace(statistic, pooled=mechanism)
+                site_count = mechanism.site_count
             cost = resolve_cost(
-                statistic, margin, expected_count, *self._pooling[:2], self._form_version
+                statistic, margin, expected_count, unit, site_count, self._form_version
             )
         statistic = Statistic(statistic.kind, cost, where.predicate, axes, measure, self._mechanism)
         definition = encode_with_filter(statistic, where.encoded)
@@ -266,11 +272,6 @@ class _Canonicalizer:
         if predicate is None:
             predicate = self._builder.build_predicate(self._expressions_by_text[text])
             self._predicates_by_text[text] = predicate
-        if measure is not None:
-            column = self._schema.get_column(measure.column)
-            predicate = self._simplifier.assume_not_null(predicate, column)
-        if self._form_version == ORIGINAL_FORM_VERSION:
-            return predicate
         return self._normalizer.normalize_predicate(predicate, measure.column if measure else None)
 
     def _get_column(self, fields: dict[str, Any]) -> Column:

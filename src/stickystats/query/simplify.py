@@ -52,6 +52,7 @@ _MAX_FACTS_PER_COLUMN = 32
 _MAX_PAIRWISE_LEAVES = 4
 # The cost of visiting a node, relative to visiting one of its ranges or code patterns.
 _STEPS_PER_NODE = 4
+_NAMES_PER_STEP = 4
 
 
 class Simplifier:
@@ -108,6 +109,19 @@ class Simplifier:
         self.raise_step_limit(step_count)  # This work depends on the schema, not on the request.
         self.add_steps(step_count)
         return CategorySet(node.column, tuple(sorted(names)), node.includes_null)
+
+    def index_categories(self, node: Predicate) -> Predicate:
+        """The inverse of `name_categories`. It omits the names that the schema lacks."""
+        self.add_steps(1)
+        if isinstance(node, Compound):
+            return type(node)(tuple(map(self.index_categories, node.terms)))
+        if not isinstance(node, CategorySet):
+            return node
+        column = self.schema.get_column(node.column)
+        self.add_steps(len(node.values) // _NAMES_PER_STEP)
+        indexes = map(column.value_indexes.get, node.values)
+        ranges = [(index, index) for index in indexes if index is not None]
+        return build_range_set(column, ranges, node.includes_null)
 
     def _simplify_by_column(self, node: And) -> Predicate:
         """In a conjunction of leaves, no rule relates two columns, and terms sort by column."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from stickystats.protocol.times import format_time
 from stickystats.query.description import describe_statistic
-from stickystats.query.identity import get_statistic_id
+from stickystats.query.identity import list_drawn_ids
 from stickystats.query.statistic_codec import decode_statistic
 from stickystats.site.server.audit_server import (
     GetAuditHead,
@@ -146,7 +146,7 @@ def read_released_values(client: StewardClient, record: AuditRecord) -> list[lis
     if record.kind != "release":
         return []
     request = record.request
-    statistic_ids = tuple(map(get_statistic_id, request.definitions))
+    statistic_ids = tuple(list_drawn_ids(request.definitions, request.restricted_ids))
     encoded = client.call_leader(
         ReadReleasedValues(request.dataset, request.snapshot, statistic_ids)
     )

@@ -17,7 +17,7 @@ from stickystats.protocol.messages import (
     Section,
     encode,
 )
-from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.identity import get_draw_id, list_drawn_ids
 from stickystats.query.pricing import get_definition_cost
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, LocalState, ReadHistory
@@ -41,6 +41,13 @@ class Difference(NamedTuple):
     snapshot: str
     definition: bytes
     cost: str
+    restricted_id: bytes = b""  # Set if its release has a `Restriction` for this site.
+
+
+def _create_charges(entry: ChargedStatistics, draws: list[Difference]) -> RestoreCharges:
+    charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
+    restricted_ids = tuple(draw.restricted_id for draw in draws if entry.restricted_ids)
+    return RestoreCharges(entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids)
 
 
 class Comparison:
@@ -54,7 +61,8 @@ class Comparison:
         self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
         self._read_views()
         database.execute(
-            "CREATE TABLE draws (draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost)"
+            "CREATE TABLE draws "
+            "(draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost, restricted_id)"
         )
         database.execute("CREATE TABLE catalogue (release_id, entry)")
         database.execute("CREATE TABLE audited_releases (release_id PRIMARY KEY)")
@@ -106,8 +114,7 @@ class Comparison:
                 origin = replace(origin, release_id=b"")
                 draws = [draw for draw in draws if self._find_draw(draw.draw_id, "coordinator")]
             if draws:
-                charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
-                yield RestoreCharges(entry.dataset, entry.snapshot, charges, origin)
+                yield replace(_create_charges(entry, draws), origin=origin)
 
     def sum_differences(self, *sources: Source) -> dict[str, tuple[int, int]]:
         """Return the draw count and the total cost, by dataset."""
@@ -138,7 +145,7 @@ class Comparison:
         return self.remote.views.get(dataset) if dataset in self.remote.offers else None
 
     def _insert_draw(self, draw: Difference) -> None:
-        self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?)", draw)
+        self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?, ?)", draw)
 
     def _remove_draw(self, draw_id: bytes, cost: str, is_site_only: bool) -> bool:
         query = "DELETE FROM draws WHERE draw_id = ? AND cost = ? AND (source = 'site') = ?"
@@ -153,10 +160,7 @@ class Comparison:
         for page in self._read_pages("open", 0):
             for entry in page.charges:
                 draws = list(self._derive_draws(entry, "open"))
-                charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
-                open_attempts[entry.attempt] = RestoreCharges(
-                    entry.dataset, entry.snapshot, charges
-                )
+                open_attempts[entry.attempt] = _create_charges(entry, draws)
                 yield from draws
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor
@@ -177,16 +181,19 @@ class Comparison:
             cursor = page.cursor
 
     def _derive_draws(self, entry: ChargedStatistics, source: Source) -> Iterator[Difference]:
-        # Identity and cost both come from the definition. If the coordinator stated a cost, it
-        # could have an expensive draw restored as charged, for nothing.
+        # The cost comes from the definition. If the coordinator stated a cost, it could have an
+        # expensive draw restored as charged, for nothing. A false restricted id gains it nothing,
+        # because the ledger refuses every request for a draw that it has at another cost.
         if self._find_view(entry.dataset) is None:
             self._read_views()  # The coordinator can log the site's join during the comparison.
         if (view := self._find_view(entry.dataset)) is None:
             raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
-        for definition in entry.definitions:
+        drawn_ids = list_drawn_ids(entry.definitions, entry.restricted_ids)
+        for definition, drawn_id in zip(entry.definitions, drawn_ids, strict=True):
             cost = get_definition_cost(definition, self.get_unit(entry.dataset))
-            draw_id = get_draw_id(view.lineage, entry.snapshot, get_statistic_id(definition))
-            yield Difference(draw_id, source, entry.dataset, entry.snapshot, definition, cost)
+            draw_id = get_draw_id(view.lineage, entry.snapshot, drawn_id)
+            fields = (draw_id, source, entry.dataset, entry.snapshot, definition, cost)
+            yield Difference(*fields, drawn_id if entry.restricted_ids else b"")
 
 
 @contextmanager

@@ -13,7 +13,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import get_roster_id
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.identity import get_draw_id, get_statistic_id, list_drawn_ids
 from stickystats.query.schema import decode_schema, is_schema_subset
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
@@ -66,25 +66,38 @@ def _iterate_site_only_charges(
 def _find_site_only_draws(comparison: Comparison, event: AuditEvent) -> Iterator[Difference]:
     view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
     if view is not None and event.kind in ("prepare", "restore_charges", "restore_release"):
-        for definition in event.definitions:
-            draw_id = get_draw_id(view.lineage, event.snapshot, get_statistic_id(definition))
+        drawn_ids = list_drawn_ids(event.definitions, event.restricted_ids)
+        for definition, drawn_id in zip(event.definitions, drawn_ids, strict=True):
+            draw_id = get_draw_id(view.lineage, event.snapshot, drawn_id)
             if draw := comparison.find_site_only_draw(draw_id):
-                yield draw._replace(definition=definition)
+                restricted_id = drawn_id if event.restricted_ids else b""
+                yield draw._replace(definition=definition, restricted_id=restricted_id)
 
 
 def _create_reports(charges: Iterable[_Charge]) -> Iterator[ChargedStatistics]:
     """Group consecutive draws of one snapshot and origin, so that a round trip carries many."""
     groups = groupby(charges, key=lambda item: (item[0].dataset, item[0].snapshot, item[1]))
-    for (dataset, snapshot, origin), group in groups:
-        definitions, size_bytes = [], 0
+    for (_, _, origin), group in groups:
+        draws, size_bytes = [], 0
         for draw, _ in group:
-            definitions.append(draw.definition)
+            draws.append(draw)
             size_bytes += len(draw.definition)
-            if len(definitions) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
-                yield ChargedStatistics(dataset, snapshot, tuple(definitions), origin=origin)
-                definitions, size_bytes = [], 0
-        if definitions:
-            yield ChargedStatistics(dataset, snapshot, tuple(definitions), origin=origin)
+            if len(draws) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
+                yield _create_report(draws, origin)
+                draws, size_bytes = [], 0
+        if draws:
+            yield _create_report(draws, origin)
+
+
+def _create_report(draws: list[Difference], origin: ReleaseOrigin | None) -> ChargedStatistics:
+    drawn_ids = (draw.restricted_id or get_statistic_id(draw.definition) for draw in draws)
+    return ChargedStatistics(
+        draws[0].dataset,
+        draws[0].snapshot,
+        tuple(draw.definition for draw in draws),
+        origin=origin,
+        restricted_ids=tuple(drawn_ids) if any(draw.restricted_id for draw in draws) else (),
+    )
 
 
 def _list_lost_schemas(approved: tuple[bytes, ...], remote: tuple[bytes, ...]) -> tuple[bytes, ...]:

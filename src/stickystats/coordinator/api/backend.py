@@ -93,11 +93,12 @@ class Backend:
             )
         return outcome
 
-    async def apply_command(self, command: Command, call: Call | None) -> None:
+    async def apply_command(self, command: Command, call: Call | None) -> Outcome:
         """As `submit_command`, but raise `Problem` if the command is refused."""
         outcome = await self.submit_command(command, call)
         if outcome.refusal is not None:
             raise convert_refusal(outcome.refusal)
+        return outcome
 
     async def wait_for_release_change(
         self, release_id: bytes, deadline_s: float, analyst: str | None

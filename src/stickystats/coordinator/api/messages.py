@@ -76,6 +76,7 @@ class ApiRequest(msgspec.Struct):
     is_body_cached: bool = False
     call: Call | None = None
     prepaid_bytes: int = 0  # The `body_size_bytes` of this request's `CheckAccess`.
+    source_digest: bytes = b""  # Of a release request. The replica sets it, to follow redirects.
 
 
 class ApiResponse(msgspec.Struct):

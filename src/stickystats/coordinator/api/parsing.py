@@ -7,6 +7,7 @@ another schema or roster, a worker makes it. So the replica's event loop never d
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from itertools import product
 
 import msgspec
 from msgspec.structs import replace
@@ -18,12 +19,17 @@ from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.requests import parse_id
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, canonicalize_body
-from stickystats.coordinator.state.commands import Admit
-from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.commands import Admit, IdsBySchema
+from stickystats.coordinator.state.idempotency import check_idempotency_key, create_conflict_error
+from stickystats.coordinator.state.model import Refused, get_source_digest
+from stickystats.coordinator.state.redirects import UnknownSource, follow_source
+from stickystats.coordinator.state.restrictions import list_older_schemas
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.form_version import get_form_version
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
+from stickystats.query.restriction import has_category, restrict_definitions
 
 
 class _Target(msgspec.Struct):
@@ -62,12 +68,47 @@ class BodyParser:
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
     ) -> tuple[Admit, ParsedBody]:
         """Make `request.parsed_body` valid for the snapshot that the request resolves to."""
+        original = result = await self._build_command_on(caller, request, idempotency_key)
+        # The release was resolved again for other spellings. This one may still mean the same.
+        while (redirect := self._find_unknown_redirect(*result)) is not None:
+            new_key = check_idempotency_key(self._backend.machine.archive, original[0])
+            network_id = redirect.network_snapshot_id
+            result = await self._build_command_on(caller, request, None, network_id)
+            release_id = result[1].get_release_id(network_id)
+            is_target = release_id in (redirect.release_id, *redirect.targets_by_source.values())
+            if not is_target and idempotency_key is not None and new_key is None:
+                raise create_conflict_error(idempotency_key)
+            if not is_target or not self._backend.machine.admission.is_admitted(release_id):
+                return original
+        request.source_digest = get_source_digest(result[0].source)
+        return result
+
+    def _find_unknown_redirect(self, command: Admit, parsed: ParsedBody) -> Redirect | None:
+        machine = self._backend.machine
+        network_id = machine.admission.resolve_network(command)
+        if network_id == machine.state.datasets[command.dataset].network_snapshot_id:
+            return None
+        try:
+            release_id = parsed.get_release_id(network_id)
+            follow_source(machine.archive, release_id, get_source_digest(command.source))
+        except UnknownSource as error:
+            return error.redirect if error.redirect.network_snapshot_id else None
+        return None
+
+    async def _build_command_on(
+        self,
+        caller: Caller,
+        request: ApiRequest,
+        idempotency_key: str | None,
+        redirected_network_id: bytes | None = None,
+    ) -> tuple[Admit, ParsedBody]:
         body, parsed = request.body, request.parsed_body
         name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else read_target(body)
+        target_id = redirected_network_id or pinned_id
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
-        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
+        target = Admit(caller.name, name, target_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
         except Refused:
@@ -101,7 +142,7 @@ class BodyParser:
         ):
             raise InvalidRequest(canonical.spelling_error)
         command = Admit(
-            *(caller.name, name, pinned_id, parsed.schema_version),
+            *(caller.name, name, target_id, parsed.schema_version),
             definitions=canonical.definitions,
             costs=canonical.costs,
             purpose=canonical.purpose,
@@ -112,8 +153,29 @@ class BodyParser:
             columns=canonical.columns,
             source=canonical.source,
             has_margin=canonical.has_margin,
+            restricted_ids=await self._restrict_definitions(caller, parsed, network_id),
         )
         return command, parsed
+
+    async def _restrict_definitions(
+        self, caller: Caller, parsed: ParsedBody, network_id: bytes
+    ) -> IdsBySchema:
+        machine, definitions = self._backend.machine, parsed.canonical.definitions
+        network = machine.archive.get_network(network_id)
+        if (
+            parsed.is_pooled
+            or network.record.dataset != parsed.dataset
+            or not has_category(definitions)
+        ):
+            return {}
+        if not (older_schemas := list_older_schemas(machine.registry, network)):
+            return {}
+        if isinstance(machine.archive.get_release(parsed.get_release_id(network_id)), Saved):
+            return {}
+        schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
+        arguments = (definitions, schema, older_schemas, parsed.pooling.form_version)
+        job = partial(restrict_definitions, *arguments)
+        return await self._queues.run_job(caller.name, sum(map(len, definitions)), job)
 
     async def _find_inherited_form(
         self, caller: Caller, request: ApiRequest, pinned_id: bytes | None, network_id: bytes
@@ -136,6 +198,30 @@ class BodyParser:
             release_id = parsed.get_release_id(network_id)
             if self._backend.machine.admission.is_inherited(release_id, (version, site_count)):
                 return parsed
+        if has_fixed_costs:
+            return None
+        return await self._find_inherited_pricing(caller, request.body, pinned_id, network_id)
+
+    async def _find_inherited_pricing(
+        self, caller: Caller, body: bytes, pinned_id: bytes | None, network_id: bytes
+    ) -> ParsedBody | None:
+        """A pooled release from version 0.5.0 or earlier keeps its costs through a drop."""
+        archive = self._backend.machine.archive
+        if not (pricings := archive.list_inherited_pricings(network_id)):
+            return None
+        record = archive.get_network(network_id).record
+        dataset = self._backend.machine.state.datasets[record.dataset]
+        (version, site_count), form_version = record.context, get_form_version(dataset.lineage)
+        schema = dataset.schemas[version - 1]
+        for pricing, max_colluding in product(pricings, archive.list_pooled_thresholds(network_id)):
+            mechanism = PooledMechanism(network_id.hex(), site_count, max_colluding)
+            pooling = Pooling(dataset.unit, site_count, mechanism, form_version, pricing)
+            with suppress(InvalidRequest):
+                result = await self._canonicalize_body(caller, body, schema, pooling)
+                parsed = ParsedBody(record.dataset, pinned_id, version, schema, pooling, result)
+                release_id = parsed.get_release_id(network_id)
+                if pricing in self._backend.machine.archive.list_inherited_pricings(release_id):
+                    return parsed
         return None
 
     async def _select_mechanism(

@@ -28,6 +28,7 @@ from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_problem_response
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.server.pool import WorkerError, WorkerPool
+from stickystats.coordinator.state.commands import RecordOutcome
 from stickystats.coordinator.state.model import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.runtime.net.transport import Transport
@@ -35,6 +36,9 @@ from stickystats.runtime.net.transport import Transport
 logger = logging.getLogger(__name__)
 
 EXPANDED_BODY_CACHE_BYTES = 16 << 20
+# The final refusals of an authenticated caller that a handler decides without a log entry.
+_LOGGED_CODES = ("invalid_request", "not_found", "idempotency_conflict")
+_READING_POST_ROUTES = ("POST /v1/estimates", "POST /v1/releases/{id}/intervals")
 
 
 def _convert_error(error: Exception) -> Problem:
@@ -62,6 +66,7 @@ class Router:
     def __init__(
         self, backend: Backend, transport: Transport, pool: WorkerPool, index: CatalogueIndex
     ) -> None:
+        self._backend = backend
         authenticator = self._authenticator = Authenticator(backend)
         queues = AnalystQueues(pool)
         parser, waiting_sites = BodyParser(backend, queues), WaitingSites(backend, transport)
@@ -101,9 +106,25 @@ class Router:
         except Exception as error:
             return create_problem_response(_convert_error(error))
 
+    async def _answer_write(self, request: ApiRequest) -> ApiResponse:
+        """Log a refusal, so that a late copy of the call has no effect once its cause has ended."""
+        try:
+            return await self.routes[request.route](request)
+        except (Problem, Refused, InvalidRequest) as error:
+            problem, call = _convert_error(error), request.call
+            if problem.code not in _LOGGED_CODES or self._backend.machine.has_outcome(call):
+                raise
+            detail = problem.detail.encode(errors="backslashreplace").decode()
+            refusal = Refused(problem.code, detail).refusal
+            outcome = await self._backend.submit_command(RecordOutcome(refusal=refusal), call)
+            if outcome.refusal is not None:
+                raise
+        raise Problem("unavailable", "another copy of this call has taken effect; send it again")
+
     async def _dispatch_call(self, call: ApiCall) -> ApiResponse:
         if isinstance(call, ApiRequest):
-            return await self.routes[call.route](call)
+            is_write = call.call is not None and call.route not in _READING_POST_ROUTES
+            return await (self._answer_write if is_write else self.routes[call.route])(call)
         if isinstance(call, CheckAccess):
             await self._authenticator.check_access(call)
             return ApiResponse(204, {}, b"")

@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Iterator
 
 from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.protocol.messages import MAX_BATCH_ATTEMPTS
+from stickystats.protocol.messages import MAX_BATCH_ATTEMPTS, encode
 from stickystats.query.limits import MAX_CELLS
 
 # 40 ms at 40 sites, and 280 ms at 1,000. See journal/batch-interval.md.
@@ -101,6 +101,7 @@ def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[
     for attempt in sorted(attempts, key=lambda item: item.request.value_count > MAX_BATCH_VALUES):
         request_bytes = attempt.request.size_bytes + network_bytes
         request_bytes += sum(map(len, attempt.request.vote_signatures.values()))
+        request_bytes += sum(len(encode(item)) for item in attempt.request.restrictions)
         if batch and (
             len(batch) == MAX_BATCH_ATTEMPTS
             or size_bytes + request_bytes > MAX_BATCH_DEFINITION_BYTES

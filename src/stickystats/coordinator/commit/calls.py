@@ -44,6 +44,7 @@ class CallBuilder:
                 or self._archive.get_network(request.network_snapshot_id).record.schema_version,
                 vote_signatures=b"".join(request.vote_signatures.values()),
                 requires_charged_draws=request.requires_charged_draws,
+                restrictions=request.restrictions,
             )
             for request in (attempt.request for attempt in batch)
         )

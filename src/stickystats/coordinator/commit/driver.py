@@ -171,6 +171,8 @@ class Driver:
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
         self._continue_sweeps()
+        if self._pooled_drain.may_activate_rosters(self._active.values(), self.now_ms):
+            self.publisher.log_roster_activation()
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
             self._may_activate = False
             for dataset, scheduler in self._schedulers.items():

@@ -18,6 +18,7 @@ from stickystats.protocol.messages import (
     Position,
     SchemaPart,
     SchemaRange,
+    get_restricted_ids,
 )
 from stickystats.protocol.schema_transfer import read_schema_part
 from stickystats.query.errors import InvalidRequest
@@ -77,13 +78,17 @@ def create_charge_command(
     report, position = query.missing, query.position
     if report is None or position is None or report.dataset not in machine.state.datasets:
         return None
+    if len(report.restricted_ids) not in (0, len(report.definitions)):
+        return None
     unit = machine.state.datasets[report.dataset].unit
     try:
         costs = tuple(get_definition_cost(definition, unit) for definition in report.definitions)
     except InvalidRequest:
         return None
     return RecordSiteCharges(
-        site, report.dataset, report.snapshot, report.definitions, costs, position, report.origin
+        *(site, report.dataset, report.snapshot, report.definitions, costs, position),
+        origin=report.origin,
+        restricted_ids=report.restricted_ids,
     )
 
 
@@ -125,7 +130,8 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
         else:
             fields = (entry.dataset, snapshot, entry.definitions)
             origin = machine.archive.get_origin(number, entry, site)
-            yield number + 1, ChargedStatistics(*fields, origin=origin)
+            ids = get_restricted_ids(entry.restrictions, site)
+            yield number + 1, ChargedStatistics(*fields, origin=origin, restricted_ids=ids)
 
 
 def _iterate_open_attempts(
@@ -140,4 +146,6 @@ def _iterate_open_attempts(
         network = machine.archive.get_network(record.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
         if snapshot is not None and (request is None or driver.may_be_committed(request, site)):
-            yield number + 1, ChargedStatistics(dataset, snapshot, record.definitions, number)
+            fields = (dataset, snapshot, record.definitions, number)
+            ids = get_restricted_ids(record.restrictions, site)
+            yield number + 1, ChargedStatistics(*fields, restricted_ids=ids)

@@ -3,8 +3,12 @@
 A superseded pooled attempt is drawn and charged again. So the leader logs the last approval of a
 drop only once no pooled attempt is between its votes and its publication, and meanwhile records no
 further votes. The approving site repeats its event until it is logged.
+
+Any other entry that completes a drop, such as a repeated proposal, only sets `Dataset.is_draining`.
+The leader then waits in the same way, and logs an `ActivateRosters`.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -16,6 +20,7 @@ from stickystats.protocol.messages import SiteEvent
 from stickystats.query.pooled import read_mechanism
 
 DRAIN_TIMEOUT_MS = 5000.0  # A site that is up, and does not commit, cannot prevent its drop.
+ACTIVATION_INTERVAL_MS = 1000.0  # Between proposals of `ActivateRosters`.
 
 
 class _Drain(NamedTuple):
@@ -31,6 +36,7 @@ class PooledDrain:
         self._machine = machine
         self._get_links = get_links
         self._drains: dict[str, _Drain] = {}  # By dataset.
+        self._next_activation_ms = -math.inf
 
     def delay_event(
         self, event: SiteEvent, unlogged_sites: set[str], attempts: Iterable[Attempt], now_ms: float
@@ -39,19 +45,41 @@ class PooledDrain:
 
         `unlogged_sites` have an event that is not yet applied, and include the sender of `event`.
         """
-        machine, names = self._machine, set()
+        machine, roster_ids = self._machine, {}
         for name, dataset in machine.state.datasets.items():
             roster_id, view = dataset.proposed_roster_id, event.datasets.get(name)
             if roster_id is None or view is None or roster_id not in view.roster_ids:
                 continue
             if unlogged_sites.issuperset(machine.registry.get_unready_sites(name, roster_id)):
-                drain = self._drains.get(name)
-                sites = frozenset(machine.archive.get_roster(roster_id).site_names)
-                if drain is None or now_ms >= drain.expiry_ms or drain.remaining_sites != sites:
-                    drain = _Drain(sites, now_ms, now_ms)
-                self._drains[name] = drain._replace(expiry_ms=now_ms + SILENCE_TIMEOUT_MS)
-                if now_ms < drain.start_ms + DRAIN_TIMEOUT_MS:
-                    names.add(name)
+                roster_ids[name] = roster_id
+        return self._continue_drains(roster_ids, attempts, now_ms)
+
+    def may_activate_rosters(self, attempts: Iterable[Attempt], now_ms: float) -> bool:
+        """Drain each dataset whose roster waits for that. Return whether all of them have ended."""
+        roster_ids = {
+            name: dataset.proposed_roster_id
+            for name, dataset in self._machine.state.datasets.items()
+            if dataset.is_draining and dataset.proposed_roster_id is not None
+        }
+        if not roster_ids or self._continue_drains(roster_ids, attempts, now_ms):
+            return False
+        if is_due := now_ms >= self._next_activation_ms:
+            self._next_activation_ms = now_ms + ACTIVATION_INTERVAL_MS
+        return is_due
+
+    def _continue_drains(
+        self, roster_ids: dict[str, bytes], attempts: Iterable[Attempt], now_ms: float
+    ) -> bool:
+        """`roster_ids` are by dataset. Return whether their activation must wait."""
+        names = set()
+        for name, roster_id in roster_ids.items():
+            drain = self._drains.get(name)
+            sites = frozenset(self._machine.archive.get_roster(roster_id).site_names)
+            if drain is None or now_ms >= drain.expiry_ms or drain.remaining_sites != sites:
+                drain = _Drain(sites, now_ms, now_ms)
+            self._drains[name] = drain._replace(expiry_ms=now_ms + SILENCE_TIMEOUT_MS)
+            if now_ms < drain.start_ms + DRAIN_TIMEOUT_MS:
+                names.add(name)
         return bool(names) and any(
             (attempt.phase == "recording" or attempt.request.vote_signatures)
             and attempt.request.dataset in names

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.state.commands import (
+    ActivateRosters,
     AnyEntry,
     CloseBatch,
     ContinueSweeps,
@@ -65,6 +66,9 @@ class Publisher:
         time_ms = self._get_time_ms()
         later_times_ms = select_later_dates(site_times_ms, time_ms)
         self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
+
+    def log_roster_activation(self) -> None:
+        self._propose(ActivateRosters())
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

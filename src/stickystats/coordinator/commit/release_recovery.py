@@ -20,8 +20,10 @@ from stickystats.coordinator.commit.recovery_run import (
 from stickystats.coordinator.state.archive import Network, Redirect, Saved
 from stickystats.coordinator.state.commands import RecoveredRelease, RecoverReleases
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.protocol import recovery
+from stickystats.protocol.messages import Restriction
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pricing import get_definition_cost
@@ -45,6 +47,15 @@ class _LostRelease:
     value_count: int  # Of all sites.
     commits: dict[str, recovery.AttemptEvent]  # By site.
     purpose: str
+
+    def list_restrictions(self) -> tuple[Restriction, ...]:
+        return create_restrictions(
+            {
+                site: commit.restricted_ids
+                for site, commit in self.commits.items()
+                if len(commit.restricted_ids) == len(self.statistic_ids)
+            }
+        )
 
 
 class ReleaseRecovery:
@@ -278,6 +289,7 @@ class ReleaseRecovery:
                 document,
                 lost.purpose,
                 {site: commit.time_ms for site, commit in lost.commits.items()},
+                lost.list_restrictions(),
             )
             for lost, document in zip(batch, documents, strict=True)
             if document

@@ -3,24 +3,28 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from itertools import islice
+from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.server.pool import WorkerError, WorkerPool
-from stickystats.coordinator.state.commands import ResolveRequest
+from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Request
-from stickystats.coordinator.state.supersession import get_source_digest
+from stickystats.coordinator.state.model import Request, get_source_digest
+from stickystats.coordinator.state.restrictions import list_older_schemas
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.form_version import get_form_version
-from stickystats.query.identity import get_release_id, get_statistic_id
+from stickystats.query.identity import get_release_id
+from stickystats.query.limits import MAX_REQUEST_DEFINITION_BYTES
 from stickystats.query.pricing import get_definition_cost
 from stickystats.query.request import Pooling
+from stickystats.query.restriction import restrict_definitions
 
 logger = logging.getLogger(__name__)
 
@@ -28,59 +32,74 @@ POLL_INTERVAL_S = 0.25
 MAX_CONCURRENT_REQUESTS = 32
 
 
+class _Target(NamedTuple):
+    """What a request's canonical form depends on, on its new network snapshot."""
+
+    schema: bytes
+    pooling: Pooling
+    inherited_schemas: dict[tuple[int, int], bytes]  # By inherited context.
+    older_schemas: dict[bytes, bytes]  # By digest; see `state.restrictions`.
+
+
 def create_resolution_job(
     machine: CoordinatorMachine, request: Request
 ) -> Callable[[], ResolveRequest]:
     dataset, network_id = machine.state.datasets[request.dataset], request.target_network_id
-    schema_version, site_count = machine.archive.get_network(network_id).record.context
+    network = machine.archive.get_network(network_id)
+    schema_version, site_count = network.record.context
     mechanism = machine.admission.mechanisms.get_current(network_id)
-    sources = tuple(request.sources)
-    return partial(
-        _resolve_in_contexts,
-        ResolveRequest(request.release_id, network_id, tuple(map(get_source_digest, sources))),
-        sources,
+    target = _Target(
         dataset.schemas[schema_version - 1],
         Pooling(dataset.unit, site_count, mechanism, get_form_version(dataset.lineage)),
         {
             context: dataset.schemas[context[0] - 1]
             for context in machine.archive.list_inherited_contexts(network_id)
         },
+        list_older_schemas(machine.registry, network),
     )
-
-
-def _resolve_in_contexts(
-    command: ResolveRequest,
-    sources: tuple[bytes, ...],
-    schema: bytes,
-    pooling: Pooling,
-    inherited_schemas: dict[tuple[int, int], bytes],
-) -> ResolveRequest:
-    inherited_ids = []
-    for context, inherited_schema in inherited_schemas.items():
-        inherited_pooling = Pooling(pooling.unit, context[1], None, pooling.form_version)
-        result = _resolve_sources(command, sources, inherited_schema, inherited_pooling)
-        if statistic_ids := list(map(get_statistic_id, result.definitions)):
-            release_id = get_release_id(command.network_snapshot_id, statistic_ids)
-            inherited_ids.append((release_id, context))
-    command = replace(command, inherited_ids=tuple(inherited_ids))
-    return _resolve_sources(command, sources, schema, pooling)
+    empty = ResolvedForm(request.release_id, network_id, ())
+    return partial(_resolve_sources, empty, tuple(request.sources), target)
 
 
 def _resolve_sources(
-    command: ResolveRequest, sources: tuple[bytes, ...], schema: bytes, pooling: Pooling
+    empty: ResolvedForm, sources: tuple[bytes, ...], target: _Target
 ) -> ResolveRequest:
-    """`sex <> 'male'` and `sex = 'female'` can share a request, and differ under `schema`."""
-    if not sources:
-        return command
+    """`sex <> 'male'` and `sex = 'female'` can share a request, and differ under a new schema."""
+    forms: dict[object, ResolvedForm] = {}
+    size_bytes = 0
+    for source in sources:
+        form = _resolve_source(empty, source, target)
+        if (form.definitions, form.inherited_ids) not in forms:
+            size_bytes += sum(map(len, form.definitions))
+            form = form if size_bytes <= MAX_REQUEST_DEFINITION_BYTES else empty
+        form = forms.get(key := (form.definitions, form.inherited_ids), form)
+        forms[key] = replace(form, source_digests=(*form.source_digests, get_source_digest(source)))
+    first, *others = forms.values() or [empty]
+    return ResolveRequest(**asdict(first), other_forms=tuple(others))
+
+
+def _resolve_source(empty: ResolvedForm, source: bytes, target: _Target) -> ResolvedForm:
+    schema, pooling, inherited_schemas, older_schemas = target
+    inherited_ids = []
+    for context, inherited_schema in inherited_schemas.items():
+        inherited_pooling = Pooling(pooling.unit, context[1], None, pooling.form_version)
+        with suppress(InvalidRequest):
+            result = canonicalize_body(source, inherited_schema, inherited_pooling)
+            release_id = get_release_id(empty.network_snapshot_id, result.statistic_ids)
+            inherited_ids.append((release_id, context))
+    form = replace(empty, inherited_ids=tuple(inherited_ids))
     try:
-        first, *others = (canonicalize_body(source, schema, pooling) for source in sources)
-        costs = tuple(get_definition_cost(item, pooling.unit) for item in first.definitions)
+        result = canonicalize_body(source, schema, pooling)
+        costs = tuple(get_definition_cost(item, pooling.unit) for item in result.definitions)
     except InvalidRequest:
-        return command
-    if any(other.definitions != first.definitions for other in others):
-        return command
+        return form
+    ids = restrict_definitions(result.definitions, schema, older_schemas, pooling.form_version)
     return replace(
-        command, definitions=first.definitions, costs=costs, value_count=first.value_count
+        form,
+        definitions=result.definitions,
+        costs=costs,
+        value_count=result.value_count,
+        restricted_ids=tuple(ids.items()),
     )
 
 

@@ -28,26 +28,27 @@ from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.ledger import Demand, Ledger
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
+    MAX_SOURCES,
+    UNSTORED_SOURCE,
     CoordinatorState,
     Refused,
     Request,
     Requester,
+    Senders,
+    get_source_digest,
 )
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.open_requests import Observer, OpenRequests
 from stickystats.coordinator.state.policies import SitePolicies
 from stickystats.coordinator.state.pooled import PooledMechanisms
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.settlement import record_void_attempts
-from stickystats.coordinator.state.supersession import (
-    UNRESOLVABLE_REFUSAL,
-    Supersession,
-    get_source_digest,
-)
+from stickystats.coordinator.state.supersession import Supersession
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
-from stickystats.protocol.messages import Refusal, ReleaseOrigin
-from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields
+from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
+from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
 from stickystats.query.pooled import read_mechanism
 
 # The limits under `rules_version` 0. The last two are per request.
@@ -76,18 +77,6 @@ class Admission:
         )
         self.open_counts = self.queue.payer_counts
         self.open_network_counts = self.queue.network_counts
-
-    def resolve_release_id(self, release_id: bytes, source: bytes | None = None) -> bytes:
-        """Follow the redirects that superseded attempts left.
-
-        Raise `Refused` if one leads to definitions that were not derived from `source`.
-        """
-        while isinstance(release := self._archive.get_release(release_id), Redirect):
-            digests = release.source_digests
-            if digests and source is not None and get_source_digest(source) not in digests:
-                raise Refused(UNRESOLVABLE_REFUSAL.code, UNRESOLVABLE_REFUSAL.detail)
-            release_id = release.release_id
-        return release_id
 
     def resolve_network(self, command: Admit) -> bytes:
         """Return the network snapshot id that `command` uses now. Changes nothing."""
@@ -131,9 +120,10 @@ class Admission:
                 detail = f"the budgets of {command.dataset!r} are in epsilon and do not accept rho"
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
-        return Request(
-            self.resolve_release_id(
-                get_release_id(network_snapshot_id, statistic_ids), command.source
+        source_digest = get_source_digest(command.source)
+        request = Request(
+            follow_source(
+                self._archive, get_release_id(network_snapshot_id, statistic_ids), source_digest
             ),
             command.dataset,
             network_snapshot_id,
@@ -143,8 +133,11 @@ class Admission:
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
             sources={command.source: command.analyst} if command.source else {},
+            senders={source_digest: Senders((command.analyst,))} if command.source else {},
             has_margin=command.has_margin,
         )
+        self.ledger.restrict_request(request, command.restricted_ids, self._registry)
+        return request
 
     def admit(self, command: Admit) -> bytes:
         """Return the id of the release, which is now saved or open, or raise `Refused`."""
@@ -168,8 +161,7 @@ class Admission:
             elif release_id not in self._state.requests:
                 return release_id  # It is refused, so it binds no key.
             elif new_key is not None:
-                request.key_groups = request.key_groups or [request.sequence]
-                key_group = request.key_groups[0]
+                key_group = self._assign_key_group(request, command.source)
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
@@ -220,27 +212,29 @@ class Admission:
         """They cost quota only if `entry.origin` names an analyst."""
         site, snapshot = entry.site, entry.snapshot
         dataset = self._registry.get_dataset(entry.dataset)
-        costs = dict(zip(entry.definitions, map(parse_amount, entry.costs), strict=True))
+        drawn_ids = list_drawn_ids(entry.definitions, entry.restricted_ids)
+        costs = dict(zip(drawn_ids, map(parse_amount, entry.costs), strict=True))
+        definitions_by_id = dict(zip(drawn_ids, entry.definitions, strict=True))
         if site not in dataset.accounts:
             raise ValueError(f"{site} has no budget of {entry.dataset!r}")
         self._registry.record_position(site, entry.position)
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)
-        definitions = tuple(
-            definition
-            for definition, cost in costs.items()
-            if self.ledger.charge_site(
-                entry.dataset, get_statistic_id(definition), network_id, cost
-            )
+        new_ids = tuple(
+            statistic_id
+            for statistic_id, cost in costs.items()
+            if self.ledger.charge_site(entry.dataset, statistic_id, network_id, cost)
         )
-        if definitions:
+        if definitions := tuple(definitions_by_id[item] for item in new_ids):
             origin = entry.origin or ReleaseOrigin(b"")
             requesters = [Requester(origin.analyst, "")]
             request = Request(b"", entry.dataset, network_id, definitions, {}, requesters)
             request.vote_time_ms = origin.time_ms
+            if entry.restricted_ids:
+                request.restrictions = (Restriction((site,), new_ids),)
             if origin.analyst:
-                amounts = SiteAmounts((site,), 0, {site: sum(costs[item] for item in definitions)})
+                amounts = SiteAmounts((site,), 0, {site: sum(costs[item] for item in new_ids)})
                 self.ledger.quotas.add_charge(
                     origin.analyst, entry.dataset, dataset.roster_id, amounts
                 )
@@ -315,6 +309,18 @@ class Admission:
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
 
+    def _assign_key_group(self, request: Request, source: bytes) -> int:
+        """Each source has its own group, since a drop can make it a separate request."""
+        if not request.senders:
+            request.key_groups = request.key_groups or [request.sequence]
+            return request.key_groups[0]
+        digest = get_source_digest(source) if source in request.sources else UNSTORED_SOURCE
+        if not request.senders[digest].key_groups:
+            key_group = self.queue.allocate_sequence()
+            request.key_groups = [*request.key_groups, key_group]
+            request.senders[digest] |= Senders(key_groups=(key_group,))
+        return request.senders[digest].key_groups[0]
+
     def _has_stale_mechanism(self, command: Admit, network_id: bytes) -> bool:
         """A release that was admitted before a steward's change keeps its `max_colluding`."""
         mechanism = read_mechanism(command.definitions[0])
@@ -350,10 +356,16 @@ class Admission:
         # A repeat is never rejected for load. Beyond the analyst's share, it is only not recorded.
         if not is_new or not self.queue.has_space(analyst, requester.size_bytes):
             equal.requesters = []
-        is_known = command.source in request.sources
-        if not is_known and not self.queue.has_space(analyst, len(command.source)):
-            equal.sources = {}
+        is_new_source = command.source and command.source not in request.sources
+        has_space = self.queue.has_space(analyst, len(command.source))
+        if is_new_source and not (has_space and len(request.sources) < MAX_SOURCES):
+            equal.sources, equal.senders = {}, {UNSTORED_SOURCE: Senders((analyst,))}
+        key_id = get_idempotency_id(analyst, command.idempotency_key or "")
+        is_only_key = request.idempotency_keys == [key_id] and not request.key_groups
         with self.queue.update_request(request):
+            if is_only_key and not request.sources and len(request.requesters) == 1:
+                # This retry shows the source that version 0.5.0 did not log.
+                request.sources, request.senders = equal.sources, equal.senders
             request.merge_requesters(equal)
         if equal.requesters and not request.attempt and not request.target_network_id:
             self._retry_request(request)
@@ -448,12 +460,7 @@ class Admission:
 
     def _charge_sites(self, request: Request, sites: tuple[str, ...]) -> None:
         """Record charges that only `sites` made, under a network snapshot of those sites alone."""
-        network = self._archive.get_network(request.network_snapshot_id)
-        snapshots = tuple(network.snapshots_by_site[site] for site in sites)
-        partial_id = hash_fields("partial", request.network_snapshot_id, *map(str.encode, sites))
-        # The empty dataset name keeps an analyst from pinning it.
-        record = NetworkRecord("", network.record.roster_id, 0, sites, snapshots, ())
-        self._archive.put_network(partial_id, record)
+        partial_id = self._archive.put_partial_network(request.network_snapshot_id, sites)
         self.ledger.charge(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)
 
@@ -463,7 +470,11 @@ class Admission:
         number = self._state.catalogue_size
         self._state.catalogue_size += 1
         entry = CatalogueEntry(
-            release_id, request.dataset, network_snapshot_id, request.definitions
+            release_id,
+            request.dataset,
+            network_snapshot_id,
+            request.definitions,
+            request.restrictions,
         )
         self._archive.put_catalogue_entry(number, entry)
         for site, time_ms in {"": request.vote_time_ms, **request.site_times_ms}.items():

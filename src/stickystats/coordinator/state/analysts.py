@@ -117,12 +117,19 @@ class Analysts:
         analyst.is_token_suspended = False
 
     def set_quota(self, command: commands.SetQuota) -> None:
-        analyst = self.get_analyst(command.name)
+        analyst = self._get_limited_analyst(command.name, command.quota)
         analyst.quota = self._parse_quota(command.quota)
 
     def update_quota(self, command: commands.UpdateQuota) -> None:
-        analyst = self.get_analyst(command.name)
+        analyst = self._get_limited_analyst(command.name, command.changes)
         analyst.quota = analyst.quota | self._parse_quota(command.changes)
+
+    def _get_limited_analyst(self, name: str, quota: commands.Quota) -> Analyst:
+        """The API checks the role too, but the analyst can be created after that check."""
+        analyst, has_limit = self.get_analyst(name), set(quota.values()) - {None}
+        if analyst.is_administrator and has_limit and self._state.rules_version:
+            raise ValueError("an administrator has no quota")
+        return analyst
 
     def _parse_quota(self, quota: commands.Quota) -> dict[str, QuotaLimit]:
         for name in quota:

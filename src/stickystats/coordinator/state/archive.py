@@ -12,6 +12,7 @@ from stickystats.protocol.messages import (
     NetworkSnapshot,
     Refusal,
     ReleaseOrigin,
+    Restriction,
     decode_roster,
     encode,
 )
@@ -29,6 +30,7 @@ RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER = b"A"
+_POOLED_SUFFIX = b"p"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -61,8 +63,12 @@ class Saved(Message, frozen=True, tag=1):
 
 class Redirect(Message, frozen=True, tag=2):
     release_id: bytes
-    # Set if the request was canonicalized again. The target answers only these of its sources.
-    source_digests: tuple[bytes, ...] = ()
+    # The other fields are set if the request was canonicalized again; see `redirects`.
+    source_digests: tuple[bytes, ...] = ()  # The targets answer only these sources.
+    network_snapshot_id: bytes = b""  # Of every target.
+    targets_by_source: dict[bytes, bytes] = msgspec.field(default_factory=dict)  # If another.
+    # Empty unless the sources differ in their targets. An empty id stands for a refusal.
+    targets_by_analyst: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)
 
 
 class RefusedRelease(Message, frozen=True, tag=3):
@@ -80,6 +86,7 @@ class CatalogueEntry(Message, frozen=True):
     dataset: str
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
+    restrictions: tuple[Restriction, ...] = ()
 
 
 class IdempotencyRecord(Message, frozen=True):
@@ -94,6 +101,7 @@ class UnsettledAttempt(Message, frozen=True):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+    restrictions: tuple[Restriction, ...] = ()
 
 
 _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
@@ -105,6 +113,10 @@ _decode_bitmaps = msgspec.msgpack.Decoder(dict[str, bytes]).decode
 
 def get_idempotency_id(analyst: str, key: str) -> bytes:
     return hash_fields("idempotency key", analyst.encode(), key.encode())
+
+
+def get_partial_network_id(network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
+    return hash_fields("partial", network_snapshot_id, *map(str.encode, sites))
 
 
 def _get_quota_charges_key(analyst: str, dataset: str) -> bytes:
@@ -158,6 +170,10 @@ class Archive:
         record = self._records.get(_ROSTER + roster_id)
         return None if record is None else decode_roster(record)
 
+    def list_rosters(self) -> list[Roster]:
+        """Return every roster that was ever proposed, in any dataset."""
+        return [decode_roster(record) for _, record in self._records.scan(_ROSTER)]
+
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:
             return self.get_network(network_snapshot_id)
@@ -167,6 +183,16 @@ class Archive:
     def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
         if self.find_network(network_snapshot_id) is None:
             self._records.put(_NETWORK + network_snapshot_id, encode(record))
+
+    def put_partial_network(self, network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
+        """Return the id of a network snapshot of `sites` alone, which only the ledger uses."""
+        network = self.get_network(network_snapshot_id)
+        snapshots = tuple(network.snapshots_by_site[site] for site in sites)
+        partial_id = get_partial_network_id(network_snapshot_id, sites)
+        # The empty dataset name keeps an analyst from pinning it.
+        record = NetworkRecord("", network.record.roster_id, 0, sites, snapshots, ())
+        self.put_network(partial_id, record)
+        return partial_id
 
     def get_release(self, release_id: bytes) -> ClosedRelease | None:
         record = self._records.get(_RELEASE + release_id)
@@ -185,8 +211,10 @@ class Archive:
         self._records.put(_RELEASE + release_id, encode(release))
 
     def put_redirect(self, release_id: bytes, redirect: Redirect) -> None:
-        record = _omit_empty_end(Redirect.__struct_config__.tag, *astuple(redirect))
-        self._records.put(_RELEASE + release_id, encode(record))
+        plain = (Redirect.__struct_config__.tag, redirect.release_id)  # As earlier versions wrote.
+        self._records.put(
+            _RELEASE + release_id, encode(redirect if redirect.source_digests else plain)
+        )
 
     def put_refusal(
         self, release_id: bytes, refusal: Refusal, personal_refusals: dict[str, Refusal]
@@ -227,7 +255,7 @@ class Archive:
         self._records.put(_ORIGIN + number.to_bytes(8) + site.encode(), encode(origin))
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
-        self._records.put(_CATALOGUE + number.to_bytes(8), encode(entry))
+        self._records.put(_CATALOGUE + number.to_bytes(8), encode(_omit_empty_end(*astuple(entry))))
 
     def list_charged_network_ids(self, dataset: str, statistic_id: bytes) -> tuple[bytes, ...]:
         """Return them oldest first. The statistic's bitmaps have all later charges."""
@@ -279,8 +307,19 @@ class Archive:
         self._records.put(_INHERITED_CONTEXTS + identifier, encode(contexts))
 
     def clear_inherited_contexts(self, release_id: bytes) -> None:
-        if self.list_inherited_contexts(release_id):
-            self._records.put(_INHERITED_CONTEXTS + release_id, b"")
+        for identifier in (release_id, release_id + _POOLED_SUFFIX):
+            if self.list_inherited_contexts(identifier):
+                self._records.put(_INHERITED_CONTEXTS + identifier, b"")
+
+    def list_inherited_pricings(self, identifier: bytes) -> list[tuple[int, int]]:
+        """Return each site count and `max_colluding` from which a pooled release kept its costs.
+
+        `identifier` is as in `list_inherited_contexts`.
+        """
+        return self.list_inherited_contexts(identifier + _POOLED_SUFFIX)
+
+    def add_inherited_pricings(self, identifier: bytes, pricings: list[tuple[int, int]]) -> None:
+        self.add_inherited_contexts(identifier + _POOLED_SUFFIX, pricings)
 
     def get_quota_charges(self, analyst: str, dataset: str) -> dict[str, int]:
         """Return the amounts by site. They are JSON, since MessagePack holds only 64 bits."""
@@ -338,7 +377,7 @@ class Archive:
     def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
         """The first record stays: a later successor lacks the sites that were dropped first."""
         if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
-            self._records.put(key, encode(attempt))
+            self._records.put(key, encode(_omit_empty_end(*astuple(attempt))))
 
     def _read_record(self, key: bytes) -> bytes:
         record = self._records.get(key)

@@ -10,6 +10,7 @@ from stickystats.protocol.messages import (
     Position,
     Refusal,
     ReleaseOrigin,
+    Restriction,
     SiteEvent,
     UsedNetwork,
 )
@@ -22,6 +23,8 @@ CALL_ID_BYTES = 16
 # By dataset: an amount in the unit of its budgets, `DEFAULT_QUOTA`, or `None` for no limit.
 Quota = dict[str, str | None]
 DEFAULT_QUOTA: Final = "default"
+# By the digest of an older schema: one restricted statistic id per definition; see `restrictions`.
+IdsBySchema = dict[bytes, tuple[bytes, ...]]
 
 
 class Admit(Message, frozen=True, tag=1):
@@ -45,6 +48,7 @@ class Admit(Message, frozen=True, tag=1):
     # The body that the definitions were derived from, in case a roster change outdates them.
     source: bytes = b""
     has_margin: bool = False
+    restricted_ids: IdsBySchema = msgspec.field(default_factory=dict)
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -55,10 +59,10 @@ class BindIdempotencyKey(Message, frozen=True, tag=80):
     network_snapshot_id: bytes
 
 
-class ResolveRequest(Message, frozen=True, tag=60):
-    """The canonical form of an unresolved request on its new network snapshot.
+class ResolvedForm(Message, frozen=True):
+    """The canonical form of some sources of an unresolved request, on its new network snapshot.
 
-    It has no `definitions` if the sources are invalid there, or no longer equivalent.
+    It has no `definitions` if the sources are invalid there.
     """
 
     release_id: bytes
@@ -69,6 +73,18 @@ class ResolveRequest(Message, frozen=True, tag=60):
     value_count: int = 0
     # Its release id in each inherited context of the network snapshot, with that context.
     inherited_ids: tuple[tuple[bytes, tuple[int, int]], ...] = ()
+    restricted_ids: tuple[tuple[bytes, tuple[bytes, ...]], ...] = ()  # The items of `IdsBySchema`.
+
+
+class ResolveRequest(ResolvedForm, frozen=True, tag=60):
+    other_forms: tuple[ResolvedForm, ...] = ()  # Of sources that are no longer equivalent.
+
+
+class RecordOutcome(Message, frozen=True, tag=81):
+    """Changes nothing but the outcome of its `Call`, which the API has decided without the log."""
+
+    release_id: bytes = b""
+    refusal: Refusal | None = None
 
 
 class CreateAnalyst(Message, frozen=True, tag=2):
@@ -192,6 +208,7 @@ class RecordSiteCharges(Message, frozen=True, tag=16):
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     position: Position
     origin: ReleaseOrigin | None = None  # The date of the commit, and the analyst who pays.
+    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
 
 
 class RecordNetworks(Message, frozen=True, tag=17):
@@ -245,6 +262,7 @@ class RecoveredRelease(Message, frozen=True):
     document: bytes  # In its stored form.
     purpose: str = ""
     site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # Of each site's commit.
+    restrictions: tuple[Restriction, ...] = ()
 
 
 class RecoverReleases(Message, frozen=True, tag=45):
@@ -262,6 +280,7 @@ Command = (
     Admit
     | BindIdempotencyKey
     | ResolveRequest
+    | RecordOutcome
     | CreateAnalyst
     | SetQuota
     | UpdateQuota
@@ -396,6 +415,10 @@ class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
 
+class ActivateRosters(Message, frozen=True, tag=61):
+    """Activates the rosters for which `Dataset.is_draining` is set; see `commit.pooled_drain`."""
+
+
 class SkipAttempts(Message, frozen=True, tag=21):
     """Only in logs of version 0.3.0 or earlier."""
 
@@ -415,6 +438,7 @@ AnyEntry = (
     | CloseBatch
     | StartIncarnation
     | ContinueSweeps
+    | ActivateRosters
     | SkipAttempts
 )
 

@@ -4,10 +4,11 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
-from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.archive import Archive, get_partial_network_id
 from stickystats.coordinator.state.budgets import Sites
 from stickystats.coordinator.state.charges import remove_shared_sites
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.restrictions import list_draws
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -45,16 +46,16 @@ class Holders:
         return tuple(site for site in sites if draw_counts[site, snapshots[site]] == own_count)
 
     def add_holder(self, request: Request) -> None:
-        network_id = self._network_ids[request.release_id] = request.network_snapshot_id
-        for statistic_id in request.costs:
+        self._network_ids[request.release_id] = request.network_snapshot_id
+        for statistic_id, network_id in self._list_held_networks(request).items():
             counts = self._holder_counts.setdefault(key := (request.dataset, statistic_id), {})
             if add_count(counts, network_id, 1) == 1 and len(counts) > 1:
                 for added_id in [network_id] if key in self._draw_counts else counts:
                     self._count_draws(key, added_id, 1)
 
     def remove_holder(self, request: Request) -> None:
-        network_id = self._network_ids.pop(request.release_id)
-        for statistic_id in request.costs:
+        del self._network_ids[request.release_id]
+        for statistic_id, network_id in self._list_held_networks(request).items():
             counts = self._holder_counts[key := (request.dataset, statistic_id)]
             if add_count(counts, network_id, -1):
                 continue
@@ -64,6 +65,14 @@ class Holders:
                 del self._draw_counts[key]
             else:
                 del self._holder_counts[key]
+
+    def _list_held_networks(self, request: Request) -> dict[bytes, bytes]:
+        """Return, by statistic id, the network snapshot id of the sites that draw it."""
+        network_id = request.network_snapshot_id
+        if not request.restrictions:
+            return dict.fromkeys(request.costs, network_id)
+        draws = list_draws(request, self._archive.get_network(network_id).record.sites)
+        return {key: get_partial_network_id(network_id, sites) for key, (sites, _) in draws.items()}
 
     def _count_draws(self, key: tuple[str, bytes], network_id: bytes, sign: int) -> None:
         draw_counts = self._draw_counts.setdefault(key, Counter())

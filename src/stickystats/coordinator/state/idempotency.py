@@ -25,11 +25,12 @@ def check_idempotency_key(
         return idempotency_id, digest
     pinned = command.network_snapshot_id or record.network_snapshot_id
     if (digest, pinned) != (record.request_digest, record.network_snapshot_id):
-        raise Refused(
-            "idempotency_conflict",
-            f"Idempotency-Key {command.idempotency_key!r} was used with another request",
-        )
+        raise create_conflict_error(command.idempotency_key)
     return None
+
+
+def create_conflict_error(key: str) -> Refused:
+    return Refused("idempotency_conflict", f"Idempotency-Key {key!r} was used with another request")
 
 
 def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:

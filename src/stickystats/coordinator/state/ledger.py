@@ -11,9 +11,19 @@ from typing import NamedTuple
 from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.budgets import Budgets, SiteAmounts, Sites
 from stickystats.coordinator.state.charges import Charges
+from stickystats.coordinator.state.commands import IdsBySchema
 from stickystats.coordinator.state.holders import Holders
 from stickystats.coordinator.state.model import CoordinatorState, Request
 from stickystats.coordinator.state.quotas import Quotas
+from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.restrictions import (
+    Draws,
+    create_restrictions,
+    group_sites_by_schema,
+    list_draws,
+    select_statistic,
+)
+from stickystats.query.identity import get_statistic_id
 
 
 class Demand(NamedTuple):
@@ -63,7 +73,43 @@ class Ledger:
     def list_uncharged_ids(self, request: Request) -> list[bytes]:
         """Return the ids of the statistics that some site has yet to charge."""
         network = self._archive.get_network(request.network_snapshot_id)
-        return list(self._list_uncharged_costs(request, network))
+        if not request.restrictions:
+            return list(self._list_uncharged_costs(request, network))
+        return [
+            get_statistic_id(definition)
+            for index, definition in enumerate(request.definitions)
+            if self._list_uncharged_costs(select_statistic(request, index), network)
+        ]
+
+    def has_shared_draw(self, request: Request) -> bool:
+        """Return whether a site has charged one of the draws, or holds it for another request."""
+        unreserved = self.get_demand(request).unreserved
+        return min(map(unreserved.get_amount, unreserved.sites)) < sum(request.costs.values())
+
+    def restrict_request(
+        self, request: Request, ids_by_schema: IdsBySchema, registry: Registry
+    ) -> None:
+        """Set `request.restrictions`. A statistic that a site has under its own id keeps that id.
+
+        Versions up to 0.5.0 restricted nothing, so they have made such draws.
+        """
+        if not ids_by_schema:
+            return
+        network = self._archive.get_network(request.network_snapshot_id)
+        own_ids = tuple(map(get_statistic_id, request.definitions))
+        undrawn_sites = {
+            key: set(self._holders.get_unheld_sites(request, key, sites))
+            for key, (sites, _) in self._list_uncharged_costs(request, network).items()
+        }
+        ids_by_site = {}
+        for digest, sites in group_sites_by_schema(registry, network).items():
+            pairs = list(zip(own_ids, ids_by_schema.get(digest, own_ids), strict=True))
+            for site in sites:
+                ids = tuple(
+                    new if site in undrawn_sites.get(own, ()) else own for own, new in pairs
+                )
+                ids_by_site[site] = () if ids == own_ids else ids
+        request.restrictions = create_restrictions(ids_by_site)
 
     def get_demand(self, request: Request) -> Demand:
         """Return the cost of `request`, leaving out its own reservation. Changes nothing."""
@@ -85,6 +131,10 @@ class Ledger:
         )
 
     def reserve(self, request: Request, demand: Demand) -> None:
+        if request.restrictions:  # `Holders` reads these records.
+            all_sites = self._archive.get_network(request.network_snapshot_id).record.sites
+            for sites, _ in list_draws(request, all_sites).values():
+                self._archive.put_partial_network(request.network_snapshot_id, sites)
         self.budgets.add_amounts(request.dataset, demand.unreserved, reserved_sign=1)
         self.quotas.add_reservation(request, demand.quota)
         self._holders.add_holder(request)
@@ -96,7 +146,12 @@ class Ledger:
         """
         network = self._archive.get_network(network_snapshot_id)
         uncharged = self._list_uncharged_costs(request, network)
-        self._charges.add_charges(request.dataset, uncharged, network_snapshot_id)
+        if request.restrictions:
+            for key, (sites, _) in uncharged.items():
+                partial_id = self._archive.put_partial_network(network_snapshot_id, sites)
+                self._charges.add_charges(request.dataset, [key], partial_id)
+        else:
+            self._charges.add_charges(request.dataset, uncharged, network_snapshot_id)
         amounts = _sum_costs(network.record.sites, uncharged.values())
         self.budgets.add_amounts(request.dataset, amounts, charged_sign=1, reserved_sign=-1)
         return _get_quota_amounts(request, amounts, uncharged)
@@ -141,12 +196,14 @@ class Ledger:
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
         self.quotas.add_charge(request.analyst, request.dataset, roster_id, amounts)
 
-    def _list_uncharged_costs(
-        self, request: Request, network: Network
-    ) -> dict[bytes, tuple[Sites, int]]:
+    def _list_uncharged_costs(self, request: Request, network: Network) -> Draws:
         """Return, by statistic id, the sites that have yet to charge it, if any, and its cost."""
-        uncharged = self._charges.get_uncharged_sites(request.dataset, request.costs, network)
-        return {key: (sites, request.costs[key]) for key, sites in uncharged.items()}
+        draws = list_draws(request, network.record.sites)
+        uncharged = self._charges.get_uncharged_sites(request.dataset, draws, network)
+        if request.restrictions:
+            for key, sites in uncharged.items():
+                uncharged[key] = tuple(filter(set(draws[key][0]).__contains__, sites))
+        return {key: (sites, draws[key][1]) for key, sites in uncharged.items() if sites}
 
     def _remove_holder(self, request: Request) -> None:
         self.quotas.remove_reservation(request)

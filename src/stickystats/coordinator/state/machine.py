@@ -2,13 +2,13 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
-from stickystats.coordinator.state.calls import apply_call
+from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
 from stickystats.coordinator.state.earlier import index_legacy_releases
 from stickystats.coordinator.state.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.model import (
@@ -54,6 +54,9 @@ class CoordinatorMachine:
         """Return the open request, or else how the release last ended."""
         return self.state.requests.get(release_id) or self.archive.get_release(release_id)
 
+    def has_outcome(self, call: commands.Call | None) -> bool:
+        return call is not None and self._records.get(CALL_PREFIX + call.call_id) is not None
+
     def get_oldest_roster_versions(self) -> dict[str, int]:
         """Return, per dataset, the lowest roster version that sites must keep pinned."""
         roster_ids = {dataset.roster_id for dataset in self.state.datasets.values()}
@@ -77,7 +80,7 @@ class CoordinatorMachine:
         if self.state.rules_version and not rules_version:
             upgrade_state(self.state, self.admission)
         if isinstance(entry, commands.Submission) and isinstance(
-            entry.command, commands.Admit | commands.BindIdempotencyKey
+            entry.command, commands.Admit | commands.BindIdempotencyKey | commands.RecordOutcome
         ):
             return
         # Only the entries of a release's own course are known to leave the caches valid.
@@ -105,7 +108,12 @@ class CoordinatorMachine:
                 self.admission.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
-                self._refresh_datasets()
+                datasets = self.state.datasets
+                self._refresh_datasets(
+                    [name for name in datasets if not datasets[name].is_draining]
+                )
+            case commands.ActivateRosters():
+                self._refresh_datasets(self.state.datasets)
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
                 for charges in settle_attempts(self.state, self.archive, entry):
@@ -190,6 +198,8 @@ class CoordinatorMachine:
             if isinstance(command, commands.BindIdempotencyKey):
                 bind_idempotency_key(self.archive, command)
                 return Outcome()
+            if isinstance(command, commands.RecordOutcome):
+                return Outcome(command.release_id, command.refusal)
             if isinstance(command, commands.ResolveRequest):
                 self.admission.supersession.resolve_request(command)
                 return Outcome()
@@ -241,12 +251,18 @@ class CoordinatorMachine:
                 is_quota_per_site=True,
                 vote_time_ms=time_ms,
                 site_times_ms=select_later_dates(release.site_times_ms, time_ms),
+                restrictions=release.restrictions,
             )
             self.admission.save_recovered_release(request, release.document)
 
-    def _refresh_datasets(self) -> None:
+    def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:
+        """In `drained_names`, the leader has let the committed pooled attempts finish."""
         for name in self.state.datasets:
-            is_roster_activated = self.registry.refresh_dataset(name)
+            needs_drain = self.admission.supersession.ends_pooled_attempt
+            is_drained = name in drained_names or not self.state.rules_version
+            is_roster_activated = self.registry.refresh_dataset(
+                name, None if is_drained else needs_drain
+            )
             self.admission.clear_caches()
             if is_roster_activated:
                 self.admission.supersede(name)

@@ -1,17 +1,19 @@
 """The bounded part of the coordinator's replicated state. History is in `archive`."""
 
+from hashlib import sha256
 from typing import Literal
 
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, Position, Refusal
+from stickystats.protocol.messages import DatasetView, Position, Refusal, Restriction
 from stickystats.protocol.roster import Member
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
 MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
 MAX_REQUESTERS, MAX_SOURCES = 1024, 16  # Per request.
+UNSTORED_SOURCE = b""  # Stands for the digest of each source beyond a limit.
 REQUESTER_OVERHEAD_BYTES = 128
 RULES_VERSION = 1  # See `CoordinatorState.rules_version`.
 
@@ -109,6 +111,7 @@ class Dataset(msgspec.Struct):
     aliased_schemas: list[bytes] = []  # Their content, which a restored site needs.
     withdrawn_schema_versions: list[int] = []
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
+    is_draining: bool = False  # The proposed roster waits only for an `ActivateRosters`.
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -148,6 +151,21 @@ class Requester(msgspec.Struct, frozen=True):
         return len(self.purpose.encode()) + REQUESTER_OVERHEAD_BYTES
 
 
+class Senders(msgspec.Struct, frozen=True):
+    """The analysts who sent one source of a request, and the groups of their idempotency keys."""
+
+    analysts: tuple[str, ...] = ()
+    key_groups: tuple[int, ...] = ()
+
+    def __or__(self, other: "Senders") -> "Senders":
+        analysts = tuple(dict.fromkeys(self.analysts + other.analysts))
+        return Senders(analysts, self.key_groups + other.key_groups)
+
+
+def get_source_digest(source: bytes) -> bytes:
+    return sha256(source).digest()
+
+
 class Request(msgspec.Struct):
     """An accepted request. Its life:
 
@@ -176,8 +194,10 @@ class Request(msgspec.Struct):
     key_groups: list[int] = []  # See `IdempotencyRecord`.
     extra_quota: dict[str, int] = {}  # The `extra` amounts, by site, of the reserved quota.
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `refusals`.
-    # Every `Admit.source` that it answers, with its first sender. Empty if any one is unknown.
+    # Each `Admit.source` that it answers, with its first sender. Empty if version 0.5.0 or an
+    # earlier one admitted it.
     sources: dict[bytes, str] = {}
+    senders: dict[bytes, Senders] = {}  # By the digest of a source, or by `UNSTORED_SOURCE`.
     has_margin: bool = False  # In any source.
     inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
@@ -185,6 +205,7 @@ class Request(msgspec.Struct):
     requires_charged_draws: bool = False  # As in `Readmit`.
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
     site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
+    restrictions: tuple[Restriction, ...] = ()
 
     @property
     def is_legacy(self) -> bool:
@@ -222,9 +243,38 @@ class Request(msgspec.Struct):
         self.personal_refusals = self.personal_refusals | other.personal_refusals
         for requester in self.requesters:
             self.personal_refusals.pop(requester.analyst, None)
-        sources = self.sources | other.sources | self.sources
-        is_complete = self.sources and other.sources and len(sources) <= MAX_SOURCES
-        self.sources = sources if is_complete else {}
+        if not self.sources or not other.list_source_digests():
+            self.sources, self.senders = {}, {}
+            return
+        senders = {digest: self.get_senders(digest) for digest in self.list_source_digests()}
+        for digest in other.list_source_digests():
+            senders[digest] = senders.get(digest, Senders()) | other.get_senders(digest)
+        self.sources, self.senders = self.sources | other.sources | self.sources, senders
+
+    def list_source_digests(self) -> list[bytes]:
+        return list(self.senders or map(get_source_digest, self.sources))
+
+    def get_senders(self, source_digest: bytes) -> Senders:
+        """Without a record of them, every requester counts as a sender."""
+        if source_digest in self.senders:
+            return self.senders[source_digest]
+        return Senders(tuple(item.analyst for item in self.requesters), tuple(self.key_groups))
+
+    def select_sources(self, digests: tuple[bytes, ...]) -> "Request":
+        """Return a copy that answers only the senders of the sources with `digests`."""
+        senders = {digest: self.get_senders(digest) for digest in digests}
+        analysts = {name for item in senders.values() for name in item.analysts}
+        return msgspec.structs.replace(
+            self,
+            requesters=[item for item in self.requesters if item.analyst in analysts],
+            key_groups=[group for item in senders.values() for group in item.key_groups],
+            sources={
+                source: analyst
+                for source, analyst in self.sources.items()
+                if get_source_digest(source) in digests
+            },
+            senders=senders,
+        )
 
 
 class Session(msgspec.Struct):

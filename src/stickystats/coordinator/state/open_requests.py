@@ -109,6 +109,10 @@ class OpenRequests:
             with self.update_request(request):
                 self._number_request(request)
 
+    def allocate_sequence(self) -> int:
+        self._state.last_request_sequence += 1
+        return self._state.last_request_sequence
+
     def create_sweep(self) -> Sweep:
         return Sweep(0, self._state.last_request_sequence)
 
@@ -121,8 +125,7 @@ class OpenRequests:
         return [self._by_sequence[sequence] for sequence in sequences[start:end]]
 
     def _number_request(self, request: Request) -> None:
-        self._state.last_request_sequence += 1
-        request.sequence = self._state.last_request_sequence
+        request.sequence = self.allocate_sequence()
 
     def _index_request(self, request: Request, sign: int) -> None:
         release_id, network_id = request.release_id, request.network_snapshot_id

@@ -1,7 +1,7 @@
 """Analysts, sites, datasets and rosters in the coordinator's replicated state."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -198,10 +198,12 @@ class Registry:
             site.event_number, site.datasets = event.number, event.datasets
             self.record_position(site_name, event.position)
 
-    def refresh_dataset(self, name: str) -> bool:
+    def refresh_dataset(
+        self, name: str, needs_drain: Callable[[bytes], bool] | None = None
+    ) -> bool:
         """Derive totals, roster and current snapshot from the sites' views.
 
-        Return whether the proposed roster became active.
+        Return whether the proposed roster became active. It waits if `needs_drain` of its id.
         """
         dataset = self._state.datasets[name]
         for site in self._state.sites:
@@ -214,7 +216,8 @@ class Registry:
             and dataset.supersession_sweep is None
             and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
         )
-        if is_activated:
+        dataset.is_draining = bool(is_activated and needs_drain and needs_drain(proposed_ids[0]))
+        if is_activated := is_activated and not dataset.is_draining:
             dataset.roster_id, dataset.proposed_roster_id = proposed_ids[0], None
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})

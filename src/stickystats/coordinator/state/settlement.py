@@ -28,7 +28,9 @@ def add_unsettled_attempt(
     costs = tuple(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
-    record = UnsettledAttempt(request.network_snapshot_id, request.definitions, costs)
+    record = UnsettledAttempt(
+        request.network_snapshot_id, request.definitions, costs, request.restrictions
+    )
     is_void = not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
         archive.put_unsettled_attempt(number, record)
@@ -92,5 +94,6 @@ def settle_attempts(
             record = archive.get_unsettled_attempt(number)
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]
             yield RecordSiteCharges(
-                entry.site, dataset, snapshot, record.definitions, record.costs, entry.position
+                *(entry.site, dataset, snapshot, record.definitions, record.costs, entry.position),
+                restricted_ids=messages.get_restricted_ids(record.restrictions, entry.site),
             )

@@ -8,36 +8,33 @@ Every other request *starts afresh*. One that has not started keeps the sites th
 site left gets the active roster, and so does a pooled one, whose masks and noise depend on the
 roster. If its canonical form can differ there, it stays *unresolved* until the leader has
 canonicalized its sources again, outside `apply`, and has logged the result in a `ResolveRequest`.
+Sources that are no longer equivalent then become separate requests.
 """
 
 from collections.abc import Callable
-from hashlib import sha256
 
 from msgspec.structs import replace
 
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
-from stickystats.coordinator.state.commands import ResolveRequest
+from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
-from stickystats.coordinator.state.model import CoordinatorState, Request
+from stickystats.coordinator.state.model import CoordinatorState, Request, get_source_digest
 from stickystats.coordinator.state.open_requests import OpenRequests
 from stickystats.coordinator.state.pooled import PooledMechanisms
+from stickystats.coordinator.state.redirects import UNRESOLVABLE_REFUSAL, create_redirect
 from stickystats.coordinator.state.refusals import refuse_request
 from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.restrictions import (
+    create_restrictions,
+    list_older_schemas,
+    select_statistic,
+)
 from stickystats.coordinator.state.settlement import add_unsettled_attempt, update_settling_flag
 from stickystats.privacy.amounts import parse_amount
-from stickystats.protocol.messages import Refusal
+from stickystats.protocol.messages import Restriction, get_restricted_ids
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism
-
-UNRESOLVABLE_REFUSAL = Refusal(
-    "snapshot_retired",
-    "the roster changed, and the request can have another canonical form on the current snapshot; "
-    "send it again for that snapshot",
-)
-
-
-def get_source_digest(source: bytes) -> bytes:
-    return sha256(source).digest()
+from stickystats.query.restriction import has_category
 
 
 class Supersession:
@@ -65,6 +62,19 @@ class Supersession:
         sites = self._archive.get_network(network_id).record.sites
         return not set(roster.site_names).issuperset(sites)
 
+    def ends_pooled_attempt(self, roster_id: bytes) -> bool:
+        """Return whether the activation of the roster would supersede a pooled attempt."""
+        roster = self._archive.get_roster(roster_id)
+        network_ids = {
+            item.network_snapshot_id
+            for item in self._state.requests.values()
+            if item.attempt
+            and item.dataset == roster.dataset
+            and read_mechanism(item.definitions[0])
+        }
+        networks = map(self._archive.get_network, network_ids)
+        return any(not set(roster.site_names).issuperset(item.record.sites) for item in networks)
+
     def start_sweep(self, name: str) -> None:
         """Call when a roster of the dataset has become active."""
         dataset = self._state.datasets[name]
@@ -90,24 +100,71 @@ class Supersession:
         old, network_id = self._state.requests.get(command.release_id), command.network_snapshot_id
         if old is None or old.target_network_id != network_id or self.needs_dropped_site(old):
             return
-        if tuple(map(get_source_digest, old.sources)) != command.source_digests:
+        forms = (command, *command.other_forms)
+        digests = {digest for form in forms for digest in form.source_digests}
+        mechanisms = {read_mechanism(form.definitions[0]) for form in forms if form.definitions}
+        is_current = mechanisms <= {None, self._mechanisms.get_current(network_id)}
+        if digests != set(map(get_source_digest, old.sources)) or not is_current:
             return
-        for release_id, context in command.inherited_ids:
+        parts = [(old.select_sources(form.source_digests), form) for form in forms]
+        successors = [
+            (part, request)
+            for part, form in parts
+            if part.requesters and (request := self._resolve_form(part, form))
+        ]
+        if not successors:
+            return self._refuse_request(old)
+        self._queue.remove_request(old)
+        targets: dict[bytes, bytes] = {}
+        ended_groups = set(old.key_groups)
+        for part, request in successors:
+            targets |= dict.fromkeys(map(get_source_digest, part.sources), request.release_id)
+            ended_groups.difference_update(part.key_groups)
+            self._add_successor(part, request, keeps_votes=False)
+        for key_group in sorted(ended_groups):
+            self._archive.release_key_group(key_group)
+        self._archive.put_redirect(old.release_id, create_redirect(old, targets))
+        self._state.datasets[old.dataset].needs_retry = True
+
+    def _resolve_form(self, old: Request, form: ResolvedForm) -> Request | None:
+        network_id = form.network_snapshot_id
+        for release_id, context in form.inherited_ids:
             if context in self._archive.list_inherited_contexts(release_id):
                 # That release is open or saved, and answers every repeat on this snapshot.
-                self._state.datasets[old.dataset].needs_retry = True
-                inherited = replace(old, release_id=release_id)
-                return self._replace_request(old, inherited, False, command.source_digests)
-        if not command.definitions:
-            return self._refuse_request(old)
-        mechanism = read_mechanism(command.definitions[0])
-        if mechanism not in (None, self._mechanisms.get_current(network_id)):
-            return
-        amounts = list(map(parse_amount, command.costs))
-        request = _create_successor(old, network_id, command.definitions, amounts)
-        request.value_count = command.value_count
-        self._replace_request(old, request, False, command.source_digests)
-        self._state.datasets[old.dataset].needs_retry = True
+                return replace(old, release_id=release_id)
+        if not form.definitions:
+            return None
+        amounts = list(map(parse_amount, form.costs))
+        request = _create_successor(old, network_id, form.definitions, amounts)
+        request.value_count = form.value_count
+        self._ledger.restrict_request(request, dict(form.restricted_ids), self._registry)
+        if self._replaces_shared_draw(old, request):
+            return self._keep_definitions(old, network_id)
+        return request
+
+    def _replaces_shared_draw(self, old: Request, request: Request) -> bool:
+        """Return whether a margin's new cost would make a site draw again what it has paid for.
+
+        With fewer sites, the old cost meets the margin too.
+        """
+        old_record, record = (
+            self._archive.get_network(item.network_snapshot_id).record for item in (old, request)
+        )
+        if (
+            read_mechanism(old.definitions[0])
+            or old_record.schema_version != record.schema_version
+            or not set(old_record.sites).issuperset(record.sites)
+            or request.release_id in self._state.requests
+            or isinstance(self._archive.get_release(request.release_id), Saved)
+        ):
+            return False
+        kept = replace(old, network_snapshot_id=request.network_snapshot_id)
+        kept.restrictions = self._keep_restrictions(old, request.network_snapshot_id)
+        return any(
+            self._ledger.has_shared_draw(select_statistic(kept, index))
+            for index, definition in enumerate(old.definitions)
+            if definition != request.definitions[index]
+        )
 
     def _supersede_requests(
         self, name: str, requests: list[Request], successor_roster_ids: dict[bytes, bytes]
@@ -137,19 +194,55 @@ class Supersession:
         if old.attempt:
             self._ledger.refund(old)
         contexts = self._list_other_contexts(old, network_id, old.has_margin)
-        if contexts and not keeps_votes:
+        network = self._archive.get_network(network_id)
+        # Versions up to 0.5.0 logged no sources. Such a request keeps its costs.
+        if not old.sources:
+            contexts = self._list_other_contexts(old, network_id, has_margin=False)
+        is_restricted = (
+            old.sources
+            and has_category(old.definitions)
+            and list_older_schemas(self._registry, network)
+        )
+        if (contexts or is_restricted) and not keeps_votes:
             return self._defer_request(old, network_id)
+        request = self._keep_definitions(old, network_id)
+        self._archive.put_redirect(old.release_id, Redirect(request.release_id))
+        self._queue.remove_request(old)
+        self._add_successor(old, request, keeps_votes)
+
+    def _keep_definitions(self, old: Request, network_id: bytes) -> Request:
+        """Return the successor with the same statistics, and let a repeat find it."""
+        archive = self._archive
         definitions = self._mechanisms.rebind_definitions(old.definitions, network_id)
         request = _create_successor(old, network_id, definitions, _list_amounts(old))
-        if not old.sources and definitions == old.definitions:
-            # Versions up to 0.5.0 did not log whether a request has a margin.
-            contexts = self._list_other_contexts(old, network_id, has_margin=True)
-        if contexts:
-            record = self._archive.get_network(old.network_snapshot_id).record
+        request.restrictions = self._keep_restrictions(old, network_id)
+        may_have_margin = old.has_margin or not old.sources
+        if mechanism := read_mechanism(old.definitions[0]):
+            if may_have_margin and self._state.rules_version:
+                pricings = archive.list_inherited_pricings(old.release_id)
+                for identifier in (network_id, request.release_id):
+                    archive.add_inherited_pricings(identifier, pricings or [mechanism.pricing])
+        elif contexts := self._list_other_contexts(old, network_id, may_have_margin):
+            record = archive.get_network(old.network_snapshot_id).record
             request.inherited_schema_version = old.inherited_schema_version or record.schema_version
-            self._archive.add_inherited_contexts(network_id, contexts)
-            self._archive.add_inherited_contexts(request.release_id, contexts)
-        self._replace_request(old, request, keeps_votes, ())
+            for identifier in (network_id, request.release_id):
+                archive.add_inherited_contexts(identifier, contexts)
+        return request
+
+    def _keep_restrictions(self, old: Request, network_id: bytes) -> tuple[Restriction, ...]:
+        """Return those of the sites that have the same snapshot in `network_id`."""
+        if not old.restrictions:
+            return ()
+        old_snapshots = self._archive.get_network(old.network_snapshot_id).snapshots_by_site
+        return create_restrictions(
+            {
+                site: get_restricted_ids(old.restrictions, site)
+                for site, snapshot in self._archive.get_network(
+                    network_id
+                ).snapshots_by_site.items()
+                if old_snapshots.get(site) == snapshot
+            }
+        )
 
     def _list_other_contexts(
         self, request: Request, network_id: bytes, has_margin: bool
@@ -173,11 +266,8 @@ class Supersession:
     def _refuse_request(self, request: Request) -> None:
         refuse_request(self._state, self._archive, self._queue, request, UNRESOLVABLE_REFUSAL)
 
-    def _replace_request(
-        self, old: Request, request: Request, keeps_votes: bool, source_digests: tuple[bytes, ...]
-    ) -> None:
-        self._archive.put_redirect(old.release_id, Redirect(request.release_id, source_digests))
-        self._queue.remove_request(old)
+    def _add_successor(self, old: Request, request: Request, keeps_votes: bool) -> None:
+        """Let `request`, or the release that has its id already, answer the removed `old`."""
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if is_saved and self._state.rules_version:
             return
@@ -188,12 +278,14 @@ class Supersession:
             if self._state.rules_version and not keeps_votes:
                 with self._queue.update_request(existing):
                     existing.idempotency_keys += old.idempotency_keys
+                    existing.requires_charged_draws &= old.requires_charged_draws
                     return existing.merge_requesters(old)
             if existing.attempt:
                 self._ledger.refund(existing)
                 request.requesters = existing.requesters
             self._queue.remove_request(existing)
             predecessors.append(existing)
+        request.requires_charged_draws = all(item.requires_charged_draws for item in predecessors)
         for predecessor in predecessors:
             request.idempotency_keys += predecessor.idempotency_keys
             if self._state.rules_version:

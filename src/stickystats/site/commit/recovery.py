@@ -17,6 +17,7 @@ from stickystats.protocol.messages import (
     MAX_SEALED_BYTES,
     Prepare,
     ReleaseRequest,
+    Restriction,
     decode_network_snapshot,
 )
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
@@ -79,7 +80,11 @@ class HistoryReader:
                 continue
             if not query.is_poll:
                 fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
-                request = ReleaseRequest(0, event.release_id, *fields, requires_charged_draws=True)
+                request = ReleaseRequest(
+                    *(0, event.release_id, *fields),
+                    requires_charged_draws=True,
+                    restrictions=(Restriction((self._machine.name,), event.restricted_ids),),
+                )
                 self._responder.start_repeat(Prepare(event.dataset, 0, (request,)))
             is_pending |= self._responder.is_repeat_pending(event.release_id)
         return is_pending
@@ -105,6 +110,7 @@ class HistoryReader:
                         is_commit=event.kind != "prepare",
                         time_ms=max(0, event.time_ms),
                         is_restored=event.kind == RESTORED_KIND,
+                        restricted_ids=event.restricted_ids,
                     )
                 )
         return recovery.CommitPage(tuple(events), None)
@@ -157,7 +163,8 @@ class HistoryReader:
             return None
         machine = self._machine
         snapshot = network.snapshots[roster.site_names.index(machine.name)]
-        draw_ids = get_draw_ids(roster.lineage, snapshot, release.statistic_ids)
+        drawn_ids = event.restricted_ids or release.statistic_ids
+        draw_ids = get_draw_ids(roster.lineage, snapshot, drawn_ids)
         record = machine.state.datasets[roster.dataset].snapshots.get(snapshot)
         draws = map(machine.ledger.get_draw, draw_ids)
         if record is None or not all(

@@ -10,10 +10,12 @@ from stickystats.protocol.messages import (
     Refusal,
     ReleaseRequest,
     decode_network_snapshot,
+    get_restricted_ids,
 )
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.form_version import get_form_version
 from stickystats.query.identity import (
     get_draw_ids,
     get_network_snapshot_id,
@@ -21,6 +23,7 @@ from stickystats.query.identity import (
     get_statistic_id,
 )
 from stickystats.query.pooled import check_mechanisms
+from stickystats.query.restriction import Restrictor
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic
 from stickystats.query.validation import DefinitionValidator
@@ -29,6 +32,13 @@ from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 
 MAX_DETAIL_LENGTH = 1000
+# Restrictions are checked on the event loop, and a step takes about a microsecond.
+RESTRICTION_INTERVAL_MS = 200
+RESTRICTION_STEPS_PER_INTERVAL = 20_000
+
+
+class ValidationPostponed(Exception):
+    """The validator has used its time. It keeps its results, so a repeated call gets further."""
 
 
 class RequestValidator:
@@ -37,6 +47,8 @@ class RequestValidator:
         self._get_roster = get_roster
         self._decode_network_snapshot = lru_cache(maxsize=16)(decode_network_snapshot)
         self._resolve_snapshot = lru_cache(maxsize=16)(self._resolve_uncached_snapshot)
+        self._get_restrictor = lru_cache(maxsize=16)(_create_restrictor)
+        self._interval_index = self._interval_step_count = 0
 
     def create_entry(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
@@ -57,7 +69,9 @@ class RequestValidator:
             statistic_ids = list(map(get_statistic_id, request.definitions))
             if get_release_id(network_snapshot_id, statistic_ids) != request.release_id:
                 raise InvalidRequest("the release id does not match the request")
-            draw_ids = get_draw_ids(dataset.lineage, snapshot, statistic_ids)
+            if restricted_ids := get_restricted_ids(request.restrictions, self._site_name):
+                self._check_restricted_ids(dataset, snapshot, request, restricted_ids, time_ms)
+            draw_ids = get_draw_ids(dataset.lineage, snapshot, restricted_ids or statistic_ids)
             draws, statistics = [], []
             cost, charge = None, ""
             for draw_id, definition, result in zip(
@@ -71,7 +85,37 @@ class RequestValidator:
         except (InvalidRequest, *DECODE_ERRORS) as error:
             refusal = Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
             return PrepareAttempt(*header, *requester, refusal=refusal), []
-        return PrepareAttempt(*header, *requester, roster_id, snapshot, tuple(draws)), statistics
+        fields = (*header, *requester, roster_id, snapshot, tuple(draws))
+        return PrepareAttempt(*fields, restricted_ids=restricted_ids), statistics
+
+    def _check_restricted_ids(
+        self,
+        dataset: Dataset,
+        snapshot: str,
+        request: ReleaseRequest,
+        restricted_ids: tuple[bytes, ...],
+        time_ms: int,
+    ) -> None:
+        """Under the id of another statistic, one noise stream would cover two different values."""
+        if len(restricted_ids) != len(request.definitions):
+            raise InvalidRequest("a restriction must have one statistic id per definition")
+        schema = dataset.schemas[dataset.snapshots[snapshot].schema_version - 1]
+        restrictor = self._get_restrictor(schema, get_form_version(dataset.lineage))
+        if (index := time_ms // RESTRICTION_INTERVAL_MS) != self._interval_index:
+            self._interval_index, self._interval_step_count = index, 0
+        for definition, restricted_id in zip(request.definitions, restricted_ids, strict=True):
+            if restricted_id == get_statistic_id(definition):
+                continue
+            # The repeat of a restored release has no attempt, and is not sent again.
+            if request.attempt and self._interval_step_count >= RESTRICTION_STEPS_PER_INTERVAL:
+                raise ValidationPostponed
+            previous_step_count = restrictor.step_count
+            expected_id = restrictor.get_restricted_id(definition)
+            self._interval_step_count += restrictor.step_count - previous_step_count
+            if restricted_id != expected_id:
+                raise InvalidRequest(
+                    f"a restriction does not match its definition under the schema of {snapshot!r}"
+                )
 
     def _resolve_uncached_snapshot(self, encoded: bytes) -> tuple[bytes, str]:
         """Return the network snapshot id and this site's snapshot id."""
@@ -113,6 +157,10 @@ def _check_schema(dataset: Dataset, snapshot: str, call: Prepare, request: Relea
 @lru_cache(maxsize=16)
 def _create_validator(encoded_schema: bytes) -> DefinitionValidator:
     return DefinitionValidator(decode_schema(encoded_schema))
+
+
+def _create_restrictor(encoded_schema: bytes, form_version: int) -> Restrictor:
+    return Restrictor(_create_validator(encoded_schema).schema, form_version)
 
 
 @lru_cache(maxsize=256)

@@ -29,6 +29,7 @@ class AuditEvent(msgspec.Struct, array_like=True, frozen=True, gc=False):
     purpose: str = ""
     snapshot: str = ""
     definitions: tuple[bytes, ...] = ()
+    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
 
 
 decode_audit_event = msgspec.msgpack.Decoder(AuditEvent).decode
@@ -47,7 +48,8 @@ class AuditTrail:
 
     def append(self, event: AuditEvent) -> None:
         state = self._state
-        encoded = encode(event)
+        # Without its last field, an event has the bytes that earlier versions hashed.
+        encoded = encode(event if event.restricted_ids else msgspec.structs.astuple(event)[:-1])
         state.sequence += 1
         state.chain_hash = get_chain_hash(state.chain_hash, state.sequence, encoded)
         self._records.put(AUDIT_PREFIX + state.sequence.to_bytes(8), state.chain_hash + encoded)
@@ -59,6 +61,7 @@ class AuditTrail:
         detail: str,
         snapshot: str = "",
         definitions: tuple[bytes, ...] = (),
+        restricted_ids: tuple[bytes, ...] = (),
     ) -> None:
         """Append an event that changes the site's view, and so must reach the coordinator."""
         self.append(
@@ -70,6 +73,7 @@ class AuditTrail:
                 analyst=self.actor,
                 snapshot=snapshot,
                 definitions=definitions,
+                restricted_ids=restricted_ids,
             )
         )
         self._state.event_number = self._state.sequence

@@ -19,6 +19,7 @@ from stickystats.protocol.messages import (
 from stickystats.protocol.roster import Member, Roster
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
+from stickystats.query.identity import get_draw_ids, list_drawn_ids
 
 
 class CreateDataset(Message, frozen=True, tag=1):
@@ -89,6 +90,17 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     snapshot: str
     charges: tuple[RestoredCharge, ...]
     origin: ReleaseOrigin | None = None
+    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
+
+    @property
+    def definitions(self) -> tuple[bytes, ...]:
+        return tuple(charge.definition for charge in self.charges)
+
+    def list_draw_costs(self, lineage: bytes) -> list[tuple[bytes, str]]:
+        """Return the draw id and the cost of each charge."""
+        drawn_ids = list_drawn_ids(self.definitions, self.restricted_ids)
+        draw_ids = get_draw_ids(lineage, self.snapshot, drawn_ids)
+        return list(zip(draw_ids, (charge.cost for charge in self.charges), strict=True))
 
 
 class RestoreReleases(Message, frozen=True, tag=22):
@@ -216,6 +228,7 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     # `attempt` or one of `supersedes`, if this site's signature proves a yes vote on `draws`.
     signed_attempt: int = 0
     is_repeat: bool = False  # It opens no attempt; see `Restoration.repeat_release`.
+    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `draws`.
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):

@@ -14,7 +14,6 @@ from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import ABORTED, Refusal, encode
 from stickystats.protocol.packing import unpack_values
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state import spending
 from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.commands import (
@@ -66,6 +65,15 @@ _decode_draw = msgspec.msgpack.Decoder(Draw).decode
 
 def are_draws_charged(draws: RequestedDraws) -> bool:
     return all(record is not None and record.state == "charged" for _, record in draws.values())
+
+
+def _check_saved_costs(draws: RequestedDraws) -> Refusal | None:
+    """A restore takes restricted ids from the coordinator, which could name a costlier draw."""
+    for requested, record in draws.values():
+        if record is not None and parse_amount(record.cost) != parse_amount(requested.cost):
+            detail = f"a restore recorded the cost {record.cost} for a draw of {requested.cost}"
+            return Refusal("site_policy", detail)
+    return None
 
 
 def _advance_attempt(dataset: Dataset, number: int, event: AttemptEvent) -> Attempt | None:
@@ -186,7 +194,7 @@ class Ledger:
         if self._state.rules_version:
             spending.record_clock_day(dataset, self._state.get_day())
         draws, added_cost = self.read_request(entry)
-        refusal = self._decide_vote(dataset, entry, added_cost)
+        refusal = _check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
         is_inherited = any(map(dataset.is_attempt_charged, entry.supersedes))
         attempt = _advance_attempt(dataset, entry.attempt, "vote_no" if refusal else "vote_yes")
@@ -194,6 +202,7 @@ class Ledger:
         attempt.release_id, attempt.roster_id = entry.release_id, entry.roster_id
         attempt.snapshot, attempt.draw_ids = entry.snapshot, tuple(map(_get_draw_id, entry.draws))
         attempt.refusal, attempt.is_charge_inherited = refusal, is_inherited
+        attempt.restricted_ids = entry.restricted_ids
         self._audit.append(
             AuditEvent(
                 "prepare" if refusal is None else "refuse",
@@ -207,6 +216,7 @@ class Ledger:
                 entry.purpose,
                 entry.snapshot,
                 tuple(map(_get_definition, entry.draws)),
+                entry.restricted_ids,
             )
         )
         for number in entry.supersedes:
@@ -219,7 +229,7 @@ class Ledger:
     def save_charged_values(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
         """Save the values of `entry`, whose draws are all charged, unless a vote on it is no."""
         draws, added_cost = self.read_request(entry)
-        refusal = self._decide_vote(dataset, entry, added_cost)
+        refusal = _check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
         if refusal or not are_draws_charged(draws):
             return refusal or ABORTED_REFUSAL
         self._reserve_draws(dataset, entry, draws)
@@ -259,10 +269,7 @@ class Ledger:
     def _add_doubt(self, number: int, attempt: RestoreCharges) -> None:
         name, snapshot = attempt.dataset, attempt.snapshot
         dataset = self._state.datasets[name]
-        costs = {
-            get_draw_id(dataset.lineage, snapshot, get_statistic_id(charge.definition)): charge.cost
-            for charge in attempt.charges
-        }
+        costs = dict(attempt.list_draw_costs(dataset.lineage))
         for draw_id, cost in costs.items():
             draw = self._restore_draw(name, draw_id, snapshot, cost)
             self._records.put(DRAW_PREFIX + draw_id, encode(draw))
@@ -273,9 +280,9 @@ class Ledger:
             # A delayed prepare can reach the site before it notices the rollback.
             dataset.in_doubt_refusals[number] = vote.refusal
             del dataset.attempts[number]
-        definitions = tuple(charge.definition for charge in attempt.charges)
+        request = (snapshot, attempt.definitions, attempt.restricted_ids)
         detail = f"{dataset.unit}=0"
-        self._audit.append_steward_event("restore_charges", name, detail, snapshot, definitions)
+        self._audit.append_steward_event("restore_charges", name, detail, *request)
         if dataset.is_attempt_charged(number):
             self._resolve_doubt(name, number, keeps_charge=True)
 
@@ -435,6 +442,5 @@ class Ledger:
         self, kind: str, dataset_name: str, number: int, attempt: Attempt, cost: int, detail: str
     ) -> None:
         time_ms, amount = self._state.time_ms, format_amount(cost)
-        self._audit.append(
-            AuditEvent(kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
-        )
+        fields = (kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
+        self._audit.append(AuditEvent(*fields, restricted_ids=attempt.restricted_ids))

@@ -50,6 +50,7 @@ class Attempt(msgspec.Struct):
     refusal: Refusal | None = None
     # An attempt that this one supersedes, or its own lost commit, has charged its draws.
     is_charge_inherited: bool = False
+    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
 
 
 class Dataset(msgspec.Struct):

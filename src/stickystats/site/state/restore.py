@@ -9,7 +9,6 @@ from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView, encode
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.ledger import Ledger
@@ -183,9 +182,8 @@ class Restoration:
                 _replay_legacy_view(state.datasets[name], view)
 
     def _check_charges(self, command: commands.RestoreCharges) -> None:
-        self._state.get_dataset(command.dataset)
-        for charge in command.charges:
-            parse_amount(charge.cost)
+        for _, cost in command.list_draw_costs(self._state.get_dataset(command.dataset).lineage):
+            parse_amount(cost)
 
     def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> None:
         name, snapshot, now_ms = command.dataset, command.snapshot, self._state.time_ms
@@ -198,20 +196,19 @@ class Restoration:
             self._ledger.commit(dataset, commands.CommitAttempt(now_ms, name, origin.attempt))
             needs_event = False
         cost, day = 0, time_ms // MILLISECONDS_PER_DAY
-        for charge in command.charges:
-            draw_id = get_draw_id(dataset.lineage, snapshot, get_statistic_id(charge.definition))
-            cost += self._ledger.restore_charge(name, draw_id, snapshot, charge.cost, day)
-        definitions = tuple(charge.definition for charge in command.charges)
+        for draw_id, draw_cost in command.list_draw_costs(dataset.lineage):
+            cost += self._ledger.restore_charge(name, draw_id, snapshot, draw_cost, day)
+        statistics = (snapshot, command.definitions, command.restricted_ids)
         if needs_event:
             self._records.put(key, encode(dataset.roster_versions))
             header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
-            request = (origin.analyst, origin.purpose, snapshot, definitions)
+            request = (origin.analyst, origin.purpose, *statistics)
             self._audit.append(
                 AuditEvent(*header, origin.release_id, format_amount(cost), *request)
             )
         elif cost or command.origin is None:
             detail = f"{dataset.unit}={format_amount(cost)}"
-            self._audit.append_steward_event("restore_charges", name, detail, snapshot, definitions)
+            self._audit.append_steward_event("restore_charges", name, detail, *statistics)
 
     def _restore_total(self, name: str, view: DatasetView) -> None:
         """The lower total wins, so the coordinator's copy never adds to the remaining budget."""

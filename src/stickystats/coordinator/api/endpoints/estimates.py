@@ -29,7 +29,8 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.earlier import find_earlier_release
 from stickystats.coordinator.state.ledger import Demand
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.model import Refused, Request, get_source_digest
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
@@ -105,7 +106,7 @@ def create_estimate(
     admission, network_id = machine.admission, machine.admission.resolve_network(command)
     release_id = get_release_id(network_id, statistic_ids)
     with suppress(Refused):  # `create_request` raises it again.
-        release_id = admission.resolve_release_id(release_id, command.source)
+        release_id = follow_source(machine.archive, release_id, get_source_digest(command.source))
     release = machine.get_release(release_id)
     unpaid_costs: dict[bytes, int] = {}
     charged_ids: set[bytes] = set()

@@ -27,9 +27,10 @@ from stickystats.coordinator.api.responses import Problem, convert_refusal, crea
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
-from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call
+from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call, RecordOutcome
 from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.redirects import follow_analyst, follow_source
 from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
@@ -87,7 +88,8 @@ class ReleaseHandlers:
         while isinstance(
             result := await self._wait_for_response(caller, release_id, deadline_s), Redirect
         ):
-            release_id = result.release_id
+            archive = self._backend.machine.archive
+            release_id = follow_source(archive, release_id, request.source_digest)
         return result
 
     async def get_release(self, request: ApiRequest) -> ApiResponse:
@@ -101,7 +103,7 @@ class ReleaseHandlers:
         result = await self._wait_for_response(caller, release_id, deadline_s)
         if not isinstance(result, Redirect):
             return result
-        new_id = self._backend.machine.admission.resolve_release_id(result.release_id)
+        new_id = follow_analyst(self._backend.machine.archive, release_id, caller.name)
         wait_s = max(0.0, deadline_s - self._backend.loop.time())
         return create_json_response(
             {"id": new_id.hex(), "status": "superseded", "waiting_for": []},
@@ -141,6 +143,10 @@ class ReleaseHandlers:
         for _ in range(MAX_SCHEMA_RETRIES):
             command, parsed = await self._parser.build_command(caller, request, key)
             if (release_id := self._find_saved_release(command, parsed)) is not None:
+                if request.call is not None and key is None and parsed.pinned_id is None:
+                    # After a rotation, a late copy of this call would start another release.
+                    record = RecordOutcome(release_id)
+                    return (await self._backend.apply_command(record, request.call)).release_id
                 if request.is_body_cached:
                     self._discount_repeat(caller, release_id)
                 return release_id

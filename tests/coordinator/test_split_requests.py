@@ -1,0 +1,91 @@
+"""Requests that share a pending release each get their own answer if a drop makes them differ."""
+
+import pytest
+
+from stickystats.coordinator.state.model import MAX_SOURCES, Refused
+from tests.coordinator.test_supersession import FEMALE, NEW_SITES, NOT_MALE, create_extended_log
+
+REWORDED = NOT_MALE | {"where": "NOT sex = 'male'"}
+
+
+@pytest.fixture
+def log():
+    log = create_extended_log()
+    for name in ("ada", "bob"):
+        log.create_analyst(name)
+    return log
+
+
+def admit_pooled_count(log, statistic, analyst, key="key", **fields):
+    return log.admit_count(statistic, analyst, key, output="pooled", **fields).release_id
+
+
+def replace_site(log):
+    log.change_roster(NEW_SITES)
+    log.restart_replica()
+    log.finish_roster_change()
+
+
+def test_each_analyst_gets_and_pays_for_its_own_release(log):
+    statistics = {"ada": NOT_MALE, "bob": FEMALE}
+    [old_id] = {admit_pooled_count(log, item, name) for name, item in statistics.items()}
+    replace_site(log)
+    for name, statistic in statistics.items():
+        request = log.get_final_release(old_id, name)
+        assert request.attempt and [item.analyst for item in request.requesters] == [name]
+        assert (b"unknown" in request.definitions[0]) == (name == "ada")
+        for key in ("key", None):
+            assert admit_pooled_count(log, statistic, name, key) == request.release_id
+
+
+def test_refusal_releases_only_the_keys_of_its_own_request(log):
+    old_id = admit_pooled_count(log, NOT_MALE, "ada")
+    admit_pooled_count(log, FEMALE, "bob")
+    replace_site(log)
+    kept_id, refused_id = (log.get_final_release(old_id, it).release_id for it in ("ada", "bob"))
+    log.refuse_release(refused_id)
+    log.rotate_snapshot("site-a", "s1")
+    assert admit_pooled_count(log, NOT_MALE, "ada") == kept_id
+    request = log.requests[admit_pooled_count(log, FEMALE, "bob")]
+    assert request.network_snapshot_id == log.dataset.network_snapshot_id
+
+
+def test_analyst_with_two_requests_finds_each_by_its_body(log):
+    old_id = admit_pooled_count(log, NOT_MALE, "ada", "first")
+    admit_pooled_count(log, FEMALE, "ada", "second")
+    replace_site(log)
+    with pytest.raises(Refused) as error:
+        log.get_final_release(old_id, "ada")
+    assert error.value.refusal.code == "release_split"
+    assert list(log.requests) == [
+        admit_pooled_count(log, NOT_MALE, "ada", "first"),
+        admit_pooled_count(log, FEMALE, "ada", "second"),
+    ]
+
+
+def test_too_many_spellings_affect_only_their_sender(log):
+    old_id = admit_pooled_count(log, NOT_MALE, "ada")
+    for count in range(MAX_SOURCES):
+        spelling = FEMALE | {"where": FEMALE["where"] + " " * count}
+        admit_pooled_count(log, spelling, "administrator", None)
+    admit_pooled_count(log, REWORDED, "bob")
+    replace_site(log)
+    release_id = log.get_final_release(old_id, "ada").release_id
+    with pytest.raises(Refused, match="send it again"):
+        log.get_final_release(old_id, "bob")
+    assert admit_pooled_count(log, REWORDED, "bob") == release_id
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_reworded_repeat_follows_the_redirect(log, is_published):
+    snapshot = log.dataset.network_snapshot_id.hex()
+    old_id = admit_pooled_count(log, NOT_MALE, "ada")
+    replace_site(log)
+    expected_id = log.get_final_release(old_id).release_id
+    if is_published:
+        log.publish_release(expected_id)
+    log.rotate_snapshot("site-a", "s1")
+    assert admit_pooled_count(log, REWORDED, "ada") == expected_id
+    assert admit_pooled_count(log, REWORDED, "bob", None, snapshot=snapshot) == expected_id
+    with pytest.raises(Refused, match="was used with another request"):
+        admit_pooled_count(log, FEMALE, "ada")
