@@ -10,10 +10,19 @@ from contextlib import ExitStack
 import pytest
 
 from stickystats.cluster import backup, encryption
+from stickystats.cluster.authority import add_authority
+from stickystats.cluster.credentials import list_leaves
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import ClusterError
 from stickystats.cluster.status import get_cluster_status, list_nodes
+from stickystats.runtime.net.certificates import (
+    find_oldest_issuer,
+    get_fingerprint,
+    get_serial,
+    list_fingerprints,
+)
+from stickystats.runtime.net.revocations import RevocationStore
 from tests.support import ages
 from tests.support.file_faults import run_with_fault
 from tests.support.network import run_command, wait_until
@@ -160,15 +169,45 @@ def test_machine_with_only_its_own_replica_backs_up_and_invites_for_all(create_n
         assert (node.config.data_directory / "records.sqlite").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backup cannot know a later replacement"
-)
-def test_restore_does_not_trust_an_authority_that_was_dropped_since(network, tmp_path):
+def test_restore_asks_before_it_trusts_an_authority_that_was_dropped_since(network, tmp_path):
     directory, path = network.directory / "site-01", tmp_path / "backup"
     backup.create_backup(directory, path, PASSPHRASE)
     old_authority = (directory / "authority.pem").read_bytes()
     network.stop_node("site-01-r1")
-    for step in ("replace-authority", "renew", "drop-authority"):
-        run_command("certificates", step, directory)
-    restore_group(path, tmp_path / "restored")
-    assert old_authority not in (tmp_path / "restored" / "authority.pem").read_bytes()
+    leaked = directory.rename(tmp_path / "leaked")
+    run_command("certificates", "renew", leaked)
+    (tmp_path / "passphrase").write_text(PASSPHRASE)
+    command = ("backup", "restore", path, directory, "--passphrase-file", tmp_path / "passphrase")
+    result = run_command(*command, check=False)
+    assert result.returncode == 1 and not (directory / "group.toml").exists()
+    assert get_fingerprint(old_authority) in result.stdout and "these authorities?" in result.stdout
+
+    run_command(*command, "--replace-authority", "--yes")
+    new_authority = (directory / "authority.pem").read_bytes()
+    assert old_authority not in new_authority
+    run_command("site", "export-keys", directory, tmp_path / "keys")
+    coordinator = network.directory / "coordinator"
+    run_command("network", "update-site", coordinator, tmp_path / "keys", "--yes")
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    network.start_all()
+    run_command("site", "restore", directory, "--yes")
+    (leaked / "authority.pem").write_bytes(old_authority + new_authority)
+    arguments = ("site", "budget", leaked, "--dataset", "people", "--timeout", "1")
+    assert run_command(*arguments, check=False).returncode == 1
+
+
+@pytest.mark.parametrize("has_old_key", [True, False])
+def test_backup_from_an_authority_replacement_gets_new_certificates(network, tmp_path, has_old_key):
+    directory, restored = network.directory / "site-01", tmp_path / "restored"
+    if not has_old_key:
+        (directory / "authority.key").unlink()
+    authority = add_authority(directory).read_bytes()
+    backup.create_backup(directory, tmp_path / "backup", PASSPHRASE)
+    restore_group(tmp_path / "backup", restored)
+    old, new = (
+        [leaf.certificate_file.read_bytes() for leaf in list_leaves(item)]
+        for item in (directory, restored)
+    )
+    (store := RevocationStore(restored)).load_lists("site-01", authority)
+    assert store.get_revocations("site-01").serials == set(map(get_serial, old))
+    assert find_oldest_issuer(new, authority) == list_fingerprints(authority)[has_old_key]

@@ -4,7 +4,12 @@ from datetime import timedelta
 
 import pytest
 
+from stickystats.cluster.credentials import renew_certificates
 from stickystats.cluster.groups import read_authority, write_credentials
+from stickystats.cluster.network import init_network
+from stickystats.cluster.node import check_node_files
+from stickystats.cluster.status import list_nodes
+from stickystats.runtime.config import ConfigError
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 from tests.support import ages
@@ -146,3 +151,21 @@ def test_restart_fails_for_a_running_replica_that_it_cannot_call(network):
         path.write_bytes(content)
     assert result.returncode == 1
     assert "runs, but cannot be called" in result.stderr
+
+
+@pytest.mark.parametrize("is_public", [True, False])
+def test_renewal_keeps_the_key_of_a_damaged_public_api_certificate(tmp_path, is_public):
+    directory = tmp_path / "coordinator"
+    init_network(directory, replica_count=1, hosts=["127.0.0.2"])
+    [(_, config)] = list_nodes(directory)
+    config.api_certificate_file.write_bytes(b"damaged")
+    if is_public:
+        config.api_key_file.write_bytes(create_authority("public").key)
+        with pytest.raises(ConfigError, match=r"api\.pem"):
+            check_node_files(config)
+    key = config.api_key_file.read_bytes()
+    renew_certificates(directory)
+    assert (config.api_key_file.read_bytes() == key) == is_public
+    config.api_key_file.unlink()
+    renew_certificates(directory)
+    check_node_files(config)

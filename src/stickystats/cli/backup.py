@@ -6,10 +6,10 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cli.maintenance import OperatorConfigOption
 from stickystats.cli.options import GroupDirectory, RemovedSitesOption
-from stickystats.client.client import CONFIG_VARIABLE
 from stickystats.cluster import backup
-from stickystats.cluster.network import CLIENT_CONFIG_NAME
+from stickystats.cluster.override import find_client_config
 
 app = typer.Typer(help="Back up and restore a site or the coordinator.", no_args_is_help=True)
 
@@ -19,9 +19,9 @@ PassphraseFileOption = Annotated[
 ]
 
 AUTHORITY_RISK = """\
-The backup trusts the certificate authorities of its time. If either side's was replaced since then,
-the group stays disconnected, and a leaked authority key works again: see "Restore a backup" in the
-runbook before you start it."""
+An authority that was replaced since then would be trusted again, even if its key has leaked. If it
+is this group's, answer no and pass --replace-authority. If it is the coordinator's and this is a
+site, run `stickystats certificates trust-coordinator` before you start it."""
 RESTORE_RISKS = {
     "site": """\
 Its ledger lacks every charge since then. The site stops as soon as the coordinator shows that, and
@@ -57,15 +57,14 @@ def restore_backup(
     file: Annotated[Path, typer.Argument(help="The backup to read.")],
     directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
     passphrase_file: PassphraseFileOption = None,
-    config: Annotated[
-        Path | None,
-        typer.Option(
-            envvar=CONFIG_VARIABLE,
-            help="The client.toml whose administrator's token stays active in a restored "
-            "coordinator. Default: the one beside DIRECTORY.",
-        ),
-    ] = None,
+    config: OperatorConfigOption = None,
     removed_sites: RemovedSitesOption = None,
+    replaces_authority: Annotated[
+        bool,
+        typer.Option(
+            "--replace-authority", help="Create a new authority, and do not trust the backup's."
+        ),
+    ] = False,
     is_confirmed: YesOption = False,
 ) -> None:
     """Create a group's directory from a backup. Use it only if every replica is lost."""
@@ -73,21 +72,29 @@ def restore_backup(
     def confirm_restore(description: backup.Description) -> None:
         print(f"This is {description.group} as of {description.time}.")
         print(RESTORE_RISKS[description.role])
+        for group, fingerprint in description.authorities.items():
+            if not (replaces_authority and group == description.group):
+                print(f"The backup trusts this authority of {group}: {fingerprint}")
         print(AUTHORITY_RISK)
+        confirm_action("Continue with these authorities?", is_confirmed)
         if sites := [site for site in description.sites if site not in (removed_sites or ())]:
             print(f"By confirming, you let these sites connect: {', '.join(sites)}.")
             print("Name each site that you have removed since then with --removed-site.")
         confirm_action("Is every old replica stopped for good? Restore?", is_confirmed)
 
     passphrase = _read_passphrase(passphrase_file, is_new=False)
-    if (
-        config is None
-        and (adjacent_config := directory.resolve().with_name(CLIENT_CONFIG_NAME)).exists()
-    ):
-        config = adjacent_config
+    config = config or find_client_config(directory)
     backup.restore_backup(
-        file, directory, passphrase, confirm_restore, config, tuple(removed_sites or ())
+        file,
+        directory,
+        passphrase,
+        confirm_restore,
+        config,
+        tuple(removed_sites or ()),
+        replaces_authority,
     )
+    if replaces_authority:
+        print('The group has a new authority: see "Announce an authority" in the runbook.')
     print(f"Restored. Next: stickystats cluster up {directory}")
 
 

@@ -14,6 +14,14 @@ from stickystats.client.columns import format_value
 app = typer.Typer()
 
 RequiredNodeOption = Annotated[str, typer.Option(metavar="NAME", help="The replica.")]
+OperatorConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        envvar=CONFIG_VARIABLE,
+        help="The client.toml whose administrator's token stays active in the coordinator. "
+        "Default: the one in or beside its directory.",
+    ),
+]
 
 RESYNC_ADVICE = """\
 Carry them over first, and run this again. `stickystats cluster reconcile --repair` at each site
@@ -50,14 +58,7 @@ def restart_replicas(
 def override_quorum(
     directory: ClusterDirectory,
     node: RequiredNodeOption,
-    config: Annotated[
-        Path | None,
-        typer.Option(
-            envvar=CONFIG_VARIABLE,
-            help="The client.toml whose administrator's token stays active in the coordinator. "
-            "Default: the one in or beside its directory.",
-        ),
-    ] = None,
+    config: OperatorConfigOption = None,
     removed_sites: RemovedSitesOption = None,
     is_confirmed: YesOption = False,
 ) -> None:

@@ -13,31 +13,44 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from stickystats.cluster.credentials import check_running_replicas, sign_revocations
-from stickystats.cluster.groups import AUTHORITY_KEY_NAME, AUTHORITY_NAME
+from stickystats.cluster.groups import AUTHORITY_KEY_NAME, AUTHORITY_NAME, list_usable_authorities
 from stickystats.cluster.status import list_nodes
 from stickystats.runtime.config import COORDINATOR_GROUP, load_group_config
 from stickystats.runtime.files import write_private_file
-from stickystats.runtime.net.certificates import check_authority, create_authority
+from stickystats.runtime.net.certificates import (
+    check_authority,
+    create_authority,
+    list_fingerprints,
+)
 
 
 def add_authority(group_directory: Path) -> Path:
-    """Return the file of trusted authorities. The old authority's key is not needed."""
+    """Return the file of trusted authorities. The old authority's key is not needed.
+
+    If present, that key follows the new one in its file, for `replace_restored_certificates`.
+    """
     authority = create_authority(load_group_config(group_directory).group)
-    path = group_directory / AUTHORITY_NAME
+    path, key_path = group_directory / AUTHORITY_NAME, group_directory / AUTHORITY_KEY_NAME
     write_private_file(path, authority.certificate + path.read_bytes())
-    write_private_file(group_directory / AUTHORITY_KEY_NAME, authority.key)
+    old_keys = [item.key for item in list_usable_authorities(group_directory)]
+    write_private_file(key_path, b"".join([authority.key, *old_keys]))
     return path
 
 
 def drop_old_authorities(group_directory: Path) -> Path:
     path = load_group_config(group_directory).authority_file
-    newest, *others = x509.load_pem_x509_certificates(path.read_bytes())
-    if not others:
+    if len(list_fingerprints(path.read_bytes())) == 1:
         raise ValueError(f"{path} lists one authority; see `certificates replace-authority`")
     remedy = "has a certificate from an old authority; run `certificates renew`, and restart it"
     check_running_replicas(group_directory, "issuing_authority", remedy)
     sign_revocations(group_directory)
-    return write_private_file(path, newest.public_bytes(Encoding.PEM))
+    return keep_newest_authority(group_directory)
+
+
+def keep_newest_authority(group_directory: Path) -> Path:
+    newest = list_usable_authorities(group_directory)[0]
+    write_private_file(group_directory / AUTHORITY_KEY_NAME, newest.key)
+    return write_private_file(load_group_config(group_directory).authority_file, newest.certificate)
 
 
 def read_coordinator_authorities(path: Path) -> bytes:

@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 import uvloop
 
+from stickystats.cluster.authority import add_authority, keep_newest_authority
 from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
 from stickystats.cluster.encryption import DecryptingReader, EncryptingWriter
 from stickystats.cluster.groups import (
@@ -42,13 +43,20 @@ from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
-from stickystats.runtime.config import GROUP_CONFIG_NAME, Role, load_group_config, write_config
+from stickystats.runtime.config import (
+    COORDINATOR_GROUP,
+    GROUP_CONFIG_NAME,
+    Role,
+    load_group_config,
+    write_config,
+)
 from stickystats.runtime.files import (
     copy_private_file,
     lock_directory,
     open_private_file,
     write_private_file,
 )
+from stickystats.runtime.net.certificates import get_fingerprint
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
@@ -71,6 +79,7 @@ class Description(msgspec.Struct, frozen=True):
     sites: tuple[str, ...] = ()  # Set by a coordinator's restore: those that could connect then.
     # By replica: fields of its configuration, in case the backup lacks its directory.
     addresses: dict[str, dict[str, str | None]] = {}
+    authorities: dict[str, str] = {}  # Set by a restore: the trusted fingerprints, by group.
 
 
 def create_backup(group_directory: Path, path: Path, passphrase: str) -> Description:
@@ -128,11 +137,13 @@ def restore_backup(
     confirm: Callable[[Description], None],
     client_config_path: Path | None = None,
     removed_sites: tuple[str, ...] = (),
+    replaces_authority: bool = False,
 ) -> Description:
     """Create `group_directory`, with the checkpoint in every replica. `confirm` may raise.
 
     A coordinator's tokens are suspended, except an administrator's in `client_config_path`.
-    `confirm` also confirms its sites, except `removed_sites`.
+    `confirm` also confirms its sites, except `removed_sites`. With `replaces_authority`, the group
+    gets a new certificate authority, and trusts no earlier one.
     """
     group_directory = group_directory.resolve()
     with stage_directory(group_directory) as work_directory:
@@ -142,8 +153,8 @@ def restore_backup(
         if description.role == "coordinator":
             check_removed_sites(removed_sites, sites := suspend_restored_tokens(work_directory))
             description = msgspec.structs.replace(description, sites=sites)
-        confirm(description)
-        _renew_replicas(work_directory, description)
+        confirm(msgspec.structs.replace(description, authorities=_read_authorities(work_directory)))
+        _renew_replicas(work_directory, description, replaces_authority)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
             restored = msgspec.structs.replace(
@@ -169,13 +180,26 @@ def restore_backup(
     return description
 
 
-def _renew_replicas(directory: Path, description: Description) -> None:
+def _read_authorities(directory: Path) -> dict[str, str]:
+    config = list_nodes(directory)[0].config
+    paths = {COORDINATOR_GROUP: config.coordinator_authority_file}
+    paths[config.group] = config.authority_file
+    return {group: get_fingerprint(path.read_bytes()) for group, path in paths.items() if path}
+
+
+def _renew_replicas(
+    directory: Path, description: Description, replaces_authority: bool = False
+) -> None:
     """Give every replica of the extracted backup a directory and a new certificate."""
+    if replaces_authority:
+        add_authority(directory)
     for config_path, config in list_members(directory):
         if not config_path.exists():
             fields: dict[str, Any] = description.addresses.get(config.name, {})
             create_missing_replica(config_path.parent, msgspec.structs.replace(config, **fields))
-    replace_restored_certificates(directory, description.time)
+    replace_restored_certificates(directory, description.time, replaces_authority)
+    if replaces_authority:
+        keep_newest_authority(directory)
 
 
 def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:

@@ -13,7 +13,12 @@ import uvloop
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from stickystats.cluster.groups import create_missing_replica, read_authority, write_credentials
+from stickystats.cluster.groups import (
+    create_missing_replica,
+    list_usable_authorities,
+    read_authority,
+    write_credentials,
+)
 from stickystats.cluster.status import (
     STATUS_TIMEOUT_S,
     get_cluster_status,
@@ -25,7 +30,9 @@ from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import (
     CLOCK_SKEW,
+    Credentials,
     find_oldest_issuer,
+    get_fingerprint,
     get_not_before_s,
     get_serial,
     is_issued_by,
@@ -95,7 +102,9 @@ def renew_certificates(group_directory: Path, holder: str | None = None) -> list
     return _issue_certificates(group_directory, holder)
 
 
-def replace_restored_certificates(group_directory: Path, backup_time: datetime) -> None:
+def replace_restored_certificates(
+    group_directory: Path, backup_time: datetime, uses_newest_authority: bool
+) -> None:
     """Replace and revoke the certificates of a backup, which may have been revoked since.
 
     The list depends on the backup alone, so restores on several machines do not revoke each other.
@@ -103,26 +112,35 @@ def replace_restored_certificates(group_directory: Path, backup_time: datetime) 
     try:
         authority = read_authority(group_directory).certificate
         leaves = [leaf.certificate_file.read_bytes() for leaf in list_leaves(group_directory)]
-        newest, *others = list_fingerprints(authority)
-        # The other side may not trust a new authority yet. It never sees the admin certificate.
-        holder = ADMIN_NAME if others and find_oldest_issuer(leaves, authority) != newest else None
+        fingerprint = find_oldest_issuer(leaves, authority)
     except ValueError as error:  # Versions up to 0.5.0 did not verify the key before a backup.
         return logger.warning("the certificates were not replaced: %s", error)
+    issuers = list_usable_authorities(group_directory)
+    # During a replacement, the other side may not trust the newest authority yet.
+    current = [item for item in issuers if get_fingerprint(item.certificate) == fingerprint]
+    issuer = (issuers if uses_newest_authority else current or issuers)[0]
+    if not current and not uses_newest_authority:
+        logger.warning(
+            "the backup lacks the old authority's key, so a group that is restored from it is "
+            "disconnected until the other side trusts the new authority"
+        )
     cutoff_s = int((min(backup_time, datetime.now(UTC)) - CLOCK_SKEW).timestamp())
     earlier = _list_earlier_certificates(
-        group_directory, _issue_certificates(group_directory, holder)
+        group_directory, _issue_certificates(group_directory, None, issuer)
     )
     revocations = Revocations(earlier.serials, dict.fromkeys(earlier.cutoffs_s, cutoff_s))
     _sign_list(group_directory, _open_store(group_directory), revocations)
 
 
-def _issue_certificates(group_directory: Path, holder: str | None) -> list[Leaf]:
+def _issue_certificates(
+    group_directory: Path, holder: str | None, issuer: Credentials | None = None
+) -> list[Leaf]:
     group, authority = load_group_config(group_directory).group, read_authority(group_directory)
     leaves = [
         leaf
         for leaf in list_leaves(group_directory, holder)
         # An API certificate from a public authority is the operator's to renew.
-        if not leaf.hosts or _is_own_certificate(leaf.certificate_file, authority.certificate)
+        if not leaf.hosts or _is_own_certificate(leaf, authority.certificate)
     ]
     superseded = _read_superseded(group_directory)
     for leaf in leaves:
@@ -131,7 +149,7 @@ def _issue_certificates(group_directory: Path, holder: str | None) -> list[Leaf]
             superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
     write_private_file(group_directory / SUPERSEDED_NAME, msgspec.json.encode(superseded))
     for leaf in leaves:
-        credentials = issue_certificate(authority, group, leaf.common_name, leaf.hosts)
+        credentials = issue_certificate(issuer or authority, group, leaf.common_name, leaf.hosts)
         write_credentials(credentials, leaf.certificate_file, leaf.key_file)
     return leaves
 
@@ -220,9 +238,18 @@ def _read_superseded(group_directory: Path) -> _Superseded:
         return _Superseded()
 
 
-def _is_own_certificate(path: Path, authority: bytes) -> bool:
-    try:
-        leaf = x509.load_pem_x509_certificate(path.read_bytes())
-    except ValueError:
-        return True  # It is damaged, so replacing it loses nothing.
-    return is_issued_by(leaf.public_bytes(Encoding.DER), authority)
+def _is_own_certificate(leaf: Leaf, authority: bytes) -> bool:
+    """A key file from `write_credentials` has a copy of the certificate."""
+    for path in (leaf.certificate_file, leaf.key_file):
+        with suppress(ValueError):
+            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+            return is_issued_by(certificate.public_bytes(Encoding.DER), authority)
+        if not leaf.key_file.exists():
+            return True
+    logger.warning(
+        "%s is damaged and was not renewed, since it may be from a public authority; replace it, "
+        "or delete %s and renew again",
+        leaf.certificate_file,
+        leaf.key_file,
+    )
+    return False

@@ -40,6 +40,7 @@ from stickystats.runtime.net.certificates import (
     create_authority,
     has_matching_key,
     issue_certificate,
+    match_keys,
 )
 from stickystats.runtime.net.connection import ADMIN_NAME
 
@@ -175,6 +176,15 @@ def read_authority(directory: Path) -> Credentials:
         f"{key_path} is not the key of the first authority in {AUTHORITY_NAME}; restore that file, "
         "or run `certificates replace-authority`"
     )
+
+
+def list_usable_authorities(directory: Path) -> list[Credentials]:
+    """Return each trusted authority whose key is in `directory`, newest first."""
+    try:
+        keys = (directory / AUTHORITY_KEY_NAME).read_bytes()
+    except OSError:  # `certificates replace-authority` is the remedy for an unreadable key.
+        return []
+    return match_keys((directory / AUTHORITY_NAME).read_bytes(), keys)
 
 
 def write_genesis(directory: Path, commands: Sequence[Message]) -> None:

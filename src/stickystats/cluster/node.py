@@ -176,6 +176,10 @@ def check_node_files(config: NodeConfig) -> None:
         for path in filter(None, (config.authority_file, config.coordinator_authority_file)):
             subject = f"{config.certificate_file}, {config.key_file} and {path}"
             create_tls_context(config.certificate_file, config.key_file, path, is_server=True)
+        if (certificate_file := config.api_certificate_file) is not None:
+            key_file = config.api_key_file or certificate_file
+            subject = f"{certificate_file} and {key_file}"
+            create_tls_context(certificate_file, key_file, config.authority_file, is_server=True)
         subject = str(config.genesis_file)
         msgspec.msgpack.decode(read_genesis(config.genesis_file))
     except (OSError, msgspec.DecodeError, UnsupportedFormat) as error:

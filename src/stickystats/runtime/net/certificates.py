@@ -5,8 +5,10 @@ P-256, which browsers accept for the API too.
 """
 
 import ipaddress
+import re
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -74,6 +76,18 @@ def has_matching_key(credentials: Credentials) -> bool:
     """Return whether the key belongs to the first certificate."""
     key = serialization.load_pem_private_key(credentials.key, None)
     return key.public_key() == x509.load_pem_x509_certificate(credentials.certificate).public_key()
+
+
+def match_keys(certificates: bytes, keys: bytes) -> list[Credentials]:
+    """Return each of the PEM `certificates` that has a valid key among the PEM `keys`."""
+    matches = []
+    for certificate in x509.load_pem_x509_certificates(certificates):
+        for key in re.split(rb"(?=-----BEGIN )", keys):
+            credentials = Credentials(certificate.public_bytes(serialization.Encoding.PEM), key)
+            with suppress(ValueError):
+                if has_matching_key(credentials):
+                    matches.append(credentials)
+    return matches
 
 
 def get_serial(certificate: bytes) -> int:
