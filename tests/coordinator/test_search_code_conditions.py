@@ -9,20 +9,20 @@ from tests.query.test_normal_form import create_schema, normalize_where
 
 
 @pytest.mark.parametrize(
-    "other_code",
+    ("condition", "others"),
     [
-        "I10",
-        pytest.param(
-            "E11.2",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="_find_implied_sets ignores HasCode"
-            ),
+        ("has_code(diagnoses, 'E11*')", "(smoker OR has_code(diagnoses, 'I10'))"),
+        ("has_code(diagnoses, 'E11*')", "(smoker OR has_code(diagnoses, 'E11.2'))"),
+        ("has_code(diagnoses, 'E11*', 'I10')", "(smoker OR has_code(diagnoses, 'I10'))"),
+        ("NOT has_code(diagnoses, 'E11.2')", "(smoker OR NOT has_code(diagnoses, 'E11*'))"),
+        (
+            "has_code(diagnoses, 'I10')",
+            "has_code(diagnoses, 'E11*') AND (smoker OR has_code(diagnoses, 'E11.2'))",
         ),
     ],
 )
-def test_search_finds_a_distributed_code_condition(other_code):
-    schema, condition = create_schema(), "has_code(diagnoses, 'E11*')"
-    where = f"{condition} AND (smoker OR has_code(diagnoses, '{other_code}'))"
+def test_search_finds_a_distributed_code_condition(condition, others):
+    schema, where = create_schema(), f"{condition} AND {others}"
     entry = create_search_entry([normalize_where(where, schema)], [])
     filters = canonicalize_filter(condition, [(encode_schema(schema), CURRENT_FORM_VERSION)])
     assert Search(filters=filters).matches_entry(entry)

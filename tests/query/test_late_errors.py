@@ -6,9 +6,6 @@ from stickystats.query.simplify import Simplifier
 from tests.support.query import PATIENTS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="types are checked one statistic at a time"
-)
 def test_type_error_is_found_before_any_filter_is_simplified(monkeypatch):
     predicates, simplify_predicate = [], Simplifier.simplify_predicate
 

@@ -5,6 +5,7 @@ the result is two-valued with no negation left.
 """
 
 from collections.abc import Sequence
+from copy import copy
 
 from stickystats.query import limits
 from stickystats.query.comparisons import (
@@ -38,6 +39,25 @@ class PredicateBuilder:
         self._operands: dict[str, Operand] = {}
         self._outermost_terms: dict[Node, Condition] = {}
         self._comparisons: dict[Node, tuple[Condition, int]] = {}  # With their step counts.
+
+    def check_comparisons(self, expression: Expression) -> None:
+        """Raise InvalidRequest for a wrong type or value, at no cost of simplification."""
+        root, self._operands, size_bytes = expression
+        self._simplifier.raise_step_limit(limits.CANONICALIZATION_STEPS_PER_BYTE * size_bytes)
+        stack = [root]
+        while stack:
+            if (node := stack.pop())[0] in ("AND", "OR"):
+                stack += reversed(node[1:])
+            elif node[0] in ("NOT", "IS"):
+                stack.append(node[1])
+            elif node not in self._comparisons:
+                self._build_node(node)
+
+    def create_checker(self, simplifier: Simplifier) -> "PredicateBuilder":
+        """Return a builder that fills this one's cache, but counts its steps in `simplifier`."""
+        checker = copy(self)
+        checker._simplifier = simplifier
+        return checker
 
     def build_predicate(self, expression: Expression) -> Predicate:
         """Return the rows where `expression` is true. Category leaves still hold indexes."""

@@ -145,6 +145,8 @@ def define_statistics(
     for index, draft in enumerate(drafts):
         _call_at(_LOCATIONS[index], canonicalizer.parse_conditions, draft)
     for index, draft in enumerate(drafts):
+        _call_at(_LOCATIONS[index], canonicalizer.check_conditions, draft)
+    for index, draft in enumerate(drafts):
         results.append(_call_at(_LOCATIONS[index], canonicalizer.define_statistic, draft))
         size_bytes += len(results[-1].definition)
         check_limit("the canonical form's size in bytes", size_bytes, MAX_REQUEST_DEFINITION_BYTES)
@@ -205,6 +207,8 @@ class _Canonicalizer:
         self._expressions_by_text: dict[str, Expression] = {}
         self._predicates_by_text: dict[str, Predicate] = {}
         self._builder = PredicateBuilder(self._simplifier, checks_spelling)
+        self._checker = self._builder.create_checker(Simplifier(schema, max_step_count))
+        self._checked_texts: set[str] = set()
 
     def read_draft(self, value: dict[str, Any]) -> _Draft:
         kind: Any = value.get("kind")
@@ -232,6 +236,12 @@ class _Canonicalizer:
         for location, text in draft.texts_by_location.items():
             if text not in self._expressions_by_text:
                 self._expressions_by_text[text] = _call_at(location, parse_text, text)
+
+    def check_conditions(self, draft: _Draft) -> None:
+        for location, text in draft.texts_by_location.items():
+            if text not in self._checked_texts:
+                _call_at(location, self._checker.check_comparisons, self._expressions_by_text[text])
+                self._checked_texts.add(text)
 
     def define_statistic(self, draft: _Draft) -> _Result:
         statistic, texts, margin, expected_count = draft

@@ -2,17 +2,31 @@
 
 from collections.abc import Iterable, Sequence
 from hashlib import blake2b
+from itertools import islice, product, starmap
 
 import msgspec
 from msgspec.structs import replace
 
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.predicate import And, CategorySet, Or, Predicate, RangeSet, format_predicate
+from stickystats.query.predicate import (
+    And,
+    CategorySet,
+    HasCode,
+    Or,
+    Predicate,
+    RangeSet,
+    format_predicate,
+)
 from stickystats.query.request import Pooling, ReleaseRequest, canonicalize_request
 from stickystats.query.schema import decode_schema
+from stickystats.query.sets import build_code_set, contains_code, has_prefix
 from stickystats.query.statistic import Statistic
 
 Conjuncts = frozenset[bytes]  # The digest of each condition that a filter joins with AND.
+
+# These bound the work on one filter. The normal form rewrites only small expressions.
+_MAX_ALTERNATIVES = 16
+_MAX_IMPLIED_CODE_SETS = 16
 
 
 class SearchEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -50,8 +64,36 @@ def create_search_entry(
 def _add_implied_conjuncts(where: Predicate) -> And:
     """The normal form can move an AND-ed condition into every alternative of an OR."""
     terms = where.terms if isinstance(where, And) else (where,)
-    implied = [_find_implied_sets(term) for term in terms if isinstance(term, Or)]
-    return And((*terms, *(leaf for leaves in implied for leaf in leaves.values())))
+    implied: list[Predicate] = []
+    for term in terms:
+        if isinstance(term, Or):
+            implied += _find_implied_sets(term).values()
+            implied += _find_implied_code_sets(term)
+    return And((*terms, *implied))
+
+
+def _find_implied_code_sets(node: Predicate) -> list[HasCode]:
+    """Return conditions on codes that hold for every row that `node` matches."""
+    if isinstance(node, And):
+        return [leaf for term in node.terms for leaf in _find_implied_code_sets(term)]
+    if isinstance(node, Or) and len(node.terms) <= _MAX_ALTERNATIVES:
+        implied, *branches = map(_find_implied_code_sets, node.terms)
+        for leaves in branches:
+            unions = filter(None, starmap(_unite_code_sets, product(implied, leaves)))
+            implied = list(dict.fromkeys(islice(unions, _MAX_IMPLIED_CODE_SETS)))
+        return implied
+    return [node] if isinstance(node, HasCode) else []
+
+
+def _unite_code_sets(first: HasCode, second: HasCode) -> HasCode | None:
+    """Return one condition that each of `first` and `second` implies, if there is one."""
+    if (first.column, first.negated) != (second.column, second.negated):
+        return None
+    codes, prefixes = [*first.codes, *second.codes], [*first.prefixes, *second.prefixes]
+    for leaf in (first, second) if first.negated else ():  # Only what both exclude is excluded.
+        codes = [code for code in codes if contains_code(leaf, code)]
+        prefixes = [prefix for prefix in prefixes if has_prefix(leaf.prefixes, prefix)]
+    return replace(build_code_set(first.column, codes, prefixes), negated=first.negated)
 
 
 def _find_implied_sets(node: Predicate) -> dict[str, RangeSet | CategorySet]:
