@@ -56,6 +56,15 @@ def test_wrongly_migrated_store_is_replaced_or_not_scanned(create_network, tmp_p
     assert network.request_release(statistics, wait_s=1).json()["waiting_for"] == ["site-01"]
     for name in names:
         wait_until(lambda name=name: "disputed" in str(network.read_log(name)))
+
+    # After a restart, the only peer that answers has no independent copy.
+    network.kill_node(*names)
+    shutil.rmtree(ages.list_stores(network, names[1])[0])
+    network.start_node(*names[:2])
+    wait_for_problem(network, "only a peer that does not answer")
+    assert network.request_release(statistics, wait_s=2).status == 202
+    network.start_node(names[2])
+
     network.kill_node(names[0])
     ages.publish_rows(network, "site-01", "s2", 10)
     assert ages.request_new_counts(network)["site-01"] == ("s2", 10)

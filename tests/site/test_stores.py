@@ -145,6 +145,12 @@ def test_unlistable_stores_directory_is_an_error(installed, monkeypatch):
         stores.get_store_ages()
 
 
+def test_dangling_link_to_the_stores_is_not_an_empty_directory(tmp_path):
+    (tmp_path / "stores").symlink_to(tmp_path / "unmounted")
+    with pytest.raises(FileNotFoundError, match="stores"):
+        StoreDirectory(tmp_path).list_row_directories()
+
+
 def test_new_reader_does_not_overtake_a_waiting_erasure(installed):
     stores, key, _ = installed
     condition = stores._get_entry(key.directory_name).condition
@@ -209,3 +215,11 @@ def test_store_with_a_damaged_format_number_is_replaced(built_store, installed, 
     upload_files(stores, built_store[0])
     stores.install(UPLOAD_ID, key)
     assert stores.renew(key) and stores.verify(key).format == 4
+
+
+def test_disputed_store_is_not_offered_to_peers(installed, monkeypatch):
+    stores, key, _ = installed
+    assert stores.list_files(key)
+    monkeypatch.setattr(stores, "_get_verdict", lambda manifest: "disputed")
+    with pytest.raises(StoreUnavailable, match="differ from a peer's"):
+        stores.list_files(key)

@@ -48,18 +48,20 @@ class StoreComparison:
         with suppress(OSError):  # `StoreSync` reports and repairs an unreadable store.
             if (previous := self._stores.get_verdict(key)) in (None, "confirmed", "refuted"):
                 return
-            request, others, has_answer = GetRowChecksum(key), [], False
+            request, others, silent_count = GetRowChecksum(key), [], 0
             own = await self._get_checksum(request)
             for channel in self._peers.values():
                 try:
                     others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
-                    has_answer = True
                     if compare_checksums(own, others) == "confirmed":
                         break
                 except RpcError as error:  # That peer may have no copy to compare.
-                    has_answer |= not isinstance(error, RpcUnavailable)
+                    silent_count += isinstance(error, RpcUnavailable)
             verdict = compare_checksums(own, others)
-            is_news = verdict != "unknown" or (previous == "pending" and has_answer)
+            if verdict == "unknown" and silent_count:
+                verdict = "incomplete" if silent_count < len(self._peers) else previous
+            is_conclusive = verdict not in ("unknown", "incomplete")
+            is_news = is_conclusive or previous in ("pending", "incomplete")
             if is_news and verdict != previous:
                 self._stores.verdicts[own.file] = verdict
                 details = {"snapshot": key.snapshot, "verdict": verdict}

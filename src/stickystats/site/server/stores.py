@@ -46,12 +46,14 @@ WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the t
 MAX_WRITE_PAUSE_S = 0.05
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
-# Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged. A disputed
-# one is not scanned, and only a steward's upload replaces it. Nor is one scanned while pending.
-Verdict = Literal["pending", "unknown", "confirmed", "disputed", "refuted"]
-DISPUTE_MESSAGE = (
-    "its rewritten rows differ from a peer's; start every replica, or publish it again"
-)
+# Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged, and a
+# pending one is not scanned.
+Verdict = Literal["pending", "incomplete", "unknown", "confirmed", "disputed", "refuted"]
+# With these verdicts a store is not scanned either, and only a steward's upload replaces it.
+DISPUTE_MESSAGES: dict[Verdict, str] = {
+    "incomplete": "only a peer that does not answer can confirm its rewritten rows",
+    "disputed": "its rewritten rows differ from a peer's",
+}
 
 
 class StoreUnavailable(OSError):
@@ -147,8 +149,8 @@ class StoreDirectory:
             raise StoreUnavailable(str(error)) from error
 
     def check_dispute(self, manifest: Manifest) -> None:
-        if self._get_verdict(manifest) == "disputed":
-            raise MigrationPending(DISPUTE_MESSAGE)
+        if message := DISPUTE_MESSAGES.get(self._get_verdict(manifest)):
+            raise MigrationPending(f"{message}; start every replica, or publish it again")
 
     def get_verdict(self, key: StoreKey) -> Verdict | None:
         """Return None if the store is not open. This does not block."""
@@ -235,7 +237,10 @@ class StoreDirectory:
 
     def list_files(self, key: StoreKey, is_full_read: bool = False) -> dict[str, int]:
         """Return the size in bytes of each file of an intact store."""
-        return get_file_sizes(self._get_path(key), self.verify(key, is_full_read))
+        manifest = self.verify(key, is_full_read)
+        if self._get_verdict(manifest) == "disputed":  # Its copies would agree with each other.
+            raise StoreUnavailable(DISPUTE_MESSAGES["disputed"])
+        return get_file_sizes(self._get_path(key), manifest)
 
     def read_chunk(self, key: StoreKey, file_name: str, offset: int, size_bytes: int) -> bytes:
         return read_file_range(self._get_path(key) / file_name, offset, size_bytes)
@@ -389,6 +394,8 @@ def list_directory(directory: Path) -> list[Path]:
     try:
         return list(directory.iterdir())
     except (FileNotFoundError, NotADirectoryError):
+        if directory.is_symlink():  # Its target may be unmounted.
+            raise
         return []
 
 
