@@ -10,9 +10,10 @@ Only the host that reported a change could report the restore.
 
 ## Fix
 
-Each host reports a hash of its files' inode numbers and ctimes. Hosts with equal hashes share
-storage, so a later complete check by one stands for another that is unavailable. This also covers a
-deletion.
+Each host reports which file system and path it reads, from the kernel's mount table. On shared
+storage, a later complete check by one host stands for another that is unavailable. This also covers
+a deletion. The first fix compared inode numbers and ctimes, which
+[was wrong for cloned disks](bug-separate-copy-clears-drift.md).
 
 ## Test
 

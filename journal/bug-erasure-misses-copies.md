@@ -15,7 +15,7 @@ errors, and cancelling a fetch did not wait for its threads.
 
 After deleting, a replica lists its stores and uploads, and fails for any that belongs to no live
 snapshot. It also needs the leader to have seen the coordinator's ledger position. Commands record
-their build directory on the replicas before they create it, and `site erasure` deletes or names
+their build directory on the replicas before they write to it, and `site erasure` deletes or names
 each one.
 
 Reading showed a related loss: a rolled-back site that had not reached the coordinator deleted the

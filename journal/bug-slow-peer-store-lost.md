@@ -7,9 +7,11 @@ found by reading that a peer whose hash takes over 10 s counts as unreachable.
 
 ## Cause
 
-After a restart, the applied state can precede a retirement whose store is already erased. That
-explains the alarm, but the original runs were not traced. Each listing started a new hash and timed
-out.
+After a restart, the applied state can precede a retirement whose store is already erased. Five
+rounds of `site publish --retire-previous`, each followed by killing and starting the site, logged
+the alarm 30 times on 0.5.0. They logged none without the retirement, and none with the fix.
+
+As for the slow peer, each listing started a new hash and timed out.
 
 ## Fix
 

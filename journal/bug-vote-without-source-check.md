@@ -28,6 +28,13 @@ with a pause, a partition and a kill), `tests/site/test_drift_confirmation.py` a
 `tests/store/test_source_files.py`. The checkers' excuses are gone. Tests that asserted a yes vote
 without the only holder now assert that it waits; those of suspension now have a second holder.
 
+The fault run's check still skipped a release if the same statistics had been requested at any time
+before the drift. A request that was refused, or that got another release, no longer counts
+(`tests/faults/test_drift_checks.py`).
+
+Requests that pin an earlier snapshot wait for the check too. That was suspected to be a bug, but a
+drift refuses them, so their votes depend on it.
+
 ## Cost
 
 With one holder, new releases wait for as long as it is down. A check of 80 MiB on tmpfs takes 127
@@ -39,4 +46,4 @@ Postponing the vote instead of holding it would rescan every 250 ms. Held prepar
 site's limit on calls in progress, so that limit is now per dataset.
 
 If only one of two separate copies changes while its machine is down, the other's check still
-passes. So does a source that is deleted, and then recreated on a machine whose replica is down.
+passes. Otherwise a second copy could not restore failover.

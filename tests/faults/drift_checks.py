@@ -5,7 +5,7 @@ A drift's value names the replica on whose machine the file changed. It is empty
 
 from collections.abc import Iterator
 
-from tests.faults.history import History
+from tests.faults.history import History, Release, is_rejected
 from tests.faults.record import Action
 
 BACKGROUND_CHECK_INTERVAL_S = 1.0  # As docs/steward.md states it.
@@ -19,9 +19,20 @@ def check_drift_refuses_new_releases(history: History) -> Iterator[str]:
         for release in history.releases.values():
             if not drift.start_s < release.first_seen_s < drift.end_s:
                 continue
-            first_post_s = history.get_first_post_s(release.statistic_ids)
-            if drift.start_s < first_post_s and drift.site in release.snapshots:
+            if drift.site in release.snapshots and not _is_requested_before(
+                history, release, drift
+            ):
                 yield f"release {release.id} was requested and published during {drift}"
+
+
+def _is_requested_before(history: History, release: Release, drift: Action) -> bool:
+    """A POST of the same statistics does not count if it was refused, or got another release."""
+    return any(
+        call.start_s <= drift.start_s
+        and not (is_rejected(call) and call.end_s < drift.start_s)
+        and (call.release_id == release.id or call.release_id not in history.releases)
+        for call in history.posts[release.statistic_ids]
+    )
 
 
 def list_possible_drifts(history: History, site: str, start_s: float, end_s: float) -> list[Action]:

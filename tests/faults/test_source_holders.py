@@ -20,6 +20,7 @@ from tests.support.network import wait_until
 
 SITE = "site-01"
 HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+THREAD_COUNT = 3
 MOUNT_COMMAND = ["unshare", "-rm", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"']
 
 
@@ -35,7 +36,7 @@ def record_load(network):
             calls.append((start_s, time.monotonic(), status))
 
     with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(request_counts) for _ in range(3)]
+        futures = [executor.submit(request_counts) for _ in range(THREAD_COUNT)]
         try:
             yield calls
         finally:
@@ -96,3 +97,15 @@ def test_no_release_is_served_while_the_source_is_changed(
                 write_copies(10)
                 network.start_all()
             wait_for_new_call(calls, 200)
+
+            # Every copy is deleted, and other rows appear on a machine whose replica is down.
+            for name in holders:
+                (tmp_path / name / "rows.csv").unlink()
+            wait_for_new_call(calls, 200)
+            network.kill_node(holders[0])
+            ages.write_rows(tmp_path / holders[0] / "rows.csv", 11)
+            changed_s = time.monotonic()
+            wait_until(lambda: sum(call[0] > changed_s for call in calls) > THREAD_COUNT)
+            network.start_node(holders[0])
+            wait_for_new_call(calls, 409)
+            assert {call[2] for call in calls if call[0] > changed_s} <= {202, 409}
