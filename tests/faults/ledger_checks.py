@@ -183,22 +183,35 @@ def check_nothing_is_overspent(history: History) -> Iterator[str]:
 
 def check_refusals_have_a_cause(history: History) -> Iterator[str]:
     """The stated cause of a refusal can have held between the first request and the refusal."""
-    drawn_totals = {
-        site: [
-            sum(Decimal(cost) for _, cost, _ in ledger.values())
-            for ledger in iterate_ledgers(history, site)
-        ]
-        for site in history.site_samples
-    }
+    costs = {site: _list_spent_costs(history, site) for site in history.site_samples}
     for call in history.calls:
         code = call.fields.get("code")
         if call.status == 409 and code != "idempotency_conflict":
             posts = history.get_posts(call)
-            if not posts or not _has_cause(history, call, posts, drawn_totals):
+            if not posts or not _has_cause(history, call, posts, costs):
                 yield f"no cause for {call}"
 
 
-def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) -> bool:
+def _list_spent_costs(history: History, site: str) -> list[Decimal]:
+    """Return the cost of the charged and the reserved draws, by sample."""
+    return [
+        sum(Decimal(cost) for _, cost, state in ledger.values() if state in ("charged", "reserved"))
+        for ledger in iterate_ledgers(history, site)
+    ]
+
+
+def _get_refundable_cost(history: History, start_s: float, end_s: float) -> Decimal:
+    """Return what can have been reserved and refunded between two samples."""
+    refused = (x for x in history.calls if x.status == 409 and x.end_s > start_s)
+    return history.get_cost(
+        statistic_id
+        for posts in filter(None, map(history.get_posts, refused))
+        if min(post.start_s for post in posts) < end_s
+        for statistic_id in history.request_ids[posts[0].request_number]
+    )
+
+
+def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> bool:
     start_s = min(post.start_s for post in posts)
     statistic_ids = history.request_ids[posts[0].request_number]
     cost = history.get_cost(statistic_ids)
@@ -217,10 +230,14 @@ def _has_cause(history: History, call: Call, posts: list[Call], drawn_totals) ->
     def get_causes(site: str) -> set[str]:
         causes = set()
         totals = history.get_possible_values("budget", site, start_s, call.end_s)
-        drawn_total = drawn_totals[site][history.get_next_sample_index(site, call.end_s)]
-        if drawn_total + cost > min(map(Decimal, totals)):
+        first, last = (history.get_next_sample_index(site, x) for x in (start_s, call.end_s))
+        spent = max(spent_costs[site][max(first - 1, 0) : last + 1])
+        if len(totals) > 1:  # What was admitted under another total does not wait for a refund.
+            spent += _get_refundable_cost(history, start_s, call.end_s)
+        if spent + cost > min(map(Decimal, totals)):
             causes.add("budget_exceeded")
-        if any(action.start_s < call.end_s for action in history.actions["retire", site]):
+        retired = {x.value for x in history.actions["retire", site] if x.start_s < call.end_s}
+        if any(retired & history.get_possible_snapshots(x, site, call.end_s) for x in posts):
             causes.add("snapshot_retired")
         if list_possible_drifts(history, site, start_s, call.end_s):
             causes.add("data_drift")

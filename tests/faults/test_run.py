@@ -225,6 +225,16 @@ def refuse_for_budget(record):
     add_later_refusal(record, "budget_exceeded")
 
 
+def refuse_for_a_refunded_draw(record):
+    get_last_sample(record).changes["00" * 32] = ("snapshot", "1e12", "refunded")
+    refuse_for_budget(record)
+
+
+def refuse_for_another_retired_snapshot(record):
+    record.events.append(Action("retire", SITE, "another", 0.0, 0.0))
+    add_later_refusal(record, "snapshot_retired")
+
+
 def refuse_for_quota(record):
     add_later_refusal(record, "quota_exceeded")
 
@@ -473,6 +483,8 @@ EXPECTED_CHECKS = {
     overspend_quota: "P4 check_nothing_is_overspent",
     omit_quota_charge: "P4 check_quota_charges",
     refuse_for_budget: "P4 check_refusals_have_a_cause",
+    refuse_for_a_refunded_draw: "P4 check_refusals_have_a_cause",
+    refuse_for_another_retired_snapshot: "P4 check_refusals_have_a_cause",
     refuse_for_quota: "P4 check_refusals_have_a_cause",
     publish_refused_request: "P4 check_refused_requests_stay_unpublished",
     ignore_drift: "P5 check_drift_refuses_new_releases",

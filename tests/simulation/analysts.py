@@ -4,20 +4,18 @@ from collections import defaultdict
 from dataclasses import dataclass
 from decimal import Decimal
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.model import Refused, Request
-from stickystats.query.identity import get_release_id, get_statistic_id
-from stickystats.query.pooled import read_mechanism, replace_mechanism
+from stickystats.coordinator.state.model import Request
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
+from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
     POOLED_QUERIES,
     WORKLOAD_QUERIES,
     create_admit_command,
+    create_request_body,
 )
 from tests.simulation.model import is_allowed
 from tests.simulation.scheduler import require
@@ -32,31 +30,9 @@ class Submission:
     queries: list
     started_ms: float
     rollback_count: int  # A rollback of the coordinator may lose the request and its release.
-    is_coordinator_behind: bool
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
     release_id: bytes | None = None  # Set once the analyst has the document.
     refusal: object = None
-
-
-def bind_command(machine, command):
-    """Give a command the schema version and mechanism that the API of one replica would."""
-    admission = machine.admission
-    try:
-        network_id = admission.resolve_network(command)
-    except Refused:
-        return command
-    version = machine.archive.get_network(network_id).record.schema_version
-    command = replace(command, schema_version=max(version, command.schema_version))
-    if not read_mechanism(command.definitions[0]):
-        return command
-    current = admission.mechanisms.get_current(network_id)
-    for number in (*machine.archive.list_pooled_thresholds(network_id), current.max_colluding):
-        mechanism = replace(current, max_colluding=number)
-        definitions = tuple(replace_mechanism(item, mechanism) for item in command.definitions)
-        statistic_ids = list(map(get_statistic_id, definitions))
-        if admission.is_admitted(get_release_id(network_id, statistic_ids)):
-            break
-    return replace(command, definitions=definitions)
 
 
 def get_requested_definitions(attempt):
@@ -109,17 +85,7 @@ class Analysts:
     def request_release(self, analyst, queries, pinned_id=None, key=None):
         world, model = self._world, self._model
         command = create_admit_command(analyst, queries, pinned_id, key, self._dataset.name)
-        # A simulated margin has the same cost on every roster, but is resolved again all the same.
-        command = replace(command, source=b"source", has_margin=len(queries) == 2)
-        if len(queries) < 3:  # Hidden from admission, so that the sites refuse a forbidden column.
-            command = replace(command, columns=())
-        submission = Submission(
-            command,
-            queries,
-            world.scheduler.now_ms,
-            model.rollback_count,
-            model.is_coordinator_behind,
-        )
+        submission = Submission(command, queries, world.scheduler.now_ms, model.rollback_count)
         self._submissions.append(submission)
         while True:
             node = self._random.choice(world.api_nodes or world.coordinator.nodes)
@@ -136,10 +102,10 @@ class Analysts:
         if outcome.refusal is None:
             known_replica = replica if self._random.random() < 0.8 else None
             yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
-        if self._may_be_lost(submission):
-            return submission
         if submission.refusal is not None:
             self._check_refusal(submission)
+            return submission
+        if self._may_be_lost(submission):
             return submission
         self._check_release(submission)
         if world.is_faulty and self._random.random() < 0.3:
@@ -155,15 +121,18 @@ class Analysts:
         return submission.rollback_count != self._model.rollback_count
 
     def _submit_command(self, node, submission):
-        """Retry a stale command as the API does. It stays stale while its column is unknown."""
-        version = max(query.schema_version for query in submission.queries)
-        command = replace(submission.command, schema_version=version)
+        """Retry a stale command as the API does."""
+        command, queries = submission.command, submission.queries
+        body = create_request_body(queries, command.network_snapshot_id, command.dataset)
+        # A simulated margin has the same cost on every roster, but is resolved again all the same.
+        changes = {"has_margin": len(queries) == 2}
+        if len(queries) < 3:  # Hidden from admission, so that the sites refuse a forbidden column.
+            changes["columns"] = ()
         while True:
-            outcome = yield node.request(
-                lambda app, resolve: app.submit(bind_command(app.machine, command), resolve)
+            outcome = yield submit_body(
+                node, command.analyst, body, command.idempotency_key, **changes
             )
-            is_stale = outcome and outcome.refusal and outcome.refusal.code == STALE_SCHEMA
-            if not is_stale or version > 1:
+            if not (outcome and outcome.refusal and outcome.refusal.code == STALE_SCHEMA):
                 return outcome
             yield 20
 
@@ -230,12 +199,10 @@ class Analysts:
                 attempt, self._pinned_attempts[command.network_snapshot_id]
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
-        elif command.idempotency_key is None and not submission.is_coordinator_behind:
+        elif command.idempotency_key is None:
             for name, snapshot in attempt.snapshots.items():
                 site = model.sites[name]
-                current = site.snapshot.get_possible_values(
-                    submission.started_ms, "acknowledged_ms"
-                )
+                current = model.list_reported_values(site, site.snapshot, submission.started_ms)
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 
@@ -250,9 +217,30 @@ class Analysts:
     def _list_usable_snapshots(self, site, equals):
         """Return the snapshots of `site` that any of the equal submissions can have used."""
         is_pinned = any(s.command.network_snapshot_id or s.command.idempotency_key for s in equals)
-        may_be_old = is_pinned or any(s.is_coordinator_behind for s in equals)
-        start_ms = 0 if may_be_old else equals[0].started_ms
-        return site.snapshot.get_possible_values(start_ms, "acknowledged_ms")
+        start_ms = 0 if is_pinned else equals[0].started_ms
+        return self._model.list_reported_values(site, site.snapshot, start_ms)
+
+    def _may_lack_columns(self, submission):
+        """Return whether the request can have met a network snapshot that lacks a column of it."""
+        model, version = self._model, max(query.schema_version for query in submission.queries)
+        if pinned := self._pinned_attempts.get(submission.command.network_snapshot_id):
+            versions = [model.sites[x].schema_versions[y] for x, y in pinned.snapshots.items()]
+            if not submission.command.idempotency_key:
+                return max(versions) < version
+        old_sites = {
+            name
+            for name, site in model.sites.items()
+            for snapshot in self._list_usable_snapshots(site, [submission])
+            if site.schema_versions[snapshot] < version
+        }
+        return any(old_sites.issuperset(roster.site_names) for roster in model.rosters.values())
+
+    def _pins_lost_snapshot(self, command):
+        """Return whether only releases that the coordinator has lost are on the pinned snapshot."""
+        pinned_id, releases = command.network_snapshot_id, self._model.releases
+        kept = (releases[key] for key in releases if key in self._model.restored_ids)
+        is_lost = any(item[2] == pinned_id for item in self._model.lost_releases.values())
+        return is_lost and all(item[2] != pinned_id for item in kept)
 
     def _pins_inactive_roster(self, command):
         pinned = self._pinned_attempts.get(command.network_snapshot_id)
@@ -273,10 +261,11 @@ class Analysts:
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
         refusal = submission.refusal
         self._world.counters[f"refusal: {refusal.code}"] += 1
-        if submission.is_coordinator_behind:
-            return
         if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_no_vote_lost(submission):
             self._world.counters["no vote lost"] += 1
+            return
+        if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_ending_lost(submission):
+            self._world.counters["refusal lost"] += 1
             return
         has_cause = self._has_refusal_cause(submission, refusal, refusal.sites)
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
@@ -291,6 +280,7 @@ class Analysts:
         equals = self._list_submissions(command.definitions)
         if any(self._may_restore_refuse(name, refusal, equals[0]) for name in site_names):
             return True
+        start_ms = equals[0].started_ms
         is_pooled = bool(submission.queries[0].statistic.pooled)
         match refusal.code:
             case "budget_exceeded":
@@ -307,7 +297,7 @@ class Analysts:
                 )
             case "site_policy":
                 has_cause = (
-                    model.conflicted_numbers
+                    self._is_conflicted(command.definitions)
                     or (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
                     or any(
                         query.schema_version > site.schema_versions[name]
@@ -319,23 +309,34 @@ class Analysts:
                         not is_allowed(policy, query, model.unit)
                         or self._is_over_period_cap(name, policy, submission)
                         for name, site in zip(site_names, sites, strict=True)
-                        for policy in site.policy.get_possible_values(
-                            equals[0].started_ms, "acknowledged_ms"
-                        )
+                        for policy in model.list_reported_values(site, site.policy, start_ms)
                         for query in submission.queries
                     )
                 )
-            case "stale_schema":
-                has_cause = any(query.schema_version > 1 for query in submission.queries)
+            case "unavailable":  # The coordinator has lost a schema version.
+                has_cause = model.rollback_count and any(
+                    site.schema_versions[name] > model.restored_schema_version
+                    for site in sites
+                    for name in self._list_usable_snapshots(site, equals)
+                )
+            case "not_found":
+                has_cause = self._pins_lost_snapshot(command)
+            case code if code == INVALID_REQUEST:
+                has_cause = self._may_lack_columns(submission)
             case "idempotency_conflict":
                 has_cause = any(
                     other.command != command
+                    and other.command.analyst == command.analyst
                     and other.command.idempotency_key == command.idempotency_key
                     for other in self._submissions
                 )
             case _:
                 has_cause = False
         return has_cause
+
+    def _is_conflicted(self, definitions):
+        attempts = map(self._model.attempts.get, self._model.conflicted_numbers)
+        return definitions in map(get_requested_definitions, attempts)
 
     def _record_no_vote(self, site_name, attempt, refusal):
         equals = self._list_submissions(get_requested_definitions(attempt))
@@ -358,6 +359,14 @@ class Analysts:
             model.sites[name].backup_ms <= time_ms <= model.sites[name].rollback_ms
             for name, time_ms in times_ms.items()
         )
+
+    def _is_ending_lost(self, submission):
+        """Return whether an entry that the coordinator lost had refused or superseded it."""
+        model = self._model
+        attempts = filter(None, map(model.attempts.get, model.lost_closed_numbers))
+        published = [attempt for attempt, *_ in model.lost_releases.values()]
+        ended = (item for item in attempts if item not in published)
+        return submission.command.definitions in map(get_requested_definitions, ended)
 
     def _may_restore_refuse(self, site_name, refusal, submission):
         """Return whether a value that a rollback or its restore reinstated causes `refusal`."""
@@ -387,22 +396,29 @@ class Analysts:
 
     def _may_refuse_pooled_output(self, sites, submission):
         start_ms = submission.started_ms
-        settings = [site.pooled.get_possible_values(start_ms, "acknowledged_ms") for site in sites]
+        settings = [self._model.list_reported_values(site, site.pooled, start_ms) for site in sites]
         return any(None in values or len(values) > 1 for values in settings)
 
     def _has_drifted(self, site, submission):
-        """A source's only holder may have been unavailable ever since it reported the change."""
-        start_ms = 0 if self._world.profile.hides_sources else submission.started_ms
+        """A source's only holder may have been unavailable ever since it reported the change.
+
+        A later yes vote shows that it has reported the restored source too.
+        """
+        start_ms = submission.started_ms
+        if self._world.profile.hides_sources:
+            intervals_ms = site.yes_vote_intervals_ms
+            start_ms = max((first for first, last in intervals_ms if last < start_ms), default=0)
         return True in site.is_drifted.get_possible_values(start_ms)
 
     def _is_over_budget(self, site, submission):
-        totals = site.total.get_possible_values(submission.started_ms, "acknowledged_ms")
-        if len(totals) > 1:
-            return True  # The site may refuse what was admitted under another total.
-        return self._exceeds_total(site, submission, totals[0])
+        totals = self._model.list_reported_values(site, site.total, submission.started_ms)
+        if len(totals) == 1:
+            return self._exceeds_total(site, submission, totals[0])
+        # What was admitted under another total does not wait for the site's reservations.
+        return self._exceeds_total(site, submission, min(totals), site.voted_draws)
 
-    def _exceeds_total(self, site, submission, total):
-        charged = site.sent_draws | site.recorded_draws
+    def _exceeds_total(self, site, submission, total, reserved_draws=frozenset()):
+        charged = site.sent_draws | site.recorded_draws | reserved_draws
         return any(
             site.get_cost(charged | {(change.value, q.definition) for q in submission.queries})
             > total

@@ -1,5 +1,6 @@
 """The simulated dataset: a schema, a catalogue of statistics, tiny tables and genesis commands."""
 
+import json
 from collections.abc import Callable
 from decimal import Decimal
 from functools import cache
@@ -58,6 +59,7 @@ class Query(NamedTuple):
     uses_smoker: bool
     evaluate: Callable
     schema_version: int  # The first that has its columns.
+    source: str  # The statistic in a request's body.
 
     def get_cost(self, unit):
         return self.epsilon if unit == "epsilon" else self.epsilon**2 / 2
@@ -82,8 +84,9 @@ def create_query(minimum_age, epsilon="0.1", kind="count", schema_version=1):
     }[kind]
     statistic = canonicalize_statistic(fields, SCHEMAS[DATASET][schema_version - 1])
     definition = encode_statistic(statistic)
+    uses_smoker, source = kind == "histogram", json.dumps(fields)
     return Query(
-        statistic, definition, Decimal(epsilon), kind == "histogram", evaluate, schema_version
+        statistic, definition, Decimal(epsilon), uses_smoker, evaluate, schema_version, source
     )
 
 
@@ -97,14 +100,19 @@ def create_packed_query(minimum_age):
     axes = [{"column": "age", "edges": list(range(MIN_PACKED_VALUES + 1))}]
     fields = {"kind": "histogram", "where": f"age >= {minimum_age}", "by": axes, "epsilon": "0.1"}
     statistic = canonicalize_statistic(fields, SCHEMA)
-    return Query(statistic, encode_statistic(statistic), Decimal("0.1"), False, evaluate, 1)
+    definition = encode_statistic(statistic)
+    return Query(statistic, definition, Decimal("0.1"), False, evaluate, 1, json.dumps(fields))
 
 
 def create_pooled_query(query, mechanism=ANY_MECHANISM):
     """Return `query` with pooled output, at the same cost under a budget in rho."""
-    cost = parse_cost(f"rho={query.get_cost('rho')}")
+    amount = str(query.get_cost("rho"))
+    cost = parse_cost(f"rho={amount}")
     statistic = replace(query.statistic, cost=cost, pooled=mechanism)
-    return query._replace(statistic=statistic, definition=encode_statistic(statistic))
+    source = json.dumps(json.loads(query.source) | {"epsilon": None, "rho": amount})
+    return query._replace(
+        statistic=statistic, definition=encode_statistic(statistic), source=source
+    )
 
 
 class _Queries(dict):
@@ -247,3 +255,13 @@ def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None,
     fields = (analyst, dataset, pinned_id, 1, definitions, costs, "", idempotency_key)
     value_count = sum(query.statistic.value_count for query in queries)
     return coordinator_commands.Admit(*fields, columns=columns, value_count=value_count)
+
+
+def create_request_body(queries, pinned_id, dataset):
+    fields = {
+        "dataset": dataset,
+        "snapshot": pinned_id and pinned_id.hex(),
+        "output": "pooled" if queries[0].statistic.pooled else "sites",
+        "statistics": [json.loads(query.source) for query in queries],
+    }
+    return json.dumps(fields).encode()

@@ -3,15 +3,14 @@
 from random import Random
 
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
-from stickystats.coordinator.state.supersession import get_source_digest
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.query.identity import get_release_id, get_statistic_id
-from stickystats.query.pricing import get_definition_cost
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
@@ -115,7 +114,7 @@ class SiteGroup(Group):
         world = self.world
         bodies = [messages.Commit(dataset, (attempt,)), messages.Abort(dataset, (attempt,))]
         world.random.shuffle(bodies)
-        world.models[dataset].record_conflict(attempt)
+        world.models[dataset].record_conflict(self.name, attempt)
         for body in bodies:
             world.call_bodies[call_id := world.random.randbytes(16)] = body
             payload = messages.encode(messages.Call(None, call_id, 1, messages.encode_body(body)))
@@ -131,19 +130,9 @@ class ObservedCoordinator(Coordinator):
         self._resolutions = set()
 
     def flush(self):
-        """Stand in for `server.resolution`. No simulated definition depends on the schema."""
-        admission = self.machine.admission
-        for request in admission.queue.unresolved.values() if self.driver else ():
-            network_id, unit = request.target_network_id, self.models[request.dataset].unit
-            definitions = admission.mechanisms.rebind_definitions(request.definitions, network_id)
-            command = commands.ResolveRequest(
-                request.release_id,
-                network_id,
-                tuple(map(get_source_digest, request.sources)),
-                definitions,
-                tuple(get_definition_cost(item, unit) for item in definitions),
-                request.value_count,
-            )
+        """Stand in for the loop of `server.resolution`."""
+        for request in self.machine.admission.queue.unresolved.values() if self.driver else ():
+            command = create_resolution_job(self.machine, request)()
             if command not in self._resolutions:
                 self._resolutions.add(command)
                 self.submit(command, lambda _, item=command: self._resolutions.remove(item))
@@ -226,6 +215,7 @@ class CoordinatorGroup(Group):
                 world.counters["request admitted again"] += isinstance(item, commands.Readmit)
                 self._get_model(item).check_refuse(item.attempt, item.charged_sites)
         for name, dataset in machine.state.datasets.items():
+            world.models[name].schema_version = len(dataset.schemas)
             for roster_id in dataset.list_proposed_roster_ids():
                 world.models[name].add_roster(machine.archive.get_roster(roster_id))
             world.models[name].record_active_roster(machine.archive.get_roster(dataset.roster_id))
@@ -244,11 +234,10 @@ class CoordinatorGroup(Group):
             self._record_recovery(machine, entry.command)
         elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
             report = entry.command
-            if report.origin and report.origin.analyst:
-                world.models[report.dataset].check_reported_commits(
-                    report.origin.analyst, report.site, report.snapshot, report.definitions
-                )
-            self._record_draws(report.dataset, report.site, report.snapshot, report.definitions)
+            analyst = report.origin.analyst if report.origin else ""
+            world.models[report.dataset].check_reported_commits(
+                analyst, report.site, report.snapshot, report.definitions
+            )
             # A steward whose reply was lost sends the identical report again.
             world.counters["charge repaired"] += report not in self._charge_reports
             self._charge_reports.add(report)
@@ -281,7 +270,3 @@ class CoordinatorGroup(Group):
             if is_charged:
                 model.sites[entry.site].recorded_draws |= draws
                 self.world.counters["charge of a dropped site settled"] += 1
-
-    def _record_draws(self, dataset, site, snapshot, definitions):
-        site_model = self.world.models[dataset].sites[site]
-        site_model.recorded_draws |= {(snapshot, definition) for definition in definitions}

@@ -83,7 +83,11 @@ class SiteModel:
         self.schema_versions = {"s0": 1}  # By snapshot id.
         self.is_drifted = Setting(False)
         self.is_retired = defaultdict(lambda: Setting(False))
+        self.yes_vote_intervals_ms = []  # From the start of an attempt to the site's first yes.
+        self.voted_draws = set()  # Of the attempts that were sent to the site.
         self.sent_draws = set()  # Their sealed values left the site.
+        # By draw: the analysts of the commits that were sent before its first values left.
+        self.possible_payers = defaultdict(set)
         self.recorded_draws = set()  # The coordinator's log charged them.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
@@ -177,8 +181,9 @@ class Model:
         self._scheduler, self._counters = scheduler, counters
         self.active_rosters = []  # In order, as of the last entry of the coordinator's log.
         self.closed_numbers = set()
+        self.schema_version = self.restored_schema_version = 1  # In that log, and in its backup.
         self.rollback_count = 0  # Of the coordinator.
-        self.is_coordinator_behind = False  # From its rollback until the stewards have repaired it.
+        self.backup_ms = self.rollback_ms = inf  # Of the coordinator.
         self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
         self.on_no_vote = None  # Gets the site, the attempt and the refusal of each first no vote.
         self.unit = unit
@@ -188,6 +193,8 @@ class Model:
         self.attempts = {}
         self.releases = {}  # Release id -> (attempt, stored document, network snapshot id).
         self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
+        self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
+        self.restored_ids = set()  # Of the releases that it kept.
         self.refused_ids = set()
         self.has_pooled_requests = False
         self.site_quota_charges = defaultdict(Decimal)  # By analyst and site.
@@ -226,21 +233,40 @@ class Model:
             "active_rosters",
             "closed_numbers",
             "releases",
+            "schema_version",
             "quota_charges",
             "site_quota_charges",
         )
+        now_ms = self._scheduler.now_ms
         draws = {name: site.recorded_draws.copy() for name, site in self.sites.items()}
-        return {name: copy.copy(getattr(self, name)) for name in names}, draws
+        return {name: copy.copy(getattr(self, name)) for name in names}, draws, now_ms
 
-    def roll_back_log_state(self, attributes, draws):
+    def roll_back_log_state(self, attributes, draws, backup_ms):
         self.lost_releases |= {
             key: item for key, item in self.releases.items() if key not in attributes["releases"]
         }
+        self.lost_closed_numbers = self.closed_numbers | self.superseded_numbers
+        self.lost_closed_numbers -= attributes["closed_numbers"]
         vars(self).update(attributes)
+        self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():
             site.recorded_draws = draws[name]
         self.rollback_count += 1
-        self.is_coordinator_behind = True
+        self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
+
+    def list_reported_values(self, site, setting, start_ms):
+        """Return the values of `setting` that `site` or the coordinator has had since `start_ms`.
+
+        A rolled-back coordinator has its backup's, until a site's report shows it otherwise.
+        """
+        values = setting.get_possible_values(start_ms, "acknowledged_ms")
+        has_reported = any(
+            item.is_changed_between(self.rollback_ms, start_ms)
+            for item in (site.snapshot, site.total)
+        )
+        if self.rollback_count and not has_reported:
+            values += setting.list_values_at(self.backup_ms)
+        return values
 
     def _get_dropped_sites(self, roster):
         later = [item for item in self.active_rosters if item.version > roster.version]
@@ -250,13 +276,20 @@ class Model:
         """A pooled attempt cannot continue without one of its sites, so every site settles it."""
         return bool(attempt and attempt.mechanism and self._get_dropped_sites(attempt.roster))
 
-    def record_conflict(self, number):
+    def record_commit_call(self, name, attempt):
+        site = self.sites[name]
+        for draw in attempt.get_draws(name) - site.sent_draws:
+            site.possible_payers[draw].add(attempt.call.analyst)
+
+    def record_conflict(self, site, number):
+        self.record_commit_call(site, self.attempts[number])
         self._counters["conflicting calls"] += 1
         self.conflicted_numbers.add(number)
 
     def check_call(self, site, call):
         if isinstance(call, Prepare):
-            return self._record_prepare(call)
+            self._record_prepare(call)
+            return self.sites[site].voted_draws.update(self.attempts[call.attempt].get_draws(site))
         attempt = self.attempts.get(call.attempt)
         if isinstance(call, Abort):
             is_dropped = any(site not in roster.site_names for roster in self.active_rosters)
@@ -274,6 +307,7 @@ class Model:
                 attempt.is_unanimous(), f"P6: commit of attempt {call.attempt} without every yes"
             )
             attempt.is_commit_sent = True
+            self.record_commit_call(site, attempt)
         else:
             require(attempt.votes[False], f"P2: abort of attempt {call.attempt} without a no")
 
@@ -308,6 +342,9 @@ class Model:
                 self._check_yes_vote(site, attempt)
             if not is_yes and site not in attempt.votes[False] and self.on_no_vote:
                 self.on_no_vote(site, attempt, reply.refusal)
+            if is_yes and site not in attempt.votes[True]:
+                interval_ms = (attempt.started_ms, self._scheduler.now_ms)
+                self.sites[site].yes_vote_intervals_ms.append(interval_ms)
             attempt.votes[is_yes].add(site)
             if not is_yes and reply.refusal.code == "snapshot_retired":
                 attempt.retired_sites.add(site)
@@ -428,6 +465,8 @@ class Model:
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
         attempts = [item for item in attempts if item.is_unanimous()]
         require(attempts, "P1: a release was recovered that no attempt had saved")
+        payers = sorted({item.call.analyst for item in attempts})
+        require(analyst in payers, f"P4: {analyst!r} pays for a recovered release of {payers}")
         attempt = copy.copy(attempts[-1])
         # The sites' answers to the recovery stand for commit replies, which may have been lost.
         attempt.outcomes = dict.fromkeys(attempt.snapshots, True)
@@ -448,16 +487,20 @@ class Model:
             self._charge_quota(analyst, site, snapshot, call.definitions)
         self._record_charges(attempt, attempt.snapshots)
 
-    def check_reported_commits(self, analyst, site, snapshot, definitions):
-        requested = {
-            draw
-            for attempt in self.attempts.values()
-            if attempt.call.analyst == analyst and site in attempt.snapshots
-            for draw in attempt.get_draws(site)
-        }
-        is_requested = all((snapshot, definition) in requested for definition in definitions)
-        require(is_requested, f"P4: {site} reports a draw that {analyst} did not request")
-        self._charge_quota(analyst, site, snapshot, definitions)
+    def check_reported_commits(self, analyst, name, snapshot, definitions):
+        """A repair adds only draws that the site was told to commit, each with who caused that.
+
+        A restored site's report names no `analyst`, since its requests were refused.
+        """
+        site = self.sites[name]
+        draws = {(snapshot, definition) for definition in definitions} - site.recorded_draws
+        for payers in (site.possible_payers[draw] for draw in sorted(draws)):
+            require(payers, f"P4: {name} reports a draw that it was never told to commit")
+            is_payer = analyst in payers or (site.is_rolled_back and not analyst)
+            require(is_payer, f"P4: {name} charges {analyst!r} for a draw of {sorted(payers)}")
+        if analyst:
+            self._charge_quota(analyst, name, snapshot, definitions)
+        site.recorded_draws |= draws
 
     def _charge_quota(self, analyst, site, snapshot, definitions):
         self.site_quota_charges[analyst, site] += sum(
@@ -502,7 +545,17 @@ class Model:
         self._counters["attempt aborted"] += 1
         self._counters["attempt in doubt refused"] += bool(attempt.in_doubt_sites)
         numbers = (number, *attempt.call.supersedes)
-        if self.conflicted_numbers.isdisjoint(numbers) and not self.is_coordinator_behind:
+        if not self.lost_closed_numbers.isdisjoint(numbers):
+            # The sites have forgotten it. The audit requires that a lost release is recovered.
+            self._counters["closed attempt reopened"] += 1
+            is_committed = any(
+                self.attempts[n].is_commit_sent for n in numbers if n in self.attempts
+            )
+            is_free = (
+                is_committed or not self.conflicted_numbers.isdisjoint(numbers) or not charged_sites
+            )
+            require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
+        elif self.conflicted_numbers.isdisjoint(numbers):
             self._check_refusal_charges(attempt, charged_sites)
         self._counters["charge kept after a refusal"] += bool(charged_sites)
         self._record_charges(attempt, charged_sites)

@@ -11,6 +11,7 @@ from stickystats.site.server.audit_server import AuditServer, GetAuditHead, Read
 from stickystats.site.server.history_server import GetLocalState, HistoryServer, ReadHistory
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
+from tests.simulation.scheduler import run_coroutine
 
 QUERY_TIMEOUT_MS = 500
 
@@ -34,11 +35,7 @@ def run_handler(participant, request):
         GetAuditHead: AuditServer(replica)._get_head,
         ReadAudit: AuditServer(replica)._read_page,
     }
-    try:
-        handlers[type(request)](request).send(None)
-    except StopIteration as stop:
-        return stop.value
-    raise RuntimeError(f"the handler of {request} waited for something other than the machine")
+    return run_coroutine(handlers[type(request)](request))
 
 
 def list_ledger_entries(participant):

@@ -78,3 +78,12 @@ def wait_until(condition, interval_ms=25):
     while not (result := condition()):
         yield interval_ms
     return result
+
+
+def run_coroutine(coroutine):
+    """Return the result of a production coroutine that has nothing to wait for."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        return stop.value
+    raise RuntimeError(f"{coroutine.__qualname__} was suspended")

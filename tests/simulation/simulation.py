@@ -201,8 +201,6 @@ class Simulation:
     def _repair_coordinator(self):
         stewards = self._datasets[0].stewards.values()
         yield from self.run_concurrently(steward.repair_coordinator() for steward in stewards)
-        for model in self.models.values():
-            model.is_coordinator_behind = False
 
     def run_concurrently(self, generators):
         results = []
