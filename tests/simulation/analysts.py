@@ -7,8 +7,9 @@ from decimal import Decimal
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
-from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
+from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
@@ -30,6 +31,7 @@ class Submission:
     queries: list
     started_ms: float
     rollback_count: int  # A rollback of the coordinator may lose the request and its release.
+    schema_version: int  # The coordinator's latest at the start.
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
     release_id: bytes | None = None  # Set once the analyst has the document.
     refusal: object = None
@@ -85,7 +87,9 @@ class Analysts:
     def request_release(self, analyst, queries, pinned_id=None, key=None):
         world, model = self._world, self._model
         command = create_admit_command(analyst, queries, pinned_id, key, self._dataset.name)
-        submission = Submission(command, queries, world.scheduler.now_ms, model.rollback_count)
+        submission = Submission(
+            command, queries, world.scheduler.now_ms, model.rollback_count, model.schema_version
+        )
         self._submissions.append(submission)
         while True:
             node = self._random.choice(world.api_nodes or world.coordinator.nodes)
@@ -223,10 +227,11 @@ class Analysts:
     def _may_lack_columns(self, submission):
         """Return whether the request can have met a network snapshot that lacks a column of it."""
         model, version = self._model, max(query.schema_version for query in submission.queries)
-        if pinned := self._pinned_attempts.get(submission.command.network_snapshot_id):
-            versions = [model.sites[x].schema_versions[y] for x, y in pinned.snapshots.items()]
-            if not submission.command.idempotency_key:
-                return max(versions) < version
+        is_schema_lost = model.rollback_count and model.restored_schema_version < version
+        if is_schema_lost and (
+            submission.schema_version < version or self._may_be_lost(submission)
+        ):
+            return True
         old_sites = {
             name
             for name, site in model.sites.items()
@@ -289,12 +294,16 @@ class Analysts:
                 has_cause = any(map(self._is_over_quota, equals))
             case "data_drift":
                 has_cause = any(self._has_drifted(site, equals[0]) for site in sites)
+            case "snapshot_retired" if refusal.detail == UNRESOLVABLE_REFUSAL.detail:
+                has_cause = any(map(self._may_lack_columns, equals))
             case "snapshot_retired":
                 has_cause = self._pins_inactive_roster(command) or any(
                     site.is_retired[name].latest
                     for site in sites
                     for name in self._list_usable_snapshots(site, equals)
                 )
+            case "site_policy" if self._uses_replaced_roster(refusal, command.definitions):
+                has_cause = True
             case "site_policy":
                 has_cause = (
                     self._is_conflicted(command.definitions)
@@ -333,6 +342,14 @@ class Analysts:
             case _:
                 has_cause = False
         return has_cause
+
+    def _uses_replaced_roster(self, refusal, definitions):
+        """Sites refuse a roster whose replacement the coordinator has lost."""
+        return UNPINNED_ROSTER_REFUSAL.detail in refusal.detail and any(
+            attempt.roster.version < self._model.lost_roster_version
+            for attempt in self._model.attempts.values()
+            if get_requested_definitions(attempt) == definitions
+        )
 
     def _is_conflicted(self, definitions):
         attempts = map(self._model.attempts.get, self._model.conflicted_numbers)
@@ -443,5 +460,9 @@ class Analysts:
         for release_id, (attempt, *_) in self._model.releases.items():
             is_requested = (
                 release_id in received_ids or get_requested_definitions(attempt) in ambiguous
+            )
+            # After conflicting calls, every site can have committed some attempt of a refused one.
+            is_requested |= self._model.rollback_count > 0 and (
+                attempt.call.attempt in self._model.conflicted_numbers
             )
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

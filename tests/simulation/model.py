@@ -194,6 +194,7 @@ class Model:
         self.releases = {}  # Release id -> (attempt, stored document, network snapshot id).
         self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
         self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
+        self.lost_roster_version = 0  # Of the roster that was active at its rollback.
         self.restored_ids = set()  # Of the releases that it kept.
         self.refused_ids = set()
         self.has_pooled_requests = False
@@ -247,6 +248,7 @@ class Model:
         }
         self.lost_closed_numbers = self.closed_numbers | self.superseded_numbers
         self.lost_closed_numbers -= attributes["closed_numbers"]
+        self.lost_roster_version = self.active_rosters[-1].version
         vars(self).update(attributes)
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():

@@ -13,15 +13,18 @@ from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.raft import Raft
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
+from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.state import admission, numbering, supersession
 from stickystats.coordinator.state import ledger as coordinator_ledger
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.model import Refused, Requester
 from stickystats.coordinator.state.registry import Registry
 from stickystats.protocol import seal
+from stickystats.protocol.messages import ReleaseOrigin
+from stickystats.query.schema import decode_schema, encode_schema
 from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.responder import Responder
@@ -31,8 +34,10 @@ from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset as SiteDataset
+from stickystats.steward import restore
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
+from tests.simulation.fixtures import ADMINISTRATOR, SCHEMAS
 
 
 class PlantedBug(NamedTuple):
@@ -116,6 +121,35 @@ def settle_dropped_sites_only(
     add(state, archive, request, [site for site in sites if site not in members])
 
 
+def report_charges_of(analyst, create_reports=restore._create_reports):
+    def create_wrong_reports(charges):
+        return create_reports((draw, ReleaseOrigin(b"", analyst=analyst)) for draw, _ in charges)
+
+    return create_wrong_reports
+
+
+def refuse_after_rollback(self, command, admit=Admission.admit):
+    if self._state.rollback is not None and len(command.definitions) > 1:
+        raise Refused("site_policy", "the coordinator was rolled back")
+    return admit(self, command)
+
+
+def charge_administrator(self, request, document, save=Admission.save_recovered_release):
+    save(self, replace(request, requesters=[Requester(ADMINISTRATOR, "")]), document)
+
+
+def parse_under_first_schema(
+    self, caller, body, schema, pooling, parse=BodyParser._canonicalize_body
+):
+    first_schema = SCHEMAS[decode_schema(schema).dataset][0]
+    return parse(self, caller, body, encode_schema(first_schema), pooling)
+
+
+async def ignore_stewards_thresholds(self, network_id, parse_body):
+    current = self._backend.machine.admission.mechanisms.get_current(network_id)
+    return await parse_body(replace(current, max_colluding=0))
+
+
 PLANTED_BUGS = {
     # The safety rules of the commit protocol.
     "budget_freed_before_abort": PlantedBug(
@@ -184,6 +218,25 @@ PLANTED_BUGS = {
         "incarnations", "P[47]", numbering, "get_max_reported_attempt", lambda time_ms: 0
     ),
     "incarnation_reused": PlantedBug("incarnations", "P3", numbering, "MAX_INCARNATION_STEP", 1),
+    "repair_charges_no_quota": PlantedBug(
+        "lost_charges", "P4: .* charges ''", restore, "_create_reports", report_charges_of("")
+    ),
+    "repair_charges_another_analyst": PlantedBug(
+        "lost_charges", "P4: .* charges 'ana'", restore, "_create_reports", report_charges_of("ana")
+    ),
+    "recovery_charges_another_analyst": PlantedBug(
+        "lost_charges", "P4", Admission, "save_recovered_release", charge_administrator
+    ),
+    "request_refused_after_rollback": PlantedBug(
+        "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback
+    ),
+    # The API's parser.
+    "new_column_rejected": PlantedBug(
+        "datasets", "P4", BodyParser, "_canonicalize_body", parse_under_first_schema
+    ),
+    "threshold_not_parsed": PlantedBug(
+        "pooled_policies", "P7", BodyParser, "_select_mechanism", ignore_stewards_thresholds
+    ),
     # The safety rules of replication.
     "recovering_replica_counted": PlantedBug(
         "stale_leader", "P2", Quorum, "get_index", consensus_bugs.count_every_replica

@@ -246,6 +246,8 @@ PRESETS = {
         "fault_interval_ms": 30,
         "query_count": 36,
     },
+    "lost_charges": _PROTOCOL
+    | {"rollback_target": "coordinator", "query_count": 36, "conflict_rate": 0.2},
     "incarnations": _PROTOCOL
     | {
         "rollback_target": "coordinator",

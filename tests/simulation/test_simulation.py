@@ -93,7 +93,8 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
-    assert EXPECTED_COVERAGE - run_passing_seeds(range(150)).keys() == set()
+    counters = run_passing_seeds(range(150)) + run_passing_seeds(range(6), "incarnations")
+    assert EXPECTED_COVERAGE - counters.keys() == set()
 
 
 def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
@@ -206,6 +207,8 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
 
     def record_closed_attempt(self, number):
         closed_numbers.add(number)
+        for site in self.sites.values():  # The injected commit is in no message.
+            site.possible_payers["s0", query.definition].add("ana")
         return close_attempt(self, number)
 
     def propose_after_stale_commit(self, entry):
