@@ -147,12 +147,14 @@ def test_change_that_the_coordinator_never_logged_survives_a_rollback(coordinato
     assert request_release(coordinator, FIRST) == "site_policy"
 
 
-@pytest.mark.xfail(strict=True, reason="a site cannot tell old copies of all disks from a reboot")
 def test_site_with_old_disks_asks_after_a_restore_of_the_coordinator(coordinator, site):
     backup = save_site(site)
     site.send_calls(create_prepare(2, [FIRST]))
     site.send_calls(Commit(DATASET, 2))
     roll_back_site(site, backup)
+    site.propose(site.application.create_cold_start_command())
+    site.flush()
+    assert site.send_calls(create_prepare(3, [SECOND])) == []
     coordinator.application.machine.state.rollback_id = b"restored"
     assert request_release(coordinator, SECOND) == "site_policy"
 

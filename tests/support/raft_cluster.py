@@ -76,6 +76,9 @@ class HashChain:
     def get_commands(self):
         return [command for _, command in self.group.records.scan(b"command/")]
 
+    def create_cold_start_command(self):
+        return None
+
     def set_leadership(self, is_leader):
         require(is_leader != self.is_leader, "leadership notifications do not alternate")
         self.is_leader = is_leader

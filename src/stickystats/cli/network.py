@@ -160,9 +160,12 @@ def confirm_sites(
     removed_sites: RemovedSitesOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Let the sites connect again, if an interrupted quorum override has left them suspended."""
+    """Let the sites connect again, if an interrupted quorum override has left them suspended.
+
+    After a reboot of the coordinator, also accept tokens without waiting for the absent sites.
+    """
     OperatorClient(directory, timeout_s).confirm_sites(removed_sites or ())
-    print("Every site that is not removed can connect.")
+    print("Every site that is not removed can connect, and no token waits for an absent site.")
 
 
 @app.command("status")

@@ -203,6 +203,7 @@ class Election:
     def count_votes(self) -> None:
         raft = self._raft
         if self._votes and raft.is_vote_durable() and raft.quorum.is_reached(self._votes):
-            self.record_leader_contact()
             self._last_won_term = raft.term
-            raft.become_leader()
+            trusted_votes = {name: True for name, is_trusted in self._votes.items() if is_trusted}
+            self.record_leader_contact()
+            raft.become_leader(is_cold_start=not raft.quorum.is_reached(trusted_votes))

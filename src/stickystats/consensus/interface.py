@@ -94,6 +94,13 @@ class Application(Protocol):
     def apply(self, command: bytes) -> None:
         """Apply one committed command, deterministically."""
 
+    def create_cold_start_command(self) -> bytes | None:
+        """Return the first command of a leader that no majority of trusted replicas has elected.
+
+        The log may then lack committed entries, since old disks look like a reboot. The command
+        is committed before any replica becomes trusted.
+        """
+
     def set_leadership(self, is_leader: bool) -> None:
         """`True` once this replica leads, is trusted and has applied an entry of its own term.
 

@@ -9,6 +9,7 @@ boot nonce: that entry was created after the boot, so it follows everything that
 acknowledged, and no candidate that an earlier boot voted for can still win.
 """
 
+from collections.abc import Callable
 from hashlib import sha256
 from random import Random
 
@@ -67,6 +68,7 @@ class Raft:
         self.outbox: list[tuple[str, Message]] = []
         self.disconnected_names: set[str] = set()
         self.slow_names: set[str] = set()  # set by `Selection`
+        self.create_cold_start_command: Callable[[], bytes | None] = lambda: None
         self.ranks = {name: compute_rank(name) for name in (self.name, *peer_names)}
 
         self.log = recovery.log
@@ -166,7 +168,9 @@ class Raft:
         self.election.suspicion = None
         self._leave_role()
 
-    def become_leader(self) -> None:
+    def become_leader(self, is_cold_start: bool = False) -> None:
+        if is_cold_start and self.log.last_index and (command := self.create_cold_start_command()):
+            self.log.append(Entry(self.term, command))
         self.leader = Leader(self)
         self.leader_name = self.name
 

@@ -89,6 +89,7 @@ class Replica(Generic[A]):
         self._leadership_term: int | None = None  # as last reported to the application
         self._nonce_index: int | None = None
         self.application = create_application(self)
+        self.raft.create_cold_start_command = self.application.create_cold_start_command
         self.machine = Machine(self.application, self._overlay)
         if recovery.checkpoint is None:
             self.application.restore(None)

@@ -289,6 +289,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     revocation_ids: RevocationIds = ()  # Sent with `offers`.
     rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
     sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
+    cold_start_id: CallId = b""  # Set until the coordinator has checked itself against its sites.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -323,6 +324,7 @@ class Status(Message, frozen=True, tag=2):
     lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
     drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
     needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
+    cold_start_id: CallId = b""  # Of the acknowledgement that `lost_revocation_ids` answers.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

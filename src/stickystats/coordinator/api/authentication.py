@@ -63,7 +63,7 @@ class Authenticator:
             self._limiter.refund_tokens(caller.name, 1)
 
     async def confirm_token(self, token_hash: bytes) -> Caller:
-        await self._backend.wait_for_read_barrier()
+        await self._backend.wait_for_revocations()
         return self._get_caller(token_hash)
 
     def discount_repeat(self, caller: Caller) -> None:
@@ -76,7 +76,7 @@ class Authenticator:
         return caller
 
     async def _identify_token(self, token_hash: bytes) -> Caller:
-        if self._backend.has_leader():
+        if self._backend.has_leader() and self._backend.machine.state.cold_start is None:
             with suppress(Refused):  # The local state may lack a new token.
                 return self._get_caller(token_hash)
         return await self.confirm_token(token_hash)

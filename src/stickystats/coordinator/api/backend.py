@@ -8,6 +8,7 @@ from typing import Any
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
 from stickystats.coordinator.state.commands import Call, Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
@@ -71,6 +72,15 @@ class Backend:
         self._next_readers.append(reader)
         if not await reader:
             raise Problem("unavailable", f"{self.name} cannot reach a quorum of coordinators")
+
+    async def wait_for_revocations(self) -> None:
+        """As `wait_for_read_barrier`, and also for the revocations that old disks may have lost."""
+        await self.wait_for_read_barrier()
+        deadline_s = self.loop.time() + RECOVERY_TIMEOUT_S
+        while self.machine.state.cold_start is not None:
+            if self.loop.time() >= deadline_s:
+                raise Problem("unavailable", COLD_START_MESSAGE)
+            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
 
     async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:
         """Replicate `command`, and return its outcome once it is applied on this replica."""

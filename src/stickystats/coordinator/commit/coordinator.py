@@ -26,6 +26,7 @@ from stickystats.coordinator.commit.rounds import Caller
 from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.state import commands, numbering, settlement
+from stickystats.coordinator.state.cold_start import get_cold_start_id, is_site_unchecked
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
@@ -158,10 +159,14 @@ class Coordinator:
         entry = commands.decode_entry(command)
         offer_version = self.machine.state.offer_version
         last_revocation = self.machine.state.revocation_ids[-1:]
+        cold_start_id = get_cold_start_id(self.machine.state)
         self.machine.apply(entry)
+        if get_cold_start_id(self.machine.state) != cold_start_id and self.driver is not None:
+            # A site that has rebooted too ignores every call until it learns this.
+            self._acknowledge_all_sites()
         if self.machine.state.revocation_ids[-1:] != last_revocation and self.driver is not None:
             # Until a site has logged it, a rollback here would undo the revocation.
-            self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
+            self._acknowledge_all_sites()
         if self.machine.state.offer_version != offer_version:
             self.on_registry_change()
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
@@ -173,6 +178,9 @@ class Coordinator:
             self.driver.publisher.on_part_applied(entry)
         self._submissions.on_applied(entry, self.machine.state)
         self._notify_watchers()
+
+    def create_cold_start_command(self) -> bytes:
+        return encode(commands.RecordColdStart(self._origin + self._group.term.to_bytes(8)))
 
     def set_leadership(self, is_leader: bool) -> None:
         self.driver = self.recoveries = None
@@ -313,6 +321,7 @@ class Coordinator:
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
+        self._check_site(link, status, size_bytes)
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
@@ -337,6 +346,22 @@ class Coordinator:
             link.checked_revocation_ids = revocation_ids
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
+
+    def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> None:
+        state = self.machine.state
+        if (
+            is_site_unchecked(state, link.name)
+            and status.cold_start_id == get_cold_start_id(state)
+            and link.take_log_credit(size_bytes, self._now_ms)
+        ):
+            reported_ids = status.lost_revocation_ids
+            lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
+            self._propose(
+                commands.CheckSite(status.cold_start_id, link.name, status.last_attempt, lost_ids)
+            )
+
+    def _acknowledge_all_sites(self) -> None:
+        self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
 
     def _skip_site_attempts(self, link: Link) -> None:
         # Only after a rollback here. Sites refuse every number that they have closed.
@@ -374,6 +399,7 @@ class Coordinator:
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
+                has_offers &= not is_site_unchecked(state, link.name)
                 schema_range, link.schema_range = link.schema_range, None
                 part = read_requested_schema(self.machine, schema_range) if schema_range else None
                 acknowledgement = messages.Acknowledgement(
@@ -387,6 +413,7 @@ class Coordinator:
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
+                    cold_start_id=get_cold_start_id(state),
                     sparse_floor=get_sparse_floor() if link.needs_sparse_floor else None,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):

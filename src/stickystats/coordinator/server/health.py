@@ -10,6 +10,7 @@ from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
 from stickystats.coordinator.state.rollback import are_sites_suspended, list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
@@ -49,6 +50,8 @@ class CoordinatorHealth:
         state = coordinator.machine.state
         if are_sites_suspended(state):
             yield "no site can connect since the rollback; run `stickystats network confirm-sites`"
+        elif state.cold_start is not None:
+            yield f"{COLD_START_MESSAGE}; waiting for {', '.join(state.cold_start.unchecked_sites)}"
         reports = {
             (site, name): parse_amount(amount)
             for site in state.sites

@@ -45,7 +45,7 @@ class MembershipServer:
         except ValueError as error:
             return encode(JoinResponse(f"invalid join request: {error}"))
         try:
-            await self._backend.wait_for_read_barrier()
+            await self._backend.wait_for_revocations()
             outcome = await self._backend.submit_command(
                 RedeemInvitation(
                     certificate_hash, request.member, request.authority, request.previous_members

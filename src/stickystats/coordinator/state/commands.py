@@ -411,6 +411,21 @@ class StartIncarnation(Message, frozen=True, tag=31):
     nonce: bytes = b""  # Random per process, for `CoordinatorState.rollback_id`.
 
 
+class RecordColdStart(Message, frozen=True, tag=50):
+    """See `cold_start`."""
+
+    cold_start_id: bytes
+
+
+class CheckSite(Message, frozen=True, tag=51):
+    """What a site reported after it had learned of the cold start."""
+
+    cold_start_id: bytes
+    site: str
+    last_attempt: int
+    lost_revocation_ids: tuple[bytes, ...]
+
+
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
@@ -437,6 +452,8 @@ AnyEntry = (
     | SettleAttempts
     | CloseBatch
     | StartIncarnation
+    | RecordColdStart
+    | CheckSite
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts

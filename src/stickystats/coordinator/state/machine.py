@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
-from stickystats.coordinator.state import commands, numbering
+from stickystats.coordinator.state import cold_start, commands, numbering
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
@@ -77,6 +77,7 @@ class CoordinatorMachine:
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
         self._apply_entry(entry)
+        cold_start.update_cold_start(self.state, self.archive.get_roster)
         if self.state.rules_version and not rules_version:
             upgrade_state(self.state, self.admission)
         if isinstance(entry, commands.Submission) and isinstance(
@@ -125,6 +126,12 @@ class CoordinatorMachine:
                 detect_rollback(self.state, entry)
                 numbering.start_incarnation(self.state, entry)
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
+            case commands.RecordColdStart():
+                cold_start.record_cold_start(self.state, entry)
+            case commands.CheckSite():
+                if entry.lost_revocation_ids:
+                    self.registry.apply(commands.RecordLostRevocations(entry.lost_revocation_ids))
+                cold_start.check_site(self.state, entry)
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)

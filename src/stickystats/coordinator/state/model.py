@@ -296,6 +296,15 @@ class Rollback(msgspec.Struct):
     changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
 
 
+class ColdStart(msgspec.Struct):
+    """See `cold_start`."""
+
+    cold_start_id: bytes
+    last_attempt: int
+    unchecked_sites: list[str]
+    first_new_attempt: int = 0  # The first number that was allocated since, if any.
+
+
 class CoordinatorState(msgspec.Struct):
     is_initialized: bool = False
     time_ms: int = 0
@@ -321,6 +330,7 @@ class CoordinatorState(msgspec.Struct):
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
     last_unrecorded_attempt: int = 0
+    cold_start: ColdStart | None = None  # No token or invitation is accepted while it is set.
 
     def may_have_sent_commit(self, request: Request) -> bool:
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""

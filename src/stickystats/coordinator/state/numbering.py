@@ -40,6 +40,8 @@ def allocate_attempt_number(state: CoordinatorState) -> int:
     state.last_attempt += 1
     if not state.incarnation_term:  # A log of version 0.3.0 or earlier followed the clock.
         state.last_attempt = max(state.last_attempt, state.time_ms * 1000)
+    if state.cold_start is not None and not state.cold_start.first_new_attempt:
+        state.cold_start.first_new_attempt = state.last_attempt
     return state.last_attempt
 
 

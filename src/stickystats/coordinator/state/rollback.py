@@ -30,10 +30,11 @@ def are_sites_suspended(state: CoordinatorState) -> bool:
 def confirm_sites(state: CoordinatorState, confirmation: ConfirmSites) -> None:
     if confirmation.override_id and not are_sites_suspended(state):
         record_rollback(state)
-        _assign_rollback_id(state, confirmation.override_id)
+        assign_rollback_id(state, confirmation.override_id)
     for command in map(RemoveSite, confirmation.removed_sites):
         with track_revocations(state, command):
             remove_site(state, command, ())
+    state.cold_start = None
     if state.rollback is not None:
         state.rollback.are_sites_suspended = False
 
@@ -52,10 +53,10 @@ def detect_rollback(state: CoordinatorState, entry: StartIncarnation) -> None:
     if is_override_unrecorded(state, entry.term):
         record_rollback(state)
     if entry.highest_attempt > state.last_attempt or (state.rollback and state.rollback.needs_id):
-        _assign_rollback_id(state, entry.nonce)
+        assign_rollback_id(state, entry.nonce)
 
 
-def _assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
+def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
     if state.rollback is not None:

@@ -106,6 +106,9 @@ class Participant:
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
             self._steward_callbacks.pop(entry.ticket)(None if error is None else ValueError(error))
 
+    def create_cold_start_command(self) -> bytes:
+        return encode(commands.RecordColdStart(self._get_time_ms()))
+
     def set_leadership(self, is_leader: bool) -> None:
         nonce = self._random.randbytes(messages.LEADER_NONCE_BYTES)
         self.reporter = Reporter(self._group.term, nonce) if is_leader else None
@@ -168,7 +171,7 @@ class Participant:
             return
         is_current = self._check_position(message.position)
         if not isinstance(message, messages.RecoveryQuery):
-            self._check_coordinator(message.rollback_id)
+            self._check_coordinator(message)
         if isinstance(message, messages.HistoryPage):
             self._history_pages[message.query_id] = message
             self._deliver_history_pages(self.reporter)
@@ -252,7 +255,8 @@ class Participant:
         call = forwarded.call
         if self._responder is None or not self.machine.state.key_check_value:
             return
-        if self._check_position(call.position) and self.machine.is_serving:
+        is_checked = not self.machine.state.is_cold_start_unchecked
+        if self._check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
 
@@ -305,10 +309,12 @@ class Participant:
             return
         self._propose(commands.RecordRestore(self._get_time_ms(), cause, term))
 
-    def _check_coordinator(self, rollback_id: bytes) -> None:
-        state = self.machine.state
-        if state.is_restore_unchecked or rollback_id != state.coordinator_rollback_id:
-            self._propose(commands.CheckCoordinator(self._get_time_ms(), rollback_id))
+    def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
+        state, rollback_id = self.machine.state, message.rollback_id
+        is_final = isinstance(message, messages.Acknowledgement) and not message.cold_start_id
+        is_due = state.is_restore_unchecked or (state.is_cold_start_unchecked and is_final)
+        if is_due or rollback_id != state.coordinator_rollback_id:
+            self._propose(commands.CheckCoordinator(self._get_time_ms(), rollback_id, is_final))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():

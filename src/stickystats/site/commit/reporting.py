@@ -24,6 +24,7 @@ class Reporter:
         self._offer_version = 0
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
         self._lost_revocation_ids: tuple[bytes, ...] = ()
+        self._cold_start_id = b""
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
@@ -70,6 +71,7 @@ class Reporter:
             event_number=state.event_number,
             schema_range=self.schema_fetcher.get_next_range(),
             lost_revocation_ids=self._lost_revocation_ids,
+            cold_start_id=self._cold_start_id,
             drifted_datasets=tuple(
                 name for name, item in state.datasets.items() if item.drifted_hosts
             ),
@@ -106,6 +108,9 @@ class Reporter:
         if acknowledgement.offers is not None:
             self._offer_version = acknowledgement.offer_version
             self.offers, self._incomplete_offers = None, acknowledgement.offers
+            if acknowledgement.cold_start_id != self._cold_start_id:
+                self._cold_start_id = acknowledgement.cold_start_id
+                self.request_status()
             known_ids = set(acknowledgement.revocation_ids)
             self._lost_revocation_ids = tuple(
                 item for item in machine.state.revocation_ids if item not in known_ids

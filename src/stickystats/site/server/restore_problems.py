@@ -11,8 +11,9 @@ def list_restore_problems(state: SiteState) -> Iterator[str]:
     for name, dataset in state.datasets.items():
         if dataset.has_unaccounted_time:
             yield (
-                f"the site and the coordinator were both rolled back, so charges of {name} may be "
-                "missing; it makes no new draw until `stickystats site account`"
+                f"the site and the coordinator were both rolled back, or the site has rebooted "
+                f"since the coordinator was, so charges of {name} may be missing; it makes no new "
+                "draw until `stickystats site account`"
             )
         if dataset.snapshots and dataset.current_snapshot is None:
             yield f"a restore retired the current snapshot of {name}; publish a new snapshot id"

@@ -270,10 +270,15 @@ class RecordRestore(Entry, frozen=True, tag=18):
     term: int
 
 
+class RecordColdStart(Entry, frozen=True, tag=50):
+    """Most replicas have rebooted, so their disks may be old copies."""
+
+
 class CheckCoordinator(Entry, frozen=True, tag=19):
     """It follows the `CheckPosition` of the same message, if that needs one."""
 
     rollback_id: bytes
+    is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
 
 
 class UnpinRosters(Entry, frozen=True, tag=8):
@@ -300,6 +305,7 @@ AnyEntry = (
     | RecordSourceCheck
     | CheckPosition
     | RecordRestore
+    | RecordColdStart
     | CheckCoordinator
     | UnpinRosters
     | RaiseSparseFloor

@@ -89,6 +89,8 @@ class SiteMachine:
                 state.revocation_ids = list(revocation_ids)[-MAX_REVOCATION_IDS:]
             case commands.RecordRestore():
                 self.administration.restoration.record_restore(entry)
+            case commands.RecordColdStart() if state.key_check_value:
+                state.is_cold_start_unchecked = True
             case commands.CheckCoordinator():
                 self.administration.restoration.check_coordinator(entry)
             case commands.RaiseSparseFloor() if self.is_serving:

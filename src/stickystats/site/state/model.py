@@ -222,6 +222,7 @@ class SiteState(msgspec.Struct):
     # Both sides have lost some time, in which the site may have used any dataset that it lacks.
     has_lost_time: bool = False
     coordinator_rollback_id: bytes = b""  # It changes with each rollback of the coordinator.
+    is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
 
     def get_dataset(self, name: str) -> Dataset:
         if name not in self.datasets:

@@ -81,6 +81,8 @@ class Restoration:
         """A coordinator whose `rollback_id` is in this ledger has all that the ledger has lost."""
         state = self._state
         is_incomplete = state.is_restore_unchecked or state.missing_position is not None
+        is_incomplete |= state.is_cold_start_unchecked
+        state.is_cold_start_unchecked &= not entry.is_final
         if is_incomplete and entry.rollback_id != state.coordinator_rollback_id:
             state.has_lost_time = True
             for name, dataset in state.datasets.items():

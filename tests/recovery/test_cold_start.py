@@ -1,0 +1,94 @@
+"""Old copies of every disk of a group, which look like a reboot."""
+
+import shutil
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
+
+import pytest
+
+from stickystats.cluster import processes
+from stickystats.cluster.backup import create_backup
+from stickystats.cluster.status import list_nodes
+from tests.recovery.test_backup import PASSPHRASE, restore_group
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.recovery import start_ages_network
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    options = {"site_count": 2, "replica_count": 1, "coordinator_count": 3}
+    return start_ages_network(create_network, tmp_path, **options)
+
+
+def copy_disks(network, group):
+    """Return a function that stops `group`, and reboots its machines with the copies."""
+    directory = network.directory / group
+    processes.stop_cluster(directory)
+    paths = [node.config.data_directory for node in list_nodes(directory)]
+    copies = [shutil.copytree(path, path.with_name("copy")) for path in paths]
+    network.start_all()
+
+    def roll_back_disks():
+        processes.stop_cluster(directory)
+        processes.remove_witnesses(directory)
+        for path, copy in zip(paths, copies, strict=True):
+            shutil.rmtree(path)
+            copy.rename(path)
+
+    return roll_back_disks
+
+
+def request_count(network):
+    return network.request_release([ages.create_new_count()])
+
+
+@pytest.mark.parametrize("coordinator_source", ["backup", "old disks"])
+def test_site_asks_if_the_coordinator_lost_the_same_charges(network, tmp_path, coordinator_source):
+    coordinator, site = network.directory / "coordinator", network.directory / "site-01"
+    create_backup(coordinator, tmp_path / "backup", PASSPHRASE)
+    rollbacks = [copy_disks(network, group) for group in ("site-01", "coordinator")]
+    assert request_count(network).status == 200
+    for roll_back_disks in rollbacks:
+        roll_back_disks()
+    if coordinator_source == "backup":
+        shutil.rmtree(coordinator)
+        restore_group(tmp_path / "backup", coordinator, network.client_config_path)
+        network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    network.start_all()
+    assert b"must account for the lost time" in request_count(network).body
+    spent = f"{network.get_budget('site-02')['unit']}={network.get_budget('site-02')['charged']}"
+    run_command("site", "account", site, "--dataset", "people", "--spent", spent)
+    assert request_count(network).status == 200
+
+
+def test_reboot_of_every_machine_needs_no_command(network):
+    assert request_count(network).status == 200
+    processes.stop_cluster(network.directory)
+    processes.remove_witnesses(network.directory)
+    network.start_all()
+    assert request_count(network).status == 200
+
+
+def test_rebooted_coordinator_accepts_no_token_before_its_sites_report(network):
+    coordinator = network.directory / "coordinator"
+    with network.create_client() as client:
+        revoked_token = client.create_analyst("ada").token
+    roll_back_disks = copy_disks(network, "coordinator")
+    with network.create_client() as client:
+        client.replace_token("ada")
+    assert request_count(network).status == 200
+    processes.stop_cluster(network.directory)
+    roll_back_disks()
+    for group in ("coordinator", "site-01"):
+        processes.start_cluster(network.directory / group)
+        url = f"http://{network.nodes['coordinator-r1'].config.api_address}/v1/me"
+        request = Request(url, headers={"Authorization": f"Bearer {revoked_token}"})
+        with pytest.raises(HTTPError, match="503"):
+            build_opener(ProxyHandler({})).open(request)
+    wait_until(
+        lambda: "waiting for site-02" in run_command("cluster", "status", coordinator).stdout
+    )
+    run_command("network", "confirm-sites", coordinator)
+    assert network.call_api("GET", "/v1/me").status == 200
+    assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
