@@ -92,3 +92,21 @@ def test_rebooted_coordinator_accepts_no_token_before_its_sites_report(network):
     run_command("network", "confirm-sites", coordinator)
     assert network.call_api("GET", "/v1/me").status == 200
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
+
+
+@pytest.mark.parametrize("is_steward_remote", [False, True])
+def test_restore_keeps_a_change_that_was_never_confirmed(network, tmp_path, is_steward_remote):
+    site = network.directory / "site-01"
+    if is_steward_remote:
+        site = shutil.copytree(site, tmp_path / "steward", ignore=shutil.ignore_patterns("*-r1"))
+    roll_back_disks = copy_disks(network, "site-01")
+    processes.stop_cluster(network.directory / "coordinator")
+    run_command("site", "policy", site, "--dataset", "people", "--pause", "--timeout", "3")
+    roll_back_disks()
+    for group in ("coordinator", "site-01"):
+        processes.start_cluster(network.directory / group)
+    if not is_steward_remote:
+        wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+    assert "is_paused from False to True" in run_command("site", "restore", site, "--yes").stdout
+    assert request_count(network).json()["code"] == "site_policy"
+    assert not list(site.glob("*.unconfirmed-v1"))

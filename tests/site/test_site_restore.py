@@ -1,8 +1,12 @@
 """What `site restore` does to snapshots, policy, budget, audit trail and saved releases."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from stickystats.cli.site import app as site_app
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import ProposeRoster
@@ -24,6 +28,7 @@ from tests.simulation.direct import SITE_NAMES, HonestCoordinator, HonestSite, c
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_publish_command
 from tests.simulation.restore import run_handler
 from tests.support.site_rollback import (
+    DirectStewardClient,
     restore_site,
     roll_back_site,
     run_network,
@@ -138,11 +143,14 @@ def test_restore_keeps_a_later_publication(coordinator, site, later_snapshot, re
     assert request_release(coordinator, SECOND) == "saved"
 
 
-@pytest.mark.xfail(strict=True, reason="neither side holds a trace of the change")
 def test_change_that_the_coordinator_never_logged_survives_a_rollback(coordinator, site):
     backup = save_site(site)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    event = site.application.machine.create_event()
     roll_back_site(site, backup)
+    site.application.unconfirmed_events = [event]
+    site.application.set_leadership(True)
+    assert request_release(coordinator, FIRST) == "pending"
     restore_site(coordinator, site)
     assert request_release(coordinator, FIRST) == "site_policy"
 
@@ -356,15 +364,22 @@ def retire_snapshot_of_lost_draws(coordinator, site):
     return release_id
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the rollback lost the draws, and the retirement erased the rows to recompute them",
-)
-def test_saved_release_is_published_or_refunded_after_a_restore_and_a_retirement(coordinator, site):
-    outcome = get_outcome(coordinator, retire_snapshot_of_lost_draws(coordinator, site))
-    accounts = {item.get_account() for item in coordinator.sites.values()}
-    assert accounts == {("0.1" if outcome == "saved" else "0", "0")}, outcome
+@pytest.mark.parametrize("options", [["retire", "s0"], ["publish", "s2", "--retire-previous"]])
+def test_steward_is_asked_before_a_retirement_refuses_a_saved_release(
+    coordinator, site, options, monkeypatch
+):
+    vote_and_roll_back(coordinator, site)
+    run_network(coordinator, silent_site=SITE)
+    publications = lose_rows(site)
+    restore_site(coordinator, site)
+    client = nullcontext(DirectStewardClient(coordinator, site, None))
+    monkeypatch.setattr("stickystats.steward.client.StewardClient", lambda *_, **__: client)
+    arguments = [options[0], "directory", "--dataset", DATASET, "--snapshot", *options[1:]]
+    result = CliRunner().invoke(site_app, arguments, input="n\n")
+    assert "Retire anyway?" in result.output and "nothing was changed" in str(result.exception)
+    publications.append("s0")
+    run_network(coordinator)
+    assert "Retire anyway?" not in CliRunner().invoke(site_app, arguments).output
 
 
 def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site):
@@ -453,3 +468,18 @@ def test_coordinator_rollback_before_site_restore_needs_an_account(coordinator, 
     coordinator.application.machine.state.rollback_id = b"restored"
     restore_site(coordinator, site)
     assert request_release(coordinator, SECOND) == "site_policy"
+
+
+@pytest.mark.parametrize(("total", "expected_total"), [("8", "2"), ("5", "0.1")])
+def test_later_total_keeps_the_account_of_the_lost_time(coordinator, site, total, expected_total):
+    assert request_release(coordinator, FIRST) == "saved"
+    restore_backup(site, backup := save_site(site))
+    coordinator.application.machine.state.rollback_id = b"restored"
+    run_network(coordinator)
+    site.submit(commands.AccountForLostTime(DATASET, "epsilon", "6"))
+    for _ in range(2):
+        site.submit(commands.SetBudget(DATASET, "epsilon", total))
+        assert site.dataset.get_budget()["total"] == expected_total
+        run_network(coordinator)
+        restore_backup(site, backup)
+        restore_site(coordinator, site)

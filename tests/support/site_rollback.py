@@ -62,7 +62,7 @@ def restore_site(coordinator, site, silent_site=None):
     run_network(coordinator, silent_site)
     client = DirectStewardClient(coordinator, site, silent_site)
     with compare_ledgers(client) as comparison:
-        if (plan := RestorePlan(comparison)).changes:
+        if (plan := RestorePlan(comparison, site.application.unconfirmed_events)).changes:
             plan.apply(client)
     run_network(coordinator, silent_site)
     return plan.changes

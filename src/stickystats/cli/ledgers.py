@@ -1,11 +1,14 @@
 """`site restore` and `cluster reconcile`: a site's ledger against the coordinator's."""
 
+from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from stickystats.cli.confirmation import YesOption, confirm_action
+from stickystats.cli.messages import print_warning
 from stickystats.cli.options import DatasetOption, SiteDirectory, TimeoutOption
 from stickystats.client.columns import format_value
 
@@ -28,9 +31,11 @@ def restore_ledger(
 
     with (
         StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
-        compare_ledgers(client) as comparison,
+        ExitStack() as cleanup,
     ):
-        plan = RestorePlan(comparison)
+        lost_events = client.report_lost_events()
+        comparison = cleanup.enter_context(compare_ledgers(client))
+        plan = RestorePlan(comparison, lost_events)
         if not plan.changes:
             print(f"{client.site_name} lacks nothing that the coordinator has recorded.")
             return _print_problems(comparison.local.problems)
@@ -44,9 +49,34 @@ def restore_ledger(
 
 
 def _print_problems(problems: list[str]) -> None:
-    print("Repeat any change that the coordinator had not confirmed before a rollback.")
+    print(
+        "Repeat any change that the coordinator had not confirmed before a rollback, unless its "
+        "command ran in this directory and the directory is intact."
+    )
     for problem in problems:
         print(f"Next: {format_value(problem)}.")
+
+
+def confirm_retirement(
+    site_directory: Path,
+    dataset: str,
+    is_retired: Callable[[str], bool],
+    is_confirmed: bool,
+    timeout_s: float,
+) -> None:
+    """Ask if a saved release waits for a snapshot that the command retires."""
+    from stickystats.site.server.history_server import GetLocalState
+    from stickystats.steward.client import StewardClient
+
+    with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:
+        awaited = client.call_leader(GetLocalState()).awaited_snapshots.get(dataset, [])
+    if snapshots := ", ".join(filter(is_retired, awaited)):
+        print_warning(
+            f"a rollback lost the draws of saved releases, which wait for the rows of {snapshots}. "
+            "Retiring refuses them, and the sites keep their charges. Unless those rows are gone "
+            "or withdrawn, publish them again first"
+        )
+        confirm_action("Retire anyway?", is_confirmed)
 
 
 @site_app.command("account")
@@ -78,7 +108,7 @@ def account_for_lost_time(
                 "unchanged; `site budget --set` lowers it."
             )
         else:
-            print(f"Took {spent} off the budget of {dataset}.")
+            print(f"Took {spent} off the budget of {dataset}, and off any total that is set later.")
         for name in result.bound_snapshots:
             print(
                 f"Snapshot {name} is bound in this ledger and was not retired. If it was bound "

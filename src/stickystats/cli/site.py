@@ -66,6 +66,10 @@ def publish_snapshot(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Validate the rows, store them on the replicas, and make them the current snapshot."""
+    if retire_previous:
+        ledgers.confirm_retirement(
+            site_directory, dataset, snapshot.__ne__, is_confirmed, timeout_s
+        )
     with show_progress() as progress:
 
         def confirm_refresh(reason: str) -> None:
@@ -153,9 +157,11 @@ def retire_snapshot(
     site_directory: SiteDirectory,
     dataset: DatasetOption,
     snapshot: SnapshotOption,
+    is_confirmed: YesOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Refuse new releases on an old snapshot and erase its rows. Saved releases stay readable."""
+    ledgers.confirm_retirement(site_directory, dataset, snapshot.__eq__, is_confirmed, timeout_s)
     with tolerate_coordinator_timeout():
         _warn_of_pending_erasures(
             steward.retire_snapshot(site_directory, dataset, snapshot, timeout_s)

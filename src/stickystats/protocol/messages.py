@@ -120,6 +120,7 @@ class DatasetView(Message, frozen=True):
     publication_ids: tuple[bytes, ...] = ()
     withdrawal_id: bytes = b""
     total_signature: bytes = b""
+    lost_spending: Amount = "0"
 
 
 class SchemaRange(Message, frozen=True):

@@ -15,14 +15,20 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from stickystats.protocol.messages import SiteEvent
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.config import ConfigError, load_group_config, parse_address
 from stickystats.runtime.net.rpc import GroupClient, RpcError, RpcUnavailable
 from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server import methods
+from stickystats.site.server import methods, unconfirmed_changes
 from stickystats.site.server.drift import CHECK_TIMEOUT_S
-from stickystats.site.server.history_server import ROLLBACK_MESSAGE, GetLocalState
+from stickystats.site.server.history_server import (
+    ROLLBACK_MESSAGE,
+    CheckPositions,
+    GetEvent,
+    GetLocalState,
+)
 from stickystats.site.server.methods import LedgerEntry, Request, ResponseT, call_method
 from stickystats.site.server.transfer import UploadCallback, upload_to_majority
 from stickystats.site.state import commands
@@ -70,6 +76,9 @@ class StewardClient:
         if config.role != "site":
             raise ConfigError(f"{site_directory} is the coordinator's directory, not a site's")
         self._timeout_s = timeout_s
+        self._directory = Path(site_directory)
+        self._unconfirmed_events = unconfirmed_changes.read_unconfirmed_events(self._directory)
+        self._checked_events: list[SiteEvent] = []
         self._is_rollback_check_due = warns_of_rollback
         self._client = GroupClient(config)
         self._channels = {name: partial(self._client.call, name) for name in config.peers}
@@ -89,9 +98,17 @@ class StewardClient:
         """Send an idempotent `request` to the leader, across elections."""
         if self._is_rollback_check_due:
             self._is_rollback_check_due = False
+            self.report_lost_events()
             if self.call_leader(GetLocalState()).missing_position is not None:
                 logger.warning("warning: %s: %s", self.site_name, ROLLBACK_MESSAGE)
         return self._runner.run(self._call_leader(request))
+
+    def report_lost_events(self) -> list[SiteEvent]:
+        """Return the unconfirmed events that a rollback lost. Any of them stops the site."""
+        positions = [event.position for event in self._unconfirmed_events]
+        missing = self.call_leader(CheckPositions(positions)) if positions else []
+        self._checked_events = self._unconfirmed_events
+        return [event for event in self._unconfirmed_events if event.position in missing]
 
     def read_ledger(self) -> Iterator[LedgerEntry]:
         """Yield one entry per draw identity. Each page is at least as recent as the first call."""
@@ -127,11 +144,12 @@ class StewardClient:
         """Return once the coordinator has logged the event; else raise CoordinatorTimeout."""
         if unerased_replicas:
             description += f" ({', '.join(unerased_replicas)} did not confirm the erasure)"
-        deadline_s = time.monotonic() + self._timeout_s
+        deadline_s, is_copied = time.monotonic() + self._timeout_s, False
         with suppress(RpcUnavailable):
             while time.monotonic() < deadline_s:
                 if self.call_leader(methods.WaitForEvent(event_number)):
-                    return
+                    return self._delete_confirmed_events(event_number)
+                is_copied = is_copied or self._copy_latest_event()
                 if self.call_leader(GetLocalState()).missing_position is not None:
                     raise CoordinatorTimeout(
                         f"{self.site_name} has saved {description}, but {ROLLBACK_MESSAGE}"
@@ -140,7 +158,24 @@ class StewardClient:
             f"{self.site_name} has saved {description}, but the coordinator has not confirmed it "
             f"within {self._timeout_s:g} s; the site keeps reporting it, so no retry is needed "
             "unless the site is restored from a backup or from old disks before then"
+            + f", and the copy in {self._directory} is lost too"
+            * is_copied
         )
+
+    def _copy_latest_event(self) -> bool:
+        event = self.call_leader(GetEvent())
+        try:
+            unconfirmed_changes.write_unconfirmed_event(self._directory, event)
+        except OSError:  # The message of `CoordinatorTimeout` then claims no copy.
+            return False
+        self._checked_events.append(event)
+        return True
+
+    def _delete_confirmed_events(self, event_number: int) -> None:
+        for event in self._checked_events:
+            if event.number <= event_number:
+                with suppress(OSError):
+                    unconfirmed_changes.get_event_path(self._directory, event).unlink()
 
     def upload_store(
         self, directory: Path, key: StoreKey, erasure_count: int, on_progress: UploadCallback

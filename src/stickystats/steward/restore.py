@@ -1,6 +1,6 @@
 """Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, groupby
 
 from stickystats.privacy.amounts import format_amount, parse_amount
@@ -9,6 +9,7 @@ from stickystats.protocol.messages import (
     DatasetView,
     Policy,
     ReleaseOrigin,
+    SiteEvent,
     encode,
 )
 from stickystats.protocol.roster import get_roster_id
@@ -127,16 +128,19 @@ def _create_release_commands(comparison: Comparison) -> Iterator[commands.Restor
 class RestorePlan:
     """`changes` describes, one line each, everything that `apply` does."""
 
-    def __init__(self, comparison: Comparison) -> None:
+    def __init__(self, comparison: Comparison, lost_events: Sequence[SiteEvent] = ()) -> None:
         self._comparison = comparison
         self._approvals: list[commands.StewardCommand] = []
         self._position = comparison.local.missing_position
         self._views = {name: comparison.remote.views[name] for name in comparison.remote.offers}
+        self._unconfirmed_views: list[tuple[str, DatasetView]] = []
         self.changes: list[str] = []
         if self._position is not None:
             for name, view in self._views.items():
                 descriptions = [*self._plan_approvals(name), *self._describe_view(name, view)]
                 self.changes += [f"{name}: {description}" for description in descriptions]
+            if self._position != comparison.remote.position:  # Otherwise its views are the latest.
+                self._plan_unconfirmed_views(lost_events)
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
         comparison.read_audited_releases()
@@ -161,6 +165,7 @@ class RestorePlan:
                 self._comparison.open_attempts,
                 self._sum_charges(),
                 self._comparison.remote.closed_ranges,
+                unconfirmed_views=tuple(self._unconfirmed_views),
             )
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
@@ -170,6 +175,15 @@ class RestorePlan:
             # That costs no quota, unlike a release that the coordinator's own rollback lost.
             repair_coordinator(client, self._comparison, bool(local.unaccounted_datasets))
         return local.problems
+
+    def _plan_unconfirmed_views(self, events: Sequence[SiteEvent]) -> None:
+        """A lost approval needs no repair: the offer is pending again."""
+        known_views = self._views | self._comparison.local.views
+        for name, view in (item for event in events for item in event.datasets.items()):
+            if name in known_views and known_views[name].lineage == view.lineage:
+                self._unconfirmed_views.append((name, view))
+                lines = [f"{name}: {line}" for line in self._describe_view(name, view)]
+                self.changes += [line for line in lines if line not in self.changes]
 
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""

@@ -86,6 +86,7 @@ class Participant:
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
         self.machine: SiteMachine
+        self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
         self.backup_chain_hash = b""  # Of the backup that this replica's disk was restored from.
 
     def restore(self, state: bytes | None) -> None:
@@ -125,6 +126,8 @@ class Participant:
             self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))
         if is_leader:
             self._record_restore()
+            for event in self.unconfirmed_events:
+                self.check_position(event.position)
             self._forwarder.announce_leadership()
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
@@ -169,7 +172,7 @@ class Participant:
         is_initialized = bool(self.machine.state.key_check_value)
         if self.reporter is None or self._responder is None or not is_initialized:
             return
-        is_current = self._check_position(message.position)
+        is_current = self.check_position(message.position)
         if not isinstance(message, messages.RecoveryQuery):
             self._check_coordinator(message)
         if isinstance(message, messages.HistoryPage):
@@ -256,7 +259,7 @@ class Participant:
         if self._responder is None or not self.machine.state.key_check_value:
             return
         is_checked = not self.machine.state.is_cold_start_unchecked
-        if self._check_position(call.position) and self.machine.is_serving and is_checked:
+        if self.check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
 
@@ -291,7 +294,7 @@ class Participant:
         if new_ids := tuple(item for item in revocation_ids if item not in known_ids):
             self._propose(commands.SaveRevocations(self._get_time_ms(), new_ids))
 
-    def _check_position(self, position: messages.Position | None) -> bool:
+    def check_position(self, position: messages.Position | None) -> bool:
         if position is None or not self.machine.audit.is_missing(position):
             return True
         if position != self._proposed_position:

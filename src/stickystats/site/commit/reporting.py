@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Acknowledgement, DatasetOffer, SiteEvent, Status
+from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Status
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.machine import SiteMachine
@@ -51,8 +51,7 @@ class Reporter:
         if is_pending and acknowledgement is not None and machine.is_serving:
             position = acknowledgement.position
             if position is None or not machine.audit.is_missing(position):
-                views = machine.get_views()
-                event = SiteEvent(state.event_number, machine.audit.get_position(), views)
+                event = machine.create_event()
         is_routine = not (is_pending or self._event_waiters or self.deadline_ms == -math.inf)
         self.deadline_ms = now_ms + (
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS

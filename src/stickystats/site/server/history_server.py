@@ -13,6 +13,7 @@ from stickystats.protocol.messages import (
     HistoryQuery,
     Position,
     Section,
+    SiteEvent,
 )
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
@@ -36,10 +37,22 @@ class LocalState(msgspec.Struct):
     charged: dict[str, str]
     problems: list[str]  # What a restore has left for the steward to do.
     unaccounted_datasets: list[str]
+    # By dataset: the snapshots on which an unfinished release may have been saved, and lost.
+    awaited_snapshots: dict[str, list[str]]
 
 
 class GetLocalState(Request[LocalState], frozen=True):
     coordinator_position: Position | None = None
+
+
+class GetEvent(Request[SiteEvent], frozen=True):
+    """Return the site's latest event, as it is reported to the coordinator."""
+
+
+class CheckPositions(Request[list[Position]], frozen=True):
+    """Return those of `positions` that a rollback lost, once they have stopped the site."""
+
+    positions: list[Position]
 
 
 class ReadHistory(Request[HistoryPage], frozen=True):
@@ -55,6 +68,20 @@ class HistoryServer:
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, GetLocalState, self._get_local_state)
         register_method(transport, ReadHistory, self._read_history)
+        register_method(transport, GetEvent, self._get_event)
+        register_method(transport, CheckPositions, self._check_positions)
+
+    async def _get_event(self, _: GetEvent) -> SiteEvent:
+        return (await self._replica.read_machine()).create_event()
+
+    async def _check_positions(self, request: CheckPositions) -> list[Position]:
+        machine = await self._replica.read_machine()
+        participant = self._replica.wake_participant()
+        missing = [item for item in request.positions if not participant.check_position(item)]
+        known = machine.state.missing_position
+        if any(known is None or known.sequence < item.sequence for item in missing):
+            raise NotLeader("the site has not logged its rollback yet")  # The client retries.
+        return missing
 
     async def _get_local_state(self, request: GetLocalState) -> LocalState:
         machine = await self._replica.read_machine()
@@ -69,6 +96,7 @@ class HistoryServer:
             {name: format_amount(dataset.charged) for name, dataset in datasets.items()},
             list(list_restore_problems(machine.state)),
             [name for name, dataset in datasets.items() if dataset.has_unaccounted_time],
+            {name: machine.ledger.list_awaited_snapshots(item) for name, item in datasets.items()},
         )
 
     def _get_checked_position(self) -> Position:

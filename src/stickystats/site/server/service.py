@@ -27,6 +27,7 @@ from stickystats.site.server.source_checks import SourceChecks
 from stickystats.site.server.steward_server import StewardServer
 from stickystats.site.server.store_sync import StoreSync
 from stickystats.site.server.stores import StoreDirectory
+from stickystats.site.server.unconfirmed_changes import read_unconfirmed_events
 from stickystats.site.server.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import decode_genesis
@@ -83,6 +84,7 @@ def _start_services(
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
+    host.application.unconfirmed_events = read_unconfirmed_events(config.authority_file.parent)
     replica = SiteReplica(host)
     host.comparison.view = create_logical_view(lambda: replica.machine)
     stores.discard_idle_uploads(idle_timeout_s=0)

@@ -225,7 +225,8 @@ class Administration:
         total = parse_amount(command.total)
         self._check_total(dataset, total)
         dataset.total = total
-        return f"{command.unit}={format_amount(total)}"
+        dataset.lower_total(total - dataset.lost_spending)
+        return f"{command.unit}={format_amount(dataset.total)}"
 
     def _check_total(self, dataset: Dataset, total: int) -> None:
         # Reservations count: a prepared attempt must be able to commit without overspending.

@@ -127,6 +127,14 @@ class Ledger:
             parts.append(values)
         return b"".join(parts)
 
+    def list_awaited_snapshots(self, dataset: Dataset) -> list[str]:
+        """Return the snapshots whose rows are needed to compute a draw in doubt again."""
+        draws = [self.get_draw(item) for ids in dataset.in_doubt_draws.values() for item in ids]
+        names = {draw.snapshot for draw in draws if draw and not draw.values_key}
+        return [
+            name for name, it in dataset.snapshots.items() if name in names and not it.is_retired
+        ]
+
     def inherits_vote(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
         """Return whether `entry` supersedes an attempt with a yes vote on the same draws.
 

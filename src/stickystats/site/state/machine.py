@@ -3,7 +3,7 @@
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
-from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView
+from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView, SiteEvent
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
@@ -45,6 +45,9 @@ class SiteMachine:
 
     def get_views(self) -> dict[str, DatasetView]:
         return {name: self.proofs.create_view(item) for name, item in self.state.datasets.items()}
+
+    def create_event(self) -> SiteEvent:
+        return SiteEvent(self.state.event_number, self.audit.get_position(), self.get_views())
 
     def get_roster(self, roster_id: bytes) -> Roster:
         """Return a roster that is pinned, or once was."""

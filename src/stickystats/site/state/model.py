@@ -96,6 +96,7 @@ class Dataset(msgspec.Struct):
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
     backward_steps: dict[int, int] = {}  # The day after each step of the clock, by the day before.
     shifted_days: dict[int, int] = {}  # See `spending`.
+    lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -200,6 +201,7 @@ class Dataset(msgspec.Struct):
             len(self.schemas),
             schema_digests=tuple(map(get_schema_digest, self.schemas)),
             unit=self.unit,
+            lost_spending=format_amount(self.lost_spending),
         )
 
 

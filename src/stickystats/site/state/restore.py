@@ -103,6 +103,7 @@ class Restoration:
         if dataset.has_unaccounted_time:
             dataset.has_unaccounted_time = False
             dataset.lower_total(dataset.total - spent)
+            dataset.lost_spending += spent
             self._ledger.add_spending(dataset, spent, state.get_day())
             detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
         elif dataset.snapshots.keys() >= set(command.lost_snapshots):
@@ -155,7 +156,8 @@ class Restoration:
                 f"the restore reaches ledger sequence {command.position.sequence}, "
                 f"but sequence {missing.sequence} is missing"
             )
-        for name, view in command.datasets.items():
+        views = [*command.datasets.items(), *command.unconfirmed_views]
+        for name, view in views:
             if state.get_dataset(name).lineage != view.lineage:
                 raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
         for name, amount in command.expected_charged.items():
@@ -175,7 +177,7 @@ class Restoration:
         state.missing_position = None
         detail = f"restored through ledger sequence {state.restored_sequence}"
         self._audit.append_steward_event("resume", "", detail)
-        for name, view in command.datasets.items():
+        for name, view in views:
             if state.rules_version:
                 self._restore_total(name, view)
                 self._set_policy(name, merge_policies(state.datasets[name].policy, view.policy))
@@ -217,6 +219,7 @@ class Restoration:
         dataset, remote_total = self._state.datasets[name], parse_amount(view.total)
         previous_total = dataset.total
         dataset.lower_total(remote_total)
+        dataset.lost_spending = max(dataset.lost_spending, parse_amount(view.lost_spending))
         if self._proofs.is_total_authentic(view):
             spent = dataset.charged + dataset.reserved
             dataset.total = max(dataset.total, min(remote_total, spent))
