@@ -272,7 +272,7 @@ class RecordRestore(Entry, frozen=True, tag=18):
     term: int
 
 
-class RecordColdStart(Entry, frozen=True, tag=50):
+class RecordColdStart(Entry, frozen=True, tag=52):
     """Most replicas have rebooted, so their disks may be old copies."""
 
 
