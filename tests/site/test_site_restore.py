@@ -223,7 +223,7 @@ def test_total_rises_only_to_charges_that_the_steward_allowed(
 def test_restored_releases_keep_their_dates_and_audit_records(coordinator, site):
     backup, publisher = save_site(site), coordinator.application.driver.publisher
     for day, queries in ((1, [FIRST]), (40, [SECOND]), (41, [FIRST, SECOND])):
-        publisher._get_time_ms = lambda day=day: day * MILLISECONDS_PER_DAY
+        publisher.get_time_ms = lambda day=day: day * MILLISECONDS_PER_DAY
         assert request_release(coordinator, *queries) == "saved"
     release_ids = [record["release"] for record in list_audit_records(site, "release")]
     roll_back_site(site, backup)

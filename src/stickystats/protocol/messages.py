@@ -185,6 +185,7 @@ class Prepare(Message, frozen=True, tag=1):
     requests: Annotated[tuple[ReleaseRequest, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
     # By the digest of a schema: the coordinator's first version that has all of its values.
     schema_versions: dict[Digest, Number] = msgspec.field(default_factory=dict)
+    time_ms: Number = 0  # Unix time at the coordinator, in case the site's clock is behind.
 
     @property
     def attempts(self) -> tuple[int, ...]:

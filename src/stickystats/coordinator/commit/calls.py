@@ -28,7 +28,7 @@ class CallBuilder:
                 encoded = self._archive.get_network(network_id).encoded
                 self._network_digests[network_id] = messages.get_network_digest(encoded)
 
-    def create_prepare(self, batch: list[Attempt], links: Links) -> messages.Prepare:
+    def create_prepare(self, batch: list[Attempt], links: Links, time_ms: int) -> messages.Prepare:
         digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
         requests = tuple(
             messages.ReleaseRequest(
@@ -50,7 +50,9 @@ class CallBuilder:
         )
         dataset = batch[0].request.dataset
         versions = get_schema_versions(self._state.datasets[dataset])
-        return messages.Prepare(dataset, self._get_floor(dataset, links), requests, versions)
+        return messages.Prepare(
+            dataset, self._get_floor(dataset, links), requests, versions, time_ms=time_ms
+        )
 
     def create_commit(self, batch: list[Attempt], collectors: tuple[str, ...]) -> messages.Commit:
         requests = [attempt.request for attempt in batch]

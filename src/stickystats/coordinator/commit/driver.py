@@ -301,7 +301,7 @@ class Driver:
     def _start_phase(self, batch: list[Attempt]) -> None:
         phase, links = batch[0].phase, self._get_links(batch[0].request)
         if phase in ("screening", "preparing"):
-            call = self._calls.create_prepare(batch, links)
+            call = self._calls.create_prepare(batch, links, self.publisher.get_time_ms())
             if phase == "screening":
                 sites = batch[0].screening_sites
                 links = tuple(link for link in links if link.name in sites) or links

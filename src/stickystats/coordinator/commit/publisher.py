@@ -34,7 +34,7 @@ class Publisher:
     def __init__(
         self, term: int, propose: Callable[[AnyEntry], None], get_time_ms: Callable[[], int] = int
     ) -> None:
-        self._get_time_ms = get_time_ms
+        self.get_time_ms = get_time_ms
         self._term = term
         self._propose = propose
         self._documents: deque[Publish] = deque()  # Bounded by the scheduler.
@@ -63,7 +63,7 @@ class Publisher:
             (item.request.release_id, item.request.attempt, item.vote_signatures)
             for item in attempts
         )
-        time_ms = self._get_time_ms()
+        time_ms = self.get_time_ms()
         later_times_ms = select_later_dates(site_times_ms, time_ms)
         self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
 

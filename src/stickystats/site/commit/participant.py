@@ -35,6 +35,7 @@ from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import RULES_VERSION
+from stickystats.site.state.spending import MILLISECONDS_PER_HOUR
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
 MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
@@ -75,7 +76,7 @@ class Participant:
         self._sealer = ReplySealer(site_name, keys, lambda key: self.machine.get_roster(key))
         self._drafter = Drafter(group, start_job)
         self._responder: Responder | None = None  # Present while this replica leads.
-        self._now_ms = 0.0
+        self._now_ms = self._hour_start_ms = 0.0
         self._coordinators: dict[Peer, None] = {}
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
@@ -114,7 +115,7 @@ class Participant:
         nonce = self._random.randbytes(messages.LEADER_NONCE_BYTES)
         self.reporter = Reporter(self._group.term, nonce) if is_leader else None
         self._responder = self._create_responder(nonce) if is_leader else None
-        self._proposed_position = None
+        self._proposed_position, self._hour_start_ms = None, self._now_ms
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
             callback(LeadershipLost())
@@ -152,6 +153,9 @@ class Participant:
     def flush(self) -> list[tuple[Peer, bytes]]:
         if self._responder is not None:
             self._responder.flush()
+            if self._now_ms - self._hour_start_ms >= MILLISECONDS_PER_HOUR:
+                self._hour_start_ms = self._now_ms
+                self._propose(commands.RecordHour(self._get_time_ms()))
         output = self._forwarder.take_output(self._now_ms)
         output += [(peer, query) for query in self._history_queries for peer in self._coordinators]
         self._history_queries.clear()

@@ -14,6 +14,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.form_version import get_form_version
 from stickystats.query.identity import (
@@ -86,7 +87,9 @@ class RequestValidator:
             refusal = Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
             return PrepareAttempt(*header, *requester, refusal=refusal), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
-        return PrepareAttempt(*fields, restricted_ids=restricted_ids), statistics
+        day = call.time_ms // MILLISECONDS_PER_DAY
+        entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
+        return entry, statistics
 
     def _check_restricted_ids(
         self,

@@ -231,6 +231,7 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     signed_attempt: int = 0
     is_repeat: bool = False  # It opens no attempt; see `Restoration.repeat_release`.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `draws`.
+    coordinator_day: int = 0  # On the coordinator's clock; see `spending`.
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):
@@ -283,6 +284,10 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
     is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
 
 
+class RecordHour(Entry, frozen=True, tag=51):
+    """The leader has measured another hour on its monotonic clock."""
+
+
 class UnpinRosters(Entry, frozen=True, tag=8):
     dataset: str
     below_version: int
@@ -309,6 +314,7 @@ AnyEntry = (
     | RecordRestore
     | RecordColdStart
     | CheckCoordinator
+    | RecordHour
     | UnpinRosters
     | RaiseSparseFloor
 )

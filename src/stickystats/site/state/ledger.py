@@ -164,8 +164,12 @@ class Ledger:
             item in dataset.in_doubt_draws for item in (entry.attempt, *entry.supersedes)
         )
 
-    def add_spending(self, dataset: Dataset, cost: int, day: int) -> None:
-        spending.add_spending(dataset, cost, day, self._state.rules_version)
+    def add_spending(self, dataset: Dataset, cost: int, day: int | None = None) -> int:
+        """Return the day under which `cost` is recorded. Only a restored charge has a `day`."""
+        latest_day = dataset.latest_day if day is None else day
+        day = self._state.get_day() if day is None else day
+        spending.add_spending(dataset, cost, day, latest_day, self._state.rules_version)
+        return day
 
     def read_request(self, entry: PrepareAttempt) -> tuple[RequestedDraws, int]:
         """Return the distinct draws of `entry`, and the cost of those not reserved or charged."""
@@ -200,7 +204,8 @@ class Ledger:
         if entry.attempt in dataset.attempts or dataset.is_forgotten(entry.attempt):
             return
         if self._state.rules_version:
-            spending.record_clock_day(dataset, self._state.get_day())
+            days = (dataset.latest_day, self._state.get_day(), entry.coordinator_day)
+            dataset.latest_day = max(days)
         draws, added_cost = self.read_request(entry)
         refusal = _check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
@@ -358,8 +363,7 @@ class Ledger:
         dataset.reserved += cost if event == "reserve" else -cost
         assert dataset.reserved >= 0
         if event == "reserve":
-            draw.day = self._state.get_day() if day is None else day
-            self.add_spending(dataset, cost, draw.day)
+            draw.day = self.add_spending(dataset, cost, day)
         elif event == "charge":
             dataset.charged += cost
         else:

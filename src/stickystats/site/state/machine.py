@@ -15,7 +15,6 @@ from stickystats.site.state.model import SiteState
 from stickystats.site.state.networks import UsedNetworks
 from stickystats.site.state.proofs import Proofs
 from stickystats.site.state.rosters import read_roster
-from stickystats.site.state.spending import record_clock_day
 
 
 class NoiseKeyMismatch(Exception):
@@ -76,8 +75,6 @@ class SiteMachine:
             case commands.AbortAttempt():
                 self.ledger.abort(entry)
             case commands.StewardAction():
-                for dataset in state.datasets.values() if state.rules_version else ():
-                    record_clock_day(dataset, state.get_day())
                 self.administration.require_keys(filter(None, [entry.member]))
                 try:
                     self.administration.apply(entry.command, entry.actor)
@@ -98,6 +95,9 @@ class SiteMachine:
                 self.administration.restoration.check_coordinator(entry)
             case commands.RaiseSparseFloor() if self.is_serving:
                 state.datasets[entry.dataset].raise_sparse_floor(entry.floor)
+            case commands.RecordHour():
+                for dataset in state.datasets.values():
+                    dataset.measured_hours += 1
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
             case commands.AdoptRules() if entry.rules_version > state.rules_version:

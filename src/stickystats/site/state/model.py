@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from itertools import filterfalse
+from typing import NamedTuple
 
 import msgspec
 
@@ -53,6 +54,13 @@ class Attempt(msgspec.Struct):
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
 
 
+class SpendingTime(NamedTuple):
+    """The fields of `Dataset` with these names, at a day's last spending."""
+
+    measured_hours: int
+    latest_day: int
+
+
 class Dataset(msgspec.Struct):
     lineage: bytes
     schemas: tuple[bytes, ...]
@@ -62,8 +70,6 @@ class Dataset(msgspec.Struct):
     reserved: int = 0
     policy: Policy = Policy()
     spending_by_day: dict[int, int] = {}
-    last_clock_day: int = 0
-    corrected_days: dict[int, int] = {}  # See `spending`.
     roster_versions: dict[bytes, int] = {}  # The pinned rosters, by id.
     snapshots: dict[str, Snapshot] = {}
     current_snapshot: str | None = None
@@ -94,9 +100,10 @@ class Dataset(msgspec.Struct):
     in_doubt_refusals: dict[int, Refusal] = {}
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
-    backward_steps: dict[int, int] = {}  # The day after each step of the clock, by the day before.
-    shifted_days: dict[int, int] = {}  # See `spending`.
     lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
+    latest_day: int = 0  # The highest that either side's clock has read at a vote.
+    measured_hours: int = 0  # The number of `RecordHour` entries.
+    spending_times: dict[int, SpendingTime] = {}  # By key of `spending_by_day`; see `spending`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""

@@ -104,7 +104,7 @@ class Restoration:
             dataset.has_unaccounted_time = False
             dataset.lower_total(dataset.total - spent)
             dataset.lost_spending += spent
-            self._ledger.add_spending(dataset, spent, state.get_day())
+            self._ledger.add_spending(dataset, spent)
             detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
         elif dataset.snapshots.keys() >= set(command.lost_snapshots):
             return  # Sent again after a leader change.
@@ -199,7 +199,7 @@ class Restoration:
         if attempt and attempt.release_id == origin.release_id and attempt.state != "aborted":
             self._ledger.commit(dataset, commands.CommitAttempt(now_ms, name, origin.attempt))
             needs_event = False
-        cost, day = 0, time_ms // MILLISECONDS_PER_DAY
+        cost, day = 0, (origin.time_ms or now_ms) // MILLISECONDS_PER_DAY
         for draw_id, draw_cost in command.list_draw_costs(dataset.lineage):
             cost += self._ledger.restore_charge(name, draw_id, snapshot, draw_cost, day)
         statistics = (snapshot, command.definitions, command.restricted_ids)
