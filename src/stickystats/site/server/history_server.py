@@ -38,7 +38,7 @@ class LocalState(msgspec.Struct):
     problems: list[str]  # What a restore has left for the steward to do.
     unaccounted_datasets: list[str]
     # By dataset: the snapshots on which an unfinished release may have been saved, and lost.
-    awaited_snapshots: dict[str, list[str]]
+    awaited_snapshots: dict[str, list[str]] = {}
 
 
 class GetLocalState(Request[LocalState], frozen=True):
