@@ -100,6 +100,8 @@ def test_recovered_version_replaces_a_conflicting_one_that_nobody_approved(coord
 
 
 def test_values_that_two_stewards_approved_in_different_orders_are_merged(coordinator):
+    extend_schema(coordinator, create_schema("a"))
+    coordinator.approve_offers()
     lose_published_schemas(coordinator, create_schema("ab"))
     extend_schema(coordinator, create_schema("ac"))
     coordinator.approve_offers("site-b")
@@ -112,13 +114,28 @@ def test_values_that_two_stewards_approved_in_different_orders_are_merged(coordi
     assert get_current_schema(coordinator) == create_schema("acb")
 
 
-@pytest.mark.xfail(strict=True, reason="no schema can have both definitions of the column")
-def test_dataset_serves_after_two_stewards_approved_conflicting_columns(coordinator):
-    lose_published_schemas(coordinator, create_schema("ab", WEIGHT_COLUMN))
-    extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN.replace("255", "300")))
+@pytest.mark.parametrize("silent_site", [None, "site-a"])
+def test_column_is_not_offered_while_a_lost_one_may_conflict(coordinator, silent_site):
+    with coordinator.roll_back_on_exit(silent_site=silent_site):
+        extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN))
+        coordinator.approve_offers("site-a")
+        coordinator.publish_snapshot("site-a", "s1")
+    conflicting_schema = create_schema("ab", WEIGHT_COLUMN.replace("255", "300"))
+    assert coordinator.submit(commands.ExtendSchema(conflicting_schema)).refusal is None
+    coordinator.settle_messages(silent_site)
     coordinator.approve_offers("site-b")
-    coordinator.recover_history()
-    assert get_current_schema(coordinator) is not None
+    assert coordinator.recover_history() == []
+    assert get_current_schema(coordinator) == create_schema("ab", WEIGHT_COLUMN)
+
+
+def test_column_is_offered_once_no_site_holds_a_lost_schema(coordinator):
+    with coordinator.roll_back_on_exit(silent_site="site-a"):
+        pass
+    coordinator.submit(commands.ExtendSchema(create_schema("ab")))
+    coordinator.settle_messages("site-a")
+    assert not coordinator.list_approvals("site-b")
+    coordinator.settle_messages()
+    assert coordinator.list_approvals("site-b")
 
 
 def test_site_refuses_a_request_whose_schema_lacks_its_values(coordinator, monkeypatch):

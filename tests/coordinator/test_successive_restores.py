@@ -107,7 +107,6 @@ def test_restored_sites_compute_the_draws_of_lost_releases(coordinator, restored
     assert len(list_audit_records(sites[0], "repeat_release")) == len(documents)
 
 
-@pytest.mark.xfail(strict=True, reason="the site has lost the steward's approval of that roster")
 def test_restored_site_computes_the_draws_of_a_lost_roster(coordinator, site):
     backup = save_site(site)
     with coordinator.roll_back_on_exit():

@@ -352,6 +352,7 @@ class ChargedStatistics(Message, frozen=True):
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
     origin: ReleaseOrigin | None = None  # In the section "catalogue", and in reported commits.
     restricted_ids: RestrictedIds = ()
+    roster_id: bytes = b""  # In the section "catalogue".
 
 
 class UsedNetwork(Message, frozen=True):
@@ -387,6 +388,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
     problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
     rollback_id: CallId = b""  # As in `Acknowledgement`.
+    rosters: tuple[Roster, ...] = ()  # Those of `charges`.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

@@ -17,6 +17,7 @@ from stickystats.protocol.messages import (
     Section,
     encode,
 )
+from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_draw_id, list_drawn_ids
 from stickystats.query.pricing import get_definition_cost
 from stickystats.site.server.audit_server import GetAuditHead
@@ -58,6 +59,7 @@ class Comparison:
         self._database = database
         self._catalogue_cursor = 0
         self.agreed_count = 0
+        self.rosters: dict[bytes, Roster] = {}  # Of the catalogue's entries, by id.
         self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
         self._read_views()
         database.execute(
@@ -114,7 +116,9 @@ class Comparison:
                 origin = replace(origin, release_id=b"")
                 draws = [draw for draw in draws if self._find_draw(draw.draw_id, "coordinator")]
             if draws:
-                yield replace(_create_charges(entry, draws), origin=origin)
+                yield replace(
+                    _create_charges(entry, draws), origin=origin, roster_id=entry.roster_id
+                )
 
     def sum_differences(self, *sources: Source) -> dict[str, tuple[int, int]]:
         """Return the draw count and the total cost, by dataset."""
@@ -164,6 +168,7 @@ class Comparison:
                 yield from draws
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor
+            self.rosters |= {get_roster_id(roster): roster for roster in page.rosters}
             for entry in page.charges:
                 if saves_catalogue:
                     row = (entry.origin and entry.origin.release_id, encode(entry))

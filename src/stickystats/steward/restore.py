@@ -1,5 +1,6 @@
 """Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, groupby
 
@@ -144,8 +145,13 @@ class RestorePlan:
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
         comparison.read_audited_releases()
-        origins = (release.origin for release in comparison.iterate_lost_releases())
-        if release_count := sum(bool(origin and origin.release_id) for origin in origins):
+        release_counts = Counter(
+            release.roster_id
+            for release in comparison.iterate_lost_releases()
+            if release.origin and release.origin.release_id
+        )
+        self._plan_replaced_rosters(release_counts)
+        if release_count := release_counts.total():
             self.changes.append(f"add {release_count:,} releases to the audit trail")
         if self._position is not None:
             self.changes.append(f"serve again, after ledger sequence {self._position.sequence}")
@@ -193,6 +199,18 @@ class RestorePlan:
             name: format_amount(parse_amount(charged.get(name, "0")) + missing.get(name, (0, 0))[1])
             for name in self._views
         }
+
+    def _plan_replaced_rosters(self, release_counts: Counter[bytes]) -> None:
+        views = (*self._comparison.local.views.values(), *self._views.values())
+        pinned_ids = {roster_id for view in views for roster_id in view.roster_ids}
+        for roster_id, roster in self._comparison.rosters.items():
+            if roster_id in release_counts and roster_id not in pinned_ids:
+                self._approvals.append(commands.RestoreReleases((), (roster,)))
+                self.changes.append(
+                    f"{roster.dataset}: approve roster {roster_id.hex()} of "
+                    f"{', '.join(roster.site_names)}, for its {release_counts[roster_id]:,} "
+                    "finished releases only"
+                )
 
     def _describe_draws(self, source: Source, action: str, state: str) -> None:
         for name, (draw_count, cost) in self._comparison.sum_differences(source).items():

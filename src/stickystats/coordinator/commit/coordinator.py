@@ -25,6 +25,10 @@ from stickystats.coordinator.commit.recovery_run import LeaderServices
 from stickystats.coordinator.commit.rounds import Caller
 from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
+from stickystats.coordinator.commit.withheld_schemas import (
+    find_withheld_schemas,
+    omit_withheld_schemas,
+)
 from stickystats.coordinator.state import commands, numbering, settlement
 from stickystats.coordinator.state.cold_start import get_cold_start_id, is_site_unchecked
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -394,6 +398,7 @@ class Coordinator:
     def _flush_acknowledgements(self, driver: Driver) -> list[tuple[Peer, bytes]]:
         state, registry, floors = self.machine.state, self.machine.registry, driver.get_floors()
         oldest_versions = self.machine.get_oldest_roster_versions()
+        get_withheld = cache(partial(find_withheld_schemas, self.machine, self.get_link))
         get_sparse_floor = cache(partial(numbering.create_sparse_floor, state))
         output = []
         for link, offer_version in self._unacknowledged.items():
@@ -402,12 +407,15 @@ class Coordinator:
                 has_offers &= not is_site_unchecked(state, link.name)
                 schema_range, link.schema_range = link.schema_range, None
                 part = read_requested_schema(self.machine, schema_range) if schema_range else None
+                offers = None if has_offers else registry.get_offers(link.name)
+                withheld = get_withheld() if offers else {}
+                omit_withheld_schemas(offers or {}, withheld)
                 acknowledgement = messages.Acknowledgement(
                     self._get_position(link),
                     site.event_number,
                     oldest_versions,
-                    state.offer_version,
-                    None if has_offers else registry.get_offers(link.name),
+                    0 if withheld else state.offer_version,  # With 0, the site asks again.
+                    offers,
                     settlement.lower_floors(site, floors),
                     link.get_status_delay_ms(self._now_ms),
                     schema_part=part,

@@ -18,8 +18,10 @@ from stickystats.protocol.messages import (
     Position,
     SchemaPart,
     SchemaRange,
+    encode,
     get_restricted_ids,
 )
+from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import read_schema_part
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.pricing import get_definition_cost
@@ -60,15 +62,21 @@ def read_history(
         if query.section == "catalogue"
         else _iterate_open_attempts(machine, site, query.cursor, driver)
     )
-    charges, size_bytes, cursor = [], 0, query.cursor
+    charges, size_bytes, cursor, is_last = [], 0, query.cursor, True
+    rosters: dict[bytes, Roster] = {}
     for entry_count, (next_cursor, entry) in enumerate(entries, 1):
         cursor = next_cursor
         if entry is not None:
             charges.append(entry)
             size_bytes += sum(map(len, entry.definitions))
+            if entry.roster_id and entry.roster_id not in rosters:
+                rosters[entry.roster_id] = machine.archive.get_roster(entry.roster_id)
+                size_bytes += len(encode(rosters[entry.roster_id]))
         if entry_count >= MAX_PAGE_ENTRIES or size_bytes >= MAX_PAGE_BYTES:
-            return HistoryPage(position, query.query_id, tuple(charges), cursor, is_last=False)
-    return HistoryPage(position, query.query_id, tuple(charges), cursor)
+            is_last = False
+            break
+    fields = (position, query.query_id, tuple(charges), cursor, is_last)
+    return HistoryPage(*fields, rosters=tuple(rosters.values()))
 
 
 def create_charge_command(
@@ -131,7 +139,12 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
             fields = (entry.dataset, snapshot, entry.definitions)
             origin = machine.archive.get_origin(number, entry, site)
             ids = get_restricted_ids(entry.restrictions, site)
-            yield number + 1, ChargedStatistics(*fields, origin=origin, restricted_ids=ids)
+            yield (
+                number + 1,
+                ChargedStatistics(
+                    *fields, origin=origin, restricted_ids=ids, roster_id=network.record.roster_id
+                ),
+            )
 
 
 def _iterate_open_attempts(

@@ -8,6 +8,7 @@ from math import inf
 
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.commit.withheld_schemas import find_withheld_schemas
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
@@ -67,6 +68,12 @@ class CoordinatorHealth:
             yield (
                 f"the coordinator's ledger of {name} lacks charges that {site} has made; "
                 "its steward adds them with `stickystats cluster reconcile --repair`"
+            )
+        for name, item in find_withheld_schemas(coordinator.machine, coordinator.get_link).items():
+            yield (
+                f"new columns of {name!r} are not offered, since the rollback may have lost a "
+                f"schema of {', '.join(item.awaited_sites)}; each must connect and run "
+                "`stickystats cluster reconcile --repair`"
             )
         for site, record in state.sites.items():
             link = coordinator.get_link(site)

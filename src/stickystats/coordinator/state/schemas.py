@@ -104,7 +104,7 @@ def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> 
 def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_append: bool) -> None:
     """Make a site's schema known, or raise `ValueError` before any change."""
     dataset, digest = state.datasets[name], sha256(encoded).digest()
-    if digest in (versions := get_schema_versions(dataset)):
+    if digest in get_schema_versions(dataset):
         return
     check_schema_size(state, encoded)
     schema, live_versions = decode_schema(encoded), _list_live_versions(dataset)
@@ -120,15 +120,7 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
         dataset.schema_aliases[digest] = live_versions[index]
         dataset.aliased_schemas.append(encoded)
         return
-    approved_version = max(
-        (
-            versions.get(item, 1)
-            for site in state.sites.values()
-            if name in site.datasets
-            for item in list_approved_digests(dataset, site.datasets[name])
-        ),
-        default=1,
-    )
+    approved_version = _get_approved_version(state, name)
     if not may_append or not is_schema_subset(decode_version(approved_version), schema):
         raise ValueError(
             f"no schema version of {name!r} has every column and value that the site has approved; "
@@ -142,6 +134,30 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
 def list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, ...]:
     numbered_schemas = dataset.schemas[: view.schema_count]
     return view.schema_digests or tuple(map(get_schema_digest, numbered_schemas))
+
+
+def list_column_additions(state: CoordinatorState, name: str) -> list[bytes]:
+    """Return the digests of the versions with a column that no steward has approved."""
+    approved, *later = state.datasets[name].schemas[_get_approved_version(state, name) - 1 :]
+    return [
+        get_schema_digest(schema)
+        for schema in later
+        if len(decode_schema(schema).columns) > len(decode_schema(approved).columns)
+    ]
+
+
+def _get_approved_version(state: CoordinatorState, name: str) -> int:
+    """Return the highest version that any steward has approved."""
+    versions = get_schema_versions(dataset := state.datasets[name])
+    return max(
+        (
+            versions.get(item, 1)
+            for site in state.sites.values()
+            if name in site.datasets
+            for item in list_approved_digests(dataset, site.datasets[name])
+        ),
+        default=1,
+    )
 
 
 def _list_live_versions(dataset: Dataset) -> list[int]:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
 
 from stickystats.consensus.interface import Records
@@ -108,6 +109,7 @@ class Administration:
         if isinstance(command, commands.Resume):
             return self.restoration.resume_site(command)
         if isinstance(command, commands.RestoreReleases):
+            self._save_replaced_rosters(command.rosters)
             return self.restoration.restore_releases(command.releases)
         dataset = self.get_dataset(command.dataset)
         match command:
@@ -190,17 +192,27 @@ class Administration:
         budget = f"budget {command.unit}={command.total}"
         self._audit.append_steward_event("create_dataset", name, f"{budget}, {detail}")
 
-    def _pin_roster(self, dataset: Dataset, command: commands.PinRoster) -> str:
-        roster: Roster = command.roster
+    def _save_replaced_rosters(self, rosters: Iterable[Roster]) -> None:
+        for roster in rosters:
+            # One with lost keys must not block the restore of its charges.
+            with suppress(ValueError):
+                self._save_roster(roster.dataset, self.get_dataset(roster.dataset), roster)
+
+    def _save_roster(self, dataset_name: str, dataset: Dataset, roster: Roster) -> bytes:
         check_roster(roster)
-        if (roster.dataset, roster.lineage) != (command.dataset, dataset.lineage):
-            raise ValueError(f"the roster belongs to another lineage than {command.dataset!r}")
+        if (roster.dataset, roster.lineage) != (dataset_name, dataset.lineage):
+            raise ValueError(f"the roster belongs to another lineage than {dataset_name!r}")
         if set(roster.members).isdisjoint(self.list_accepted_members()):
             raise ValueError(f"the roster does not list {self._site_name} with its public keys")
         for member in roster.members:
             check_exchange_key(member)
         roster_id = get_roster_id(roster)
         self._records.put(ROSTER_PREFIX + roster_id, encode(roster))
+        return roster_id
+
+    def _pin_roster(self, dataset: Dataset, command: commands.PinRoster) -> str:
+        roster = command.roster
+        roster_id = self._save_roster(command.dataset, dataset, roster)
         dataset.roster_versions[roster_id] = roster.version
         dataset.has_unconfirmed_roster |= command.is_restored
         return f"roster version {roster.version} of {len(roster.members)} sites, {roster_id.hex()}"

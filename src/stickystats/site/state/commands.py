@@ -91,6 +91,7 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     charges: tuple[RestoredCharge, ...]
     origin: ReleaseOrigin | None = None
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
+    roster_id: bytes = b""
 
     @property
     def definitions(self) -> tuple[bytes, ...]:
@@ -107,6 +108,7 @@ class RestoreReleases(Message, frozen=True, tag=22):
     """Record releases that a rollback lost, each with its charges and an audit event."""
 
     releases: tuple[RestoreCharges, ...]
+    rosters: tuple[Roster, ...] = ()  # No longer in use. They apply to restored releases alone.
 
 
 class RepairSnapshot(DatasetCommand, frozen=True, tag=23):

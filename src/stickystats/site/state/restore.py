@@ -15,8 +15,9 @@ from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
 from stickystats.site.state.proofs import Proofs
+from stickystats.site.state.rosters import find_roster
 
-# By release id: the rosters that were pinned at its restore, or else `REPEATED_RELEASE_MARKER`.
+# By release id: its roster and those pinned at its restore, or else `REPEATED_RELEASE_MARKER`.
 RESTORED_RELEASE_PREFIX = b"l"
 REPEATED_RELEASE_MARKER = b"2"
 RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
@@ -204,7 +205,9 @@ class Restoration:
             cost += self._ledger.restore_charge(name, draw_id, snapshot, draw_cost, day)
         statistics = (snapshot, command.definitions, command.restricted_ids)
         if needs_event:
-            self._records.put(key, encode(dataset.roster_versions))
+            roster = find_roster(self._records, command.roster_id)
+            own_version = {command.roster_id: roster.version} if roster else {}
+            self._records.put(key, encode(dataset.roster_versions | own_version))
             header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
             request = (origin.analyst, origin.purpose, *statistics)
             self._audit.append(
