@@ -18,6 +18,7 @@ from tests.simulation.fixtures import (
     create_admit_command,
     create_request_body,
 )
+from tests.simulation.lost_time import may_lost_time_refuse
 from tests.simulation.model import is_allowed
 from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
@@ -393,6 +394,9 @@ class Analysts:
                 totals = site.list_merged_values(site.total, start_ms)
                 return any(self._exceeds_total(site, submission, total) for total in totals)
             case "site_policy":
+                group, dataset = self._world.sites[site_name], submission.command.dataset
+                if may_lost_time_refuse(group, dataset, refusal, submission):
+                    return True
                 pooled_values = site.list_merged_values(site.pooled, start_ms)
                 # A restore disallows pooled output unless both copies have the same setting.
                 if submission.queries[0].statistic.pooled and any(

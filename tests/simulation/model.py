@@ -95,6 +95,7 @@ class SiteModel:
         # From a rollback until its restore, any earlier setting may return.
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
+        self.accounted_ms = -inf  # When the steward last accounted for lost time.
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
     def record_rollback(self, backup_ms):

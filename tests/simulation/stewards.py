@@ -1,5 +1,7 @@
 """A site's steward: rotations, retirements, drift, budgets, policies, rosters and restores."""
 
+from math import inf
+
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Policy
@@ -8,6 +10,7 @@ from stickystats.site.commit.participant import LeadershipLost
 from stickystats.site.state import commands
 from stickystats.steward.restore import repair_coordinator
 from tests.simulation.fixtures import DATASET, create_join_commands, create_publish_command
+from tests.simulation.lost_time import may_have_lost_time
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
@@ -212,6 +215,8 @@ class Steward:
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
                 continue
+            if self._has_unaccounted_time():
+                yield from self._account_for_lost_time()
             for command in self._get_pending_commands() or ():
                 if roster := getattr(command, "roster", None):
                     self._approved_sites.update(roster.site_names)
@@ -221,6 +226,16 @@ class Steward:
                 yield from self.submit_command(command)
                 if isinstance(command, commands.CreateDataset) and self._world.profile.pooled_rate:
                     self._world.start_work(self.change_max_colluding(), self._group)
+
+    def _has_unaccounted_time(self):
+        return (dataset := self._get_site_dataset()) and dataset.has_unaccounted_time
+
+    def _account_for_lost_time(self):
+        group, model = self._group, self._model
+        require(may_have_lost_time(group), f"P7: {group.name} asks for an account without cause")
+        model.accounted_ms = inf
+        yield from self.apply_command(commands.AccountForLostTime(self._dataset, model.unit, "0"))
+        model.accounted_ms = self._scheduler.now_ms
 
     def repair_coordinator(self):
         yield from Restore(self._world, self).recover_history()
@@ -235,6 +250,8 @@ class Steward:
         if self._get_pending_commands() != [] or self._get_missing_position():
             return False
         site = self._group.get_leader().application
+        if self._has_unaccounted_time() or site.machine.state.is_cold_start_unchecked:
+            return False
         position = site.reporter.acknowledgement.position
         logged = self._world.get_coordinator_state().sites[self._group.name]
         is_reported = logged.event_number >= site.machine.state.event_number
