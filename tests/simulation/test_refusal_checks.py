@@ -55,5 +55,5 @@ def test_invalid_no_vote_does_not_excuse_a_refusal(monkeypatch, defect):
             record_no_vote(self, *arguments)
 
     monkeypatch.setattr(Analysts, "_record_no_vote", record_invalid_no_vote)
-    _, [failure] = run_seeds([211], "restores")
+    _, [failure] = run_seeds([67], "restores")
     assert "refused without cause" in failure.message
