@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from decimal import Decimal
 from itertools import pairwise, product
 
+from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
 from tests.faults.drift_checks import list_possible_drifts
 from tests.faults.history import History, is_forbidden
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
@@ -225,6 +226,13 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         return any(
             account["total"] and Decimal(account["charged"]) + cost > Decimal(account["total"])
             for account in accounts
+        )
+
+    if call.fields.get("detail") == PERSONAL_DETAIL:  # Another analyst's, so it names no site.
+        return code == "site_policy" and any(
+            policy in ("purpose", f"block={post.analyst}")
+            for site, post in product(history.site_samples, posts)
+            for policy in history.get_possible_values("policy", site, start_s, call.end_s)
         )
 
     def get_causes(site: str) -> set[str]:

@@ -8,6 +8,7 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pooled import PooledMechanism
@@ -233,6 +234,11 @@ def refuse_for_a_refunded_draw(record):
 def refuse_for_another_retired_snapshot(record):
     record.events.append(Action("retire", SITE, "another", 0.0, 0.0))
     add_later_refusal(record, "snapshot_retired")
+
+
+def refuse_another_analyst_without_a_policy(record):
+    add_later_refusal(record, "site_policy")
+    record.events[-1].fields |= {"sites": [], "detail": PERSONAL_DETAIL}
 
 
 def refuse_for_quota(record):
@@ -485,6 +491,7 @@ EXPECTED_CHECKS = {
     refuse_for_budget: "P4 check_refusals_have_a_cause",
     refuse_for_a_refunded_draw: "P4 check_refusals_have_a_cause",
     refuse_for_another_retired_snapshot: "P4 check_refusals_have_a_cause",
+    refuse_another_analyst_without_a_policy: "P4 check_refusals_have_a_cause",
     refuse_for_quota: "P4 check_refusals_have_a_cause",
     publish_refused_request: "P4 check_refused_requests_stay_unpublished",
     ignore_drift: "P5 check_drift_refuses_new_releases",

@@ -7,12 +7,18 @@ from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 from unittest.mock import patch
 
-from stickystats.coordinator.commit import followers, links
+from stickystats.coordinator.commit import followers, links, publisher
 from stickystats.coordinator.state import open_requests
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation
-from tests.simulation.fixtures import FORM_VERSION_2_LINEAGES, LINEAGES
+from tests.simulation import analysts
+from tests.simulation.fixtures import (
+    FORM_VERSION_2_LINEAGES,
+    LINEAGES,
+    PACKED_QUERIES,
+    WORKLOAD_QUERIES,
+)
 from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import UNRECORDED_COMMIT_PRESETS
@@ -23,6 +29,9 @@ SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
 PART_LIMITS = {"SIGNATURES_PER_PART": 4}
 SWEEP_LIMITS = {"SWEEP_STEP_REQUESTS": 1}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
+DOCUMENT_LIMITS = {"PART_BYTES": 150, "MAX_PUBLISHED_BYTES": 300}
+PACKED_WORKLOAD = list(WORKLOAD_QUERIES)
+PACKED_WORKLOAD[::3] = PACKED_QUERIES
 
 
 class Failure(NamedTuple):
@@ -54,7 +63,14 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
             try:
                 # No workload reaches the production rate, so some seeds delegate all or some calls.
                 rate_per_s = (delegation.LOCAL_STATISTICS_PER_S, 2, 0)[seed % 3]
+                is_swarm = preset == "swarm"
+                queries = (
+                    PACKED_WORKLOAD if is_swarm and seed % 13 == 1 else analysts.WORKLOAD_QUERIES
+                )
+                has_parts = is_swarm and seed % 17 < 2
                 with (
+                    patch.object(analysts, "WORKLOAD_QUERIES", queries),
+                    patch.dict(vars(publisher), DOCUMENT_LIMITS if has_parts else {}),
                     patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
                     patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),

@@ -15,13 +15,13 @@ from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands
-from tests.simulation import analysts, fixtures
+from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
 from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
-from tests.simulation.runner import find_detection, run_seeds
+from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
 from tests.simulation.scheduler import wait_until
 from tests.simulation.simulation import Simulation
 
@@ -41,6 +41,7 @@ EXPECTED_COVERAGE = {
     "assembly failed",
     "batch of several releases",
     "release regrouped",
+    "reply packed",
     "reply sent by a follower",
     "reply: Postponed",
     "attempt numbers skipped",
@@ -52,6 +53,7 @@ EXPECTED_COVERAGE = {
     "coordinator rolled back",
     "crash at send",
     "disk corrupted",
+    "document part",
     "draw shared",
     "elected leader rolled back",
     "files set aside",
@@ -123,9 +125,7 @@ def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, 
 
 @pytest.mark.parametrize("expected", ["reply packed", "packed reply overflowed"])
 def test_swarm_keeps_every_promise_with_packed_values(monkeypatch, expected):
-    queries = list(fixtures.WORKLOAD_QUERIES)
-    queries[::3] = fixtures.PACKED_QUERIES
-    monkeypatch.setattr(analysts, "WORKLOAD_QUERIES", queries)
+    monkeypatch.setattr(analysts, "WORKLOAD_QUERIES", PACKED_WORKLOAD)
     if expected == "packed reply overflowed":  # Only some draws fit such a small allowance.
         monkeypatch.setattr(packing, "USUAL_MAX_ROW_COUNT", 0)
         monkeypatch.setitem(packing._TAIL_SCALES, "epsilon", 5)
