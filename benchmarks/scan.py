@@ -42,7 +42,7 @@ amount = {{ type = "integer", min = 0, max = {10**12}, nullable = true }}
 day = {{ type = "date", min = 1990-01-01, max = 2040-01-01 }}
 region = {{ type = "category", values = {json.dumps([f"r{index}" for index in range(50)])} }}
 stay = {{ type = "integer", min = 0, max = 365 }}
-procedures = {{ type = "codes" }}
+procedures = {{ type = "codes", pattern = "[0-9]+" }}
 """ + "".join(f'flag{index} = {{ type = "boolean" }}\n' for index in range(FLAG_COUNT))
 
 

@@ -7,9 +7,9 @@ nobody. A load refused the complete codes `E887` and `E956`.
 
 **Cause.** ICD-9-CM's external causes have four characters before the point.
 
-**Fix.** E900 to E999 and the earlier categories without subdivisions are accepted. For the others, such as
-`E880*`, the refusal suggests both `'E880.*'` and `'E88.0*'`.
+**Fix.** E900 to E999 are accepted, and the earlier categories without subdivisions load. A filter for one that
+ICD-10 could mean, such as `E880*` or `E882`, must list both spellings.
 
 **Test.** `tests/store/test_code_spelling.py`.
 
-**Cost.** A few filters, such as `E882` for ICD-10's E88.2, are valid ICD-9 and so are charged.
+**Cost.** None.

@@ -8,8 +8,10 @@
 **Cause.** Any run of capitals and digits was a valid code. No rule knew ICD's dash. The check stripped the
 space before `*`, but the canonical form kept it.
 
-**Fix.** Each is refused with its right spelling. `E119` is refused if the column's name marks it as ICD and
-the schema neither ignores the point nor has a pattern, unless the same call also lists `E11.9`.
+**Fix.** Each is refused with its right spelling. A code that could be ICD without its point, such as `E119` or
+`25000`, needs a declared spelling: the column ignores the point, or an alternative of its pattern allows the
+code only without one. Otherwise a load refuses it, and so does a filter unless the same call also lists
+`E11.9`. The refusal suggests that list, which is right for an older snapshot in either spelling.
 
 A stricter rule would have made saved requests unrepeatable, as those of 0.5.0 did. So a misspelt request
 now still gets its canonical form, together with the error. The API raises that error unless the release is
@@ -18,15 +20,16 @@ already admitted. A roster change, which canonicalizes open requests again, igno
 | Option | Why it was rejected |
 |---|---|
 | Expand `E119` to both spellings | A statistic that was paid for would get a second identity and draw. |
-| Refuse the shape in every undeclared column | `E1165` is also HCPCS, and `W101` may be a ward. |
-| Refuse a new schema that declares no spelling | The reference schema declares none, and any schema of the six types must work. |
+| Refuse the shape only if the column's name suggests ICD | The first fix. It left `25000`, and `E119` in `history`, charged, and its suggestion found nobody in a column without points. |
+| Refuse a new schema that declares no spelling | The reference schema declares none. The declaration is instead required by the first code that has two readings. |
+| Give a new dataset `ignore_characters = "."` | It would merge `25.00` with `250.0`, and `2.5 mg` with `25 mg`, although nobody declared that. |
 
-**Tests.** `tests/query/test_code_patterns.py`, `tests/coordinator/test_code_spelling.py`.
+**Tests.** `tests/query/test_code_patterns.py`, and `test_code_spelling.py` in `tests/coordinator` and `tests/store`.
 
-**Cost.** A dataset whose ICD column has no points needs a `pattern` before new requests work. Invented codes
-such as `C100` are refused in `diagnoses` too, so three tests of limits now list other codes, and two cases
-that accepted `G8686` and `E119` there changed. A refused spelling is canonicalized twice.
+**Cost.** CPT, HCPCS, short RxNorm ids and invented codes such as `C100` or `c100` have ICD's shape, so their
+columns need a declaration too. Several tests and two benchmarks now declare a pattern. A refused spelling is
+canonicalized twice.
 
-**Still open.** `E119` in an undeclared column of another name, and ICD-9's `25000` for `250.00`, are charged.
-Neither the schema nor the request distinguishes them from real codes. `tests/store/test_code_spelling.py`
-has the expected failures.
+**Limits.** A snapshot that an earlier version loaded without points keeps its rows, and `E11.9` finds nobody in
+it. Only its rows show that, and refusing `E11.9` in every older dataset would break the reference schema's
+requests. `site validate` reports such a source. `N02A` is accepted as ATC, although ICD-10-CM has `N02.A`.

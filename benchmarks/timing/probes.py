@@ -66,7 +66,7 @@ level = {{ type = "integer", min = 0, max = 30000 }}
 score = {{ type = "integer", min = 0, max = 8191 }}
 flag_a = {{ type = "boolean", nullable = true }}
 flag_b = {{ type = "boolean", nullable = true }}
-codes = {{ type = "codes" }}
+codes = {{ type = "codes", pattern = "[^.]+" }}
 """
 
 

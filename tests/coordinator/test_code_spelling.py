@@ -7,7 +7,9 @@ from stickystats.query import code_patterns
 from stickystats.query.errors import InvalidRequest
 from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
 
-pytestmark = pytest.mark.parametrize("pattern", ["E119", "E11.-", "E11 *", "e11.9", "E10-E14"])
+pytestmark = pytest.mark.parametrize(
+    "pattern", ["E119", "25000", "E11.-", "E11 *", "e11.9", "E10-E14"]
+)
 
 
 @pytest.fixture
@@ -29,6 +31,7 @@ def release_id(log, pattern, monkeypatch):
     """The id of a request that a version without spelling rules admitted."""
     with monkeypatch.context() as patch:
         patch.setattr(code_patterns, "_describe_pattern_error", lambda *_: None)
+        patch.setattr(code_patterns, "_list_other_spellings", lambda *_: [])
         return admit_pattern(log, pattern)
 
 

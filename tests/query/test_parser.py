@@ -125,7 +125,7 @@ def test_invalid_expression_names_the_cause(text, message):
             limits.MAX_CODE_PATTERNS,
         ),
         (
-            lambda count: " AND ".join(f"has_code(diagnoses,'{i}')" for i in range(count)),
+            lambda count: " AND ".join(f"has_code(diagnoses,'AA{i}')" for i in range(count)),
             limits.MAX_CODE_PATTERNS,
         ),
     ],
@@ -222,7 +222,7 @@ def test_duplicate_conjunct_is_simplified_once():
         ("E11.9 I10", "'E11.9', 'I10'"),
         ("E11*|E13*", "'E11*', 'E13*'"),
         ("E11%;I10", "'E11*', 'I10'"),
-        ('["E119"]', "'E11.9'"),
+        ('["E119"]', "'E119', 'E11.9'"),
     ],
 )
 def test_pattern_that_can_match_no_code_is_refused_with_its_spelling(pattern, expected):
@@ -231,10 +231,10 @@ def test_pattern_that_can_match_no_code_is_refused_with_its_spelling(pattern, ex
     assert str(caught.value).endswith(f"write has_code(diagnoses, {expected})")
 
 
-@pytest.mark.parametrize(("pattern", "expected"), [("4019.0", "'4019'"), ("250_", "'250*'")])
+@pytest.mark.parametrize(("pattern", "expected"), [("201826.0", "'201826'"), ("250_", "'250*'")])
 def test_unmatchable_code_is_refused_on_a_column_without_a_pattern(pattern, expected):
     column = Column("codes", "codes")
-    build_code_test(column, ["250.0", "A_1", "4019"])
+    build_code_test(column, ["250.0", "A_1", "201826"])
     with pytest.raises(InvalidRequest) as caught:
         build_code_test(column, [pattern])
     assert str(caught.value).endswith(f"write has_code(codes, {expected})")

@@ -8,12 +8,12 @@ from stickystats.query import work
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_SCAN_WORK
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import load_schema
+from stickystats.query.schema import parse_schema
 from stickystats.query.statistic_codec import encode_statistic
 from stickystats.query.validation import DefinitionValidator
 from stickystats.query.work import check_scan_work
 
-SCHEMA = load_schema(SCHEMA_PATH)
+SCHEMA = parse_schema(SCHEMA_PATH.read_text().replace('"codes"', '"codes"\npattern = ".+|[0-9]+"'))
 
 
 def get_work(body):

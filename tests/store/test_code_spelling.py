@@ -1,6 +1,7 @@
 """Codes load in a spelling that a filter can match, or the load names the cause."""
 
 import random
+from contextlib import suppress
 from decimal import Decimal
 
 import pyarrow as pa
@@ -10,7 +11,7 @@ from stickystats.query.comparisons import build_code_test
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import Column, parse_schema
 from stickystats.store.options import LoadError
-from tests.support.loading import load_column, validate_csv
+from tests.support.loading import create_schema, load_column, validate_csv
 
 PLAIN = 'type = "codes"'
 NORMALIZED = 'type = "codes", ignore_characters = ".", ignore_case = true'
@@ -66,11 +67,10 @@ def test_icd_9_keeps_its_zeros(tmp_path):
 
 def test_one_diagnosis_without_its_point_is_refused(tmp_path):
     schema = parse_schema(f'dataset = "d"\nkey = "id"\ncolumns.diagnoses = {{ {PLAIN} }}')
-    with pytest.raises(LoadError, match="'J449' looks like ICD-10 without the point"):
+    with pytest.raises(LoadError, match="'J449' looks like ICD without the point"):
         validate_csv(tmp_path, "id,diagnoses\n1,E11.9\n2,N18.4\n3,J449\n", schema)
 
 
-@pytest.mark.xfail(strict=True, reason="the schema does not say that the column holds ICD")
 @pytest.mark.parametrize(("name", "pattern"), [("history", "E119"), ("diagnoses", "25000")])
 def test_code_without_its_point_is_refused_in_any_undeclared_column(name, pattern):
     with pytest.raises(InvalidRequest):
@@ -81,6 +81,27 @@ def test_icd_9_external_cause_is_not_icd_10_without_the_point(tmp_path):
     schema = parse_schema(f'dataset = "d"\nkey = "id"\ncolumns.diagnoses = {{ {PLAIN} }}')
     text = "id,diagnoses\n1,401.9|E887\n2,E950.0|E956|E880.9\n"
     assert validate_csv(tmp_path, text, schema).row_count == 2
-    build_code_test(schema.columns[0], ["E950*", "E956", "E887", "E880.*"])
-    with pytest.raises(InvalidRequest, match=r"ICD-9 category, write 'E880\.\*'.*'E88\.0\*'"):
+    build_code_test(schema.columns[0], ["E950*", "E956", "E887*", "E88.7*", "E880.*"])
+    with pytest.raises(InvalidRequest, match=r"'E88\.0\*', 'E880\*'"):
         build_code_test(schema.columns[0], ["E880*"])
+
+
+@pytest.mark.parametrize("pattern", [None, ".+", "[0-9A-Z]+", "[0-9A-Z]{2,3}([.][0-9A-Z]+)?"])
+@pytest.mark.parametrize("code", ["E11.9", "S72.001A", "C4A.0", "250.00", "401.9", "V58.69"])
+def test_filter_finds_a_loaded_code_or_one_of_them_is_refused(tmp_path, pattern, code):
+    declaration = PLAIN + f', pattern = "{pattern}"' * bool(pattern)
+    loaded, requested = set(), set()
+    for text in (code, code.replace(".", "")):
+        with suppress(LoadError):
+            loaded.update(*load_column(tmp_path, declaration, [text]))
+        with suppress(InvalidRequest):
+            build_code_test(create_schema(declaration).columns[0], [text])
+            requested.add(text)
+    assert loaded == requested and len(loaded) == 1
+
+
+def test_icd_9_procedure_needs_a_declaration_and_a_serial_number_does_not(tmp_path):
+    with pytest.raises(LoadError, match=r"a query for '470\*' would miss it"):
+        load_column(tmp_path, PLAIN, ["47.01"])
+    codes = [f"X{number}" for number in range(1, 200)]
+    assert load_column(tmp_path, PLAIN, codes) == [[code] for code in codes]

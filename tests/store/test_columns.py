@@ -212,10 +212,11 @@ def test_unusual_codes_load_where_the_pattern_is_explicit(tmp_path):
 
 def test_codes_keep_their_spelling(tmp_path):
     codes = ["0389", "25.00", "250.0", "250.00", "389", "insulin glargine"]
-    assert load_column(tmp_path, 'type = "codes"', codes) == [[code] for code in codes]
+    declaration = 'type = "codes", pattern = "[0-9]+|.+"'
+    assert load_column(tmp_path, declaration, codes) == [[code] for code in codes]
     assert load_column(tmp_path, 'type = "codes"', ["250.00"]) == [["250.00"]]
     values = pa.array([4019.0, 1e15, None])
-    assert load_column(tmp_path, 'type = "codes"', values) == [["4019"], [str(10**15)], []]
+    assert load_column(tmp_path, declaration, values) == [["4019"], [str(10**15)], []]
 
 
 @pytest.mark.parametrize("declaration", ['type = "codes"', CODES])
@@ -275,6 +276,7 @@ def test_spellings_of_one_code_are_refused(tmp_path, codes, expected):
     [
         (["E119", "I10", "J449", "N184", "S72001A"], "ICD without the point"),
         (["4019", "25000", "V5869", "E8889"], "ICD without the point"),
+        (["G8686", "99213"], "declare the column's spelling"),
         (["e11.9"], "export upper case"),
         (["E10-E14"], "range of codes"),
         (["I10.X"], "placeholder"),
@@ -283,17 +285,16 @@ def test_spellings_of_one_code_are_refused(tmp_path, codes, expected):
 def test_spelling_that_queries_would_miss_needs_a_pattern(tmp_path, codes, expected):
     with pytest.raises(LoadError, match=expected):
         load_column(tmp_path, 'type = "codes"', codes)
-    loaded = load_column(tmp_path, 'type = "codes", pattern = ".+"', codes)
+    loaded = load_column(tmp_path, 'type = "codes", pattern = ".+|[0-9A-Z]+"', codes)
     assert loaded == [[code] for code in codes]
 
 
 @pytest.mark.parametrize(
     "codes",
     [
-        ["A0425", "E0601", "G8686", "J1100", "Q9967", "99213"],
         ["A10BA02", "B01AC", "C10AA05", "J01C", "N06AB06"],
         ["E11", "I10", "J44", "N18", "S72"],
-        ["860", "6809", "29046"],
+        ["860", "860975", "44054006"],
     ],
 )
 def test_code_system_without_points_needs_no_pattern(tmp_path, codes):

@@ -71,7 +71,7 @@ def test_golden_vector(tmp_path):
 
 
 def test_runs_with_narrow_and_wide_code_ids_match_the_definition(tmp_path):
-    schema = create_schema('type = "codes"')
+    schema = create_schema('type = "codes", pattern = "c[0-9]+|ü"')
     wide = {f"é{i}": [f"c{i * 70 + j}" for j in range(70)] for i in range(1000)}
     narrow = {f"k{i}": [f"c{i % 7}", "ü"][: i % 3] for i in range(1000)}
     paths = [

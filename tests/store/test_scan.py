@@ -137,7 +137,8 @@ def site(request, tmp_path_factory):
     }
     source = tmp_path_factory.mktemp("site") / "rows.parquet"
     pq.write_table(pa.table(columns), source)
-    store = build_encoded_store(parse_schema(SCHEMA_TEXT), source, request.param)
+    schema = parse_schema(SCHEMA_TEXT.replace('"codes"', '"codes", pattern = "[^.]+"'))
+    store = build_encoded_store(schema, source, request.param)
     return store, Oracle(SCHEMA_TEXT, source)
 
 

@@ -7,13 +7,14 @@ from stickystats.query.codes import (
     CATEGORY_NOTATION,
     CODE_RANGE,
     FLOAT_SPELLING,
-    MISSING_POINT_ERROR,
     PLACEHOLDER_CODE,
     RANGE_SEPARATOR,
+    UNDOTTED_PATTERN,
     describe_code_error,
     describe_notation,
     is_null_token,
     is_valid_prefix,
+    list_dotted_spellings,
 )
 from stickystats.query.errors import InvalidRequest, UnmatchableCode, quote_input
 from stickystats.query.predicate import format_column_name
@@ -39,18 +40,40 @@ def classify_patterns(
             )
         needs_check = checks_spelling or "*" in text[:-1]
         error = _describe_pattern_error(column, pattern) if needs_check else None
-        # A list with both E119 and E11.9 selects the intended rows.
-        if error and not (error == MISSING_POINT_ERROR and _insert_point(text) in texts):
+        if error:
             raise UnmatchableCode(
                 f"code {quote_input(pattern)} {error}, so it can match no code of column "
                 f"{column.name!r}{_describe_exception(column, pattern.strip(), text)}; "
                 + _suggest_patterns(column, pattern.strip())
             )
+        if checks_spelling and (spellings := _list_other_spellings(column, text)):
+            _check_listed_spellings(column, pattern.strip(), spellings, texts)
         if text[-1] == "*":
             prefixes.append(text[:-1])
         else:
             codes.append(text)
     return codes, prefixes
+
+
+def _list_other_spellings(column: Column, pattern: str) -> list[str]:
+    stem, star, _ = normalize_code(column, pattern).partition("*")
+    return [it + star for it in list_dotted_spellings(column, stem, is_prefix=bool(star))]
+
+
+def _check_listed_spellings(
+    column: Column, pattern: str, spellings: list[str], listed: set[str]
+) -> None:
+    """A list with both E119 and E11.9 selects the intended rows, whichever a site has."""
+    for text in spellings:
+        if not listed.isdisjoint([text, *(f"{text[:end]}*" for end in range(len(text) + 1))]):
+            return
+    arguments = ", ".join(map(quote_input, [*spellings, pattern]))
+    raise UnmatchableCode(
+        f"code {quote_input(pattern)} can match no code of column {column.name!r} if that has ICD "
+        "with the point, and the schema does not declare the spelling (a pattern or an alternative "
+        f"without a point, such as {UNDOTTED_PATTERN!r}, does); to match either spelling, "
+        f"write has_code({format_column_name(column.name)}, {arguments})"
+    )
 
 
 def _describe_pattern_error(column: Column, pattern: str) -> str | None:
@@ -86,8 +109,6 @@ def _describe_exception(column: Column, pattern: str, normalized: str) -> str:
     """Return a message clause that says how to query `pattern` if it is a real code."""
     if not _describe_pattern_error(column, normalized):
         return f" (if it is one code, write {quote_input(normalized)})"
-    if column.pattern is None and (category := re.match(r"E[08]\d\d(?![\w.])", pattern)):
-        return f" (for an ICD-9 category, write '{category[0]}.*')"
     if column.pattern is None and describe_code_error(column, pattern.partition("*")[0]):
         return " (if it is one code, the schema must declare a pattern that allows it)"
     return ""
@@ -104,6 +125,7 @@ def _suggest_patterns(column: Column, pattern: str) -> str:
     spellings = [_find_valid_spelling(column, part) for part in parts]
     if not spellings or None in spellings:
         return "give each code its own quotes, and append * to match a prefix"
+    spellings += [it for text in spellings for it in _list_other_spellings(column, text or "")]
     arguments = list(map(quote_input, spellings))
     if len(arguments) > _MAX_SUGGESTED_PATTERNS:
         arguments[2:-1] = ["..."]

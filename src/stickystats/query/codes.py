@@ -2,6 +2,7 @@
 
 import re
 from functools import lru_cache
+from itertools import pairwise
 from string import ascii_lowercase
 
 import msgspec
@@ -18,7 +19,7 @@ COMMON_NULL_TOKENS = EARLIER_NULL_TOKENS.union(
     ["#value!", "#ref!", "#name?", "#div/0!", "#num!", "#null!"],  # Excel and SPSS.
     ["<null>", "<nil>", "<none>", "set()"],
 )
-MISSING_POINT_ERROR = "looks like ICD-10 without the point"
+UNDOTTED_PATTERN = "[0-9A-Z]+"
 LOWER_CASE_ERROR = "looks like ICD-10 or ATC in lower case"
 # ICD-9 has 250.0, but no code with four digits before the point.
 FLOAT_SPELLING = re.compile(r"\d{4,}\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+")
@@ -65,16 +66,23 @@ _CODE_ERRORS = {
 _ICD_CODE_WITH_SUFFIX = re.compile(
     r"(?:[A-Za-z]\d\d|\d{3})\.\d[\w.]*+[^\w.]|[A-Za-z]\d\d[\w.]*+[^-/:\w.]"
 )
-_ICD_CODE_WITHOUT_POINT = re.compile(r"[A-Z]\d\d(?:\d[\dA-Z]{0,3}|X[\dA-Z]{1,3})")
-# ICD-9-CM's external causes that ICD-10 cannot mean, and those that have no subdivisions.
-_ICD_9_EXTERNAL_CAUSE = re.compile(r"E(?:9\d\d|030|84[678]|85[167]|867|88[27]|89[245679])")
-_ICD_COLUMN_NAME = re.compile(r"diagnos(?!tic)|icd(?!.*(?:pcs|proc))|(?<!i)dx", re.IGNORECASE)
+# ICD's codes without their point, which belongs after group 1.
+_UNDOTTED_ICD_CODES = (
+    # ICD-10, which ends its chapter E at E89. ATC's A10B and A10BA02 and the filler of I10X differ.
+    re.compile(
+        r"(?!E9|[A-DGHJLMNPRSV]\d\d[A-Z]$|.\d\d(?:[A-Z]{2}\d*|X)$)"
+        r"([A-Z]\d[\dAB])[\dA-Z]{1,4}"
+    ),
+    re.compile(r"(E(?:[89]\d|0[0-2])\d|\d{3})\d\d?"),  # ICD-9's external causes and diagnoses.
+    re.compile(r"(\d\d)\d\d"),  # ICD-9's procedures.
+)
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
-# ICD-10 and ATC codes are upper case. A short one, such as i10, could also be a local code, so
-# only the column's name identifies it.
-_STANDARD_CODE = re.compile(r"[A-Z]\d\d(?:\.[A-Z\d]{0,4}|[A-Z]{2}(?:\d\d)?)", re.IGNORECASE)
+# ICD-10 and ATC codes are upper case. The prefix e or e1 could also start a name, so only the
+# column's name identifies it.
+_STANDARD_CODE = re.compile(r"[A-Z]\d\d\.?[A-Z\d]{0,4}", re.IGNORECASE)
 _SHORT_LOWER_CASE_CODE = re.compile(r"[a-z](?:\d[a-z\d]{0,5})?")
 _STANDARD_COLUMN_NAME = re.compile(r"diagnos|icd|dx|medication|(?<![a-z])atc", re.IGNORECASE)
+_MAX_SPLIT_ALTERNATIVES = 16  # Bounds the matches per code of a request.
 # The tokens of an RE2 expression. Group 1 has those that consume no character.
 _PATTERN_TOKEN = re.compile(
     r"(\(\?(?:P?<\w+>|[\w-]*[:)])|\{\d+(?:,\d*)?\}|[()|*+?])"
@@ -90,7 +98,7 @@ def describe_code_error(column: Column, text: str, is_prefix: bool = False) -> s
     """
     text = text.strip()
     if column.pattern is None and _PLAIN_CODE.fullmatch(text):
-        return _describe_point_error(column, text)
+        return None
     code = normalize_code(column, text)
     if column.pattern is not None and is_valid_code(column, code):
         return None
@@ -101,7 +109,6 @@ def describe_code_error(column: Column, text: str, is_prefix: bool = False) -> s
         return (
             describe_notation(code, is_prefix)
             or _describe_case_error(column, code)
-            or _describe_point_error(column, code)
             or _describe_suffix_error(code, is_prefix)
         )
     if is_prefix and is_valid_prefix(column, code):
@@ -133,15 +140,39 @@ def is_null_token(column: Column, text: str, tokens: frozenset[str] = COMMON_NUL
     return text in tokens and text not in re.split(r"[|()]", (column.pattern or "").lower())
 
 
-def _describe_point_error(column: Column, code: str) -> str | None:
-    """E1165 is also a code of HCPCS, so only the column's name identifies it as ICD-10."""
-    is_missing = (
-        _ICD_CODE_WITHOUT_POINT.fullmatch(code)
-        and not _ICD_9_EXTERNAL_CAUSE.fullmatch(code)
-        and "." not in column.ignore_characters
-        and _ICD_COLUMN_NAME.search(column.name)
-    )
-    return MISSING_POINT_ERROR if is_missing else None
+def list_dotted_spellings(column: Column, code: str, is_prefix: bool = False) -> list[str]:
+    """Return the ICD codes that the normalized `code` may stand for, as E119 does for E11.9.
+
+    There are none if the column declares its spelling: it ignores the point, or some alternative
+    of its pattern allows `code` only without one.
+    """
+    if "." in code or "." in column.ignore_characters:
+        return []
+    matches = filter(None, (expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES))
+    spellings = [f"{match[1]}.{code[match.end(1) :]}" for match in matches]
+    if not spellings or column.pattern is None:
+        return spellings
+    is_valid = is_valid_prefix if is_prefix else is_valid_code
+    for alternative in _split_alternatives(column):
+        if is_valid(alternative, code) and not any(is_valid(alternative, it) for it in spellings):
+            return []
+    return [it for it in spellings if is_valid(column, it)]
+
+
+@lru_cache(maxsize=256)
+def _split_alternatives(column: Column) -> list[Column]:
+    """Return one column per top-level alternative of the pattern, or `column` for many."""
+    pattern, depth, indexes = _expand_quoted_text(column.pattern or ""), 0, [-1]
+    for token in _PATTERN_TOKEN.finditer(pattern):
+        if operator := token[1]:
+            depth += operator.count("(") - operator.count(")")
+            indexes += [token.start()] * (operator == "|" and depth == 0)
+    if not 1 < len(indexes) <= _MAX_SPLIT_ALTERNATIVES:
+        return [column]
+    return [
+        msgspec.structs.replace(column, pattern=pattern[start + 1 : end])
+        for start, end in pairwise([*indexes, len(pattern)])
+    ]
 
 
 def _describe_suffix_error(code: str, is_prefix: bool) -> str | None:
@@ -163,9 +194,13 @@ def _get_prefix_column(column: Column) -> Column:
 
     RE2 has no partial match, so each atom of the pattern is made to match the text's end too.
     """
-    pattern = re.sub(r"\\Q(.*?)(?:\\E|\Z)|\\.", _escape_quoted_text, column.pattern or "")
+    pattern = _expand_quoted_text(column.pattern or "")
     pattern = _PATTERN_TOKEN.sub(lambda token: token[1] or rf"(?:{token[0]}|\z)", pattern)
     return msgspec.structs.replace(column, pattern=pattern)
+
+
+def _expand_quoted_text(pattern: str) -> str:
+    return re.sub(r"\\Q(.*?)(?:\\E|\Z)|\\.", _escape_quoted_text, pattern)
 
 
 def _escape_quoted_text(match: re.Match[str]) -> str:

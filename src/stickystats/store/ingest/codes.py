@@ -13,9 +13,10 @@ from stickystats.query.codes import (
     EARLIER_NULL_TOKENS,
     FLOAT_SPELLING,
     LOWER_CASE_ERROR,
-    MISSING_POINT_ERROR,
+    UNDOTTED_PATTERN,
     describe_code_error,
     is_null_token,
+    list_dotted_spellings,
 )
 from stickystats.query.limits import MAX_CODE_LENGTH
 from stickystats.query.schema import MAX_ROW_CODES, Column, is_valid_code, normalize_code
@@ -49,8 +50,10 @@ UNIQUE_CODE_DIVISOR = 8
 CODE_UNIT_BYTES = 32  # A longer code counts as several, since a search reads more cache lines.
 
 _OPTIONAL_PUNCTUATION = ".- "
-_UNDOTTED_ICD_CODE = re.compile(r"[A-Z]\d[\dA-Z](?:[\dX][\dA-Z]{0,3})?|\d{3,5}")
-_MIN_ICD_10_CHAPTER_COUNT = 5
+# ICD-9-CM's external causes that have no subdivisions, and so no point.
+_COMPLETE_EXTERNAL_CAUSE = re.compile(r"E(?:030|84[678]|85[167]|867|88[27]|89[245679])")
+# A filter cannot tell the ICD-9 procedure 47.0 without its point from the code 470.
+_ICD_9_PROCEDURE = re.compile(r"\d\d\.\d\d?")
 _INTEGER_WITH_ZEROS = re.compile(r"(?:0|[1-9]\d*)\.0+")
 _MARKER_ERROR = "is not a code unless it is an alternative of the column's pattern"
 
@@ -87,12 +90,6 @@ class CodeParser:
                 raise AmbiguousValue(
                     error,
                     "; export upper case, or declare ignore_case = true or a pattern",
-                )
-            if error == MISSING_POINT_ERROR:
-                raise AmbiguousValue(
-                    error,
-                    '; export the point, or declare pattern = "[0-9A-Z]+", or for a new dataset '
-                    'ignore_characters = "."',
                 )
             point = "." if "." in self._column.ignore_characters else ""
             plain_column = Column(self._column.name, "codes", ignore_characters=point)
@@ -293,15 +290,18 @@ def format_normalization(ignored: str, ignore_case: bool) -> list[str]:
     ] * ignore_case
 
 
-def is_undotted_icd(vocabulary: Collection[str]) -> bool:
-    """Return whether most of `vocabulary` looks like ICD-9 or ICD-10 without the point."""
-    codes = list(filter(_UNDOTTED_ICD_CODE.fullmatch, vocabulary))
-    letters = {code[0] for code in codes if code[0].isalpha()}
-    return (
-        2 * sum(len(code) > 3 for code in codes) > len(vocabulary)
-        and len(set(map(len, codes))) > 1  # Every HCPCS code has five characters.
-        and (len(letters) >= _MIN_ICD_10_CHAPTER_COUNT or letters == {"E", "V"})
-    )
+def find_ambiguous_codes(vocabulary: Collection[str], column: Column) -> list[str]:
+    """Return the codes that a valid filter could miss, because of its use of the point."""
+    # No ICD code has a single digit, so X1 to X9 show that X100 is a serial number.
+    counts = Counter(it[0] for it in vocabulary if len(it) == 2 and it[1].isdigit())
+    serial_letters = {it for it, count in counts.items() if it.isalpha() and count >= 9}
+    return [
+        code
+        for code in vocabulary
+        if code[:1] not in serial_letters and not _COMPLETE_EXTERNAL_CAUSE.fullmatch(code)
+        if list_dotted_spellings(column, code)
+        or (column.pattern is None and _ICD_9_PROCEDURE.fullmatch(code))
+    ]
 
 
 def find_float_problems(dotted_texts: set[str], column: Column) -> list[Problem]:
@@ -327,14 +327,7 @@ def find_spelling_problems(vocabulary: Collection[str], column: Column) -> list[
     """Report codes with several spellings, or with one that analysts cannot know."""
     name, pairs = column.name, find_spelling_variants(vocabulary)
     if not pairs:
-        if column.pattern or "." in column.ignore_characters or not is_undotted_icd(vocabulary):
-            return []
-        description = (
-            "the codes look like ICD without the point, so a query for 'E11.9' would find nobody; "
-            'declare pattern = "[0-9A-Z]+" in the schema, or for a new dataset ignore_characters = '
-            f'".", or if they are not ICD, pass --exact-spelling {name!r}'
-        )
-        return [Problem(name, "looks like ICD without the point", description)]
+        return _find_point_problems(vocabulary, column)
     description = (
         f"the codes {' and '.join(map(quote_value, pairs[0]))} differ only in spelling; declare "
         f"{' and '.join(format_normalization(*get_normalization(pairs)))} in the schema, or export "
@@ -343,6 +336,23 @@ def find_spelling_problems(vocabulary: Collection[str], column: Column) -> list[
     codes = Counter({code: 1 for pair in pairs for code in pair})
     description += f"\n    {len(codes):,} spellings"
     return [Problem(name, "differs from another only in spelling", description, 0, codes)]
+
+
+def _find_point_problems(vocabulary: Collection[str], column: Column) -> list[Problem]:
+    if not (codes := find_ambiguous_codes(vocabulary, column)):
+        return []
+    if spellings := list_dotted_spellings(column, codes[0]):
+        cause = f"looks like ICD without the point, so a query for {spellings[0]!r}"
+        pattern = "|".join(filter(None, [column.pattern, UNDOTTED_PATTERN]))
+    else:
+        cause = f"looks like an ICD-9 procedure, so a query for '{codes[0][:2]}{codes[0][3]}*'"
+        pattern = "[0-9]{2}([.][0-9]+)?"
+    description = (
+        f"the code {quote_value(codes[0])} {cause} would miss it; declare the column's spelling in "
+        f"the schema, as in pattern = '{pattern}' or for a new dataset ignore_characters = "
+        f'".", or if the codes are not ICD, pass --exact-spelling {column.name!r}'
+    )
+    return [Problem(column.name, "needs a declared spelling", description, 0, Counter(codes))]
 
 
 def _build_sorted_lists(

@@ -14,7 +14,7 @@ from collections.abc import Collection
 from decimal import Decimal
 from typing import TypeVar
 
-from stickystats.query.schema import MAX_VALUE_LENGTH
+from stickystats.query.schema import MAX_VALUE_LENGTH, Column
 from stickystats.query.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
 from stickystats.store.ingest import codes, spelling, values
 from stickystats.store.ingest.spelling import ParseError
@@ -44,12 +44,15 @@ def declare_codes(vocabulary: Collection[str]) -> str:
     ignored, ignore_case = codes.get_normalization(codes.find_spelling_variants(vocabulary))
     # Hospitals and analysts write ICD both with and without the point.
     is_icd_10 = 2 * sum(map(bool, map(_ICD_10_CODE.fullmatch, vocabulary))) > len(vocabulary)
-    if is_icd_10 or codes.is_undotted_icd(vocabulary):
-        ignored, ignore_case = "".join(sorted({".", *ignored})), True
+    ignore_case |= any(map(_ICD_10_CODE.fullmatch, vocabulary))
+    if is_icd_10 or codes.find_ambiguous_codes(vocabulary, Column("", "codes")):
+        ignored = "".join(sorted({".", *ignored}))
+    fields = ['type = "codes"']
     dotted = {code.upper() for code in vocabulary if "." in code}
     if len({code.replace(".", "") for code in dotted}) < len(dotted):
         ignored = ignored.replace(".", "")  # It distinguishes 25.00 from 250.0.
-    return _format_fields(['type = "codes"', *codes.format_normalization(ignored, ignore_case)])
+        fields.append('pattern = "[0-9A-Z.]+"')
+    return _format_fields([*fields, *codes.format_normalization(ignored, ignore_case)])
 
 
 def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions) -> str:
