@@ -19,5 +19,4 @@ keys, a last row labelled as a total, a NUL byte and an open quote stop the load
 **Cost.** A real key without a digit among numbered keys needs `--exact-spelling`.
 
 **What failed.** The first fix refused lines that resembled the rows below the header. It passed every
-script, but lost rows in 16 of 400 seeds, where the layouts differed or no row followed. A subtotal in
-the middle of a query's table of events, with a valid key, is still read as an event.
+script, but lost rows in 16 of 400 seeds, where the layouts differed or no row followed.

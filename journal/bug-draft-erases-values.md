@@ -13,5 +13,15 @@ warns at the site that a load will stop. Headers match as in a load, and a long 
 
 **Test.** `tests/store/test_draft.py`.
 
-**Cost.** A draft no longer accepts sources with outliers unedited. Wider bounds would publish an
-extreme patient's value, so the steward must decide.
+**Long tails.** Without `rare_outliers`, every log-normal column stopped its own load. A margin of five times the
+range fixed that, but admitted the code 99 among scores of up to 29, and was undone. The draft now continues
+the growth from the 100th to the 10th largest value as a power law. That uses no more extreme value, and gives
+a short tail a short margin. Rounding up to one digit again admitted 99, so it rounds to half of that step, and
+warns at the site if an isolated largest value consists of nines.
+
+**One extreme value.** A draft whose text is the same with and without a patient cannot have bounds that contain
+every value of that patient. The load must then change the value or stop. So the warning names the `--null`
+options with which the unedited draft loads, and without them the load stops. Clamping would count a code such
+as 999 as a high value, and a confirmation would be answered by the `--yes` of every scheduled load.
+
+**Cost.** A mean that is clamped to a long-tailed column's drafted bounds has more noise.

@@ -22,3 +22,7 @@ only proof was a token now needs the option, including the control case of the t
 **What failed.** Excluding tokens and out-of-range values is not enough for dates: `31/04/23` is a valid
 2031-04-23. The test that a later block must obey the first block's order described the sample. Its
 replacement checks that a later block withdraws the proof.
+
+**A stray separator.** One `2,5` still multiplied 6,000 values such as `1.250` by 1,000, and a test even
+expected that. The proof now needs two rows, and one per 20 ambiguous rows. A larger share would refuse three
+decimal places without trailing zeros, of which a tenth are proof. Two tests got more proving rows.

@@ -12,5 +12,9 @@ An empty `observation_period`, or a period without a date, would lose events lik
 
 **Test.** `tests/client/test_omop_observation.py`.
 
-**Cost.** An export with only `*_start_datetime` must fill in the dates. A `concept_ancestor` that lacks only
-some rows is not detected, since a concept may have no ancestors.
+**Cost.** An export with only `*_start_datetime` must fill in the dates.
+
+**Later finds.** A visit that ended before its start still lost its conditions, since only the 365-day window
+used the later date. `parse_event` now does. A truncated `concept_ancestor` was not detected. The load now stops if
+the rows that list a concept as its own ancestor are missing for over a tenth of the recorded concepts. An exact
+check is impossible: OHDSI's GiBleed sample lacks that row for 1 of 167 concepts, and 91,520 transitive pairs.

@@ -15,11 +15,16 @@
 
 **Cost.** A mean that is clamped to a skewed column's drafted bounds has more noise, and a rare marker
 such as 999 is likelier to lie within them. A draft still refuses
-an extreme value, since accepting it would either erase or publish it. A title with an unlabelled number,
-and ordering concatenated text or names such as `5-FU`, are still refused, and have expected failures.
+an extreme value, since accepting it would either erase or publish it.
 
 A further independent tester (a model) broke four of these changes (`tests/store/test_undetected_misreads.py` and
 `test_absent_sources.py`). The wider margin for skewed columns is undone: it loaded a missing-value code of 99
 silently, which is worse than a refusal. A record that holds the key's name is no longer exempt from the header
 check. More spellings of months count as ordered. Files beside a deleted source stay skipped. The suggestion for
 `E9500` is now `E950.0`.
+
+A third repair loads the remaining cases. A line is a title if it has no key, and half of its fields are words
+that no row has. A last row that starts with `Total` is a patient if its key cannot be a count or a sum.
+[The guard](bug-sql-text-guard.md) orders names and concatenated timestamps, and
+[a draft](bug-draft-erases-values.md) covers a long tail. An unread table with exactly the columns of one in use
+is still refused, since it may be a part of that table.

@@ -19,3 +19,17 @@ refused.
 
 **What failed.** Checking `list(DISTINCT code)` refused ICD-9's `250.0` beside `250.00`, although it
 keeps both. A test joined `0071` with 0 and 1, which gives the right result, so it now uses `0001`.
+
+## From refused uses to accepted ones
+
+Testers then showed that `LIKE '2024%'` on `15/03/2024` selected nobody, as did constants that passed through
+`unnest` or `COLLATE`. The guard listed bad uses and bad formats, and accepted the rest.
+
+Now each function that turns text into another type must belong to a checked class, and an unknown one is refused
+on any column with a digit. Functions of constants are evaluated, and text of unknown origin cannot be matched
+with such a column. A pattern must fit a date's format, and must not miss a value because of its spelling.
+`sql/text_order.py` lists the safe orderings, which also refuses `Visit 9` beside `Visit 10` and foreign months.
+It admits `day || ' ' || clock`, names such as `5-FU`, and `list(code ORDER BY code)` unless the order is read.
+
+This costs a scan per pattern. A join on text that several columns form, and `hash`, now need `as_text`. Words
+are still ordered alphabetically, since nothing shows that `low` should precede `high`.

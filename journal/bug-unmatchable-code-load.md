@@ -18,3 +18,6 @@ A rule on single values failed: `250.0` is ICD-9, and a rule for four or more ze
 
 **Cost.** An ICD-9 column in which every code with a point ends in `.0` needs `--exact-spelling`. A column whose
 only code with a point has two zeros, such as `250.00`, is still read as ICD-9. The markers remain a list.
+
+**Rounded floats.** A later tester loaded 44054006 from a 32-bit float, as 44054008. A float that is too large
+for its type to hold every integer now stops the load.

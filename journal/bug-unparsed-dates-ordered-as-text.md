@@ -10,7 +10,7 @@
 **Fix.** It also refuses to order text that has the form of a date, a month or an unpadded or 12-hour
 time, and names `strptime`.
 
-**Test.** `tests/store/test_sql_misreads.py`. Constants in `LIKE`, in `FROM unnest(...)` and beside `COLLATE`
-are still not compared with the column's format, and have expected failures there.
+**Test.** `tests/store/test_sql_misreads.py`. The list of refused forms was later replaced by
+[a list of accepted ones](bug-sql-text-guard.md).
 
 **Cost.** A column of names with a value such as `May 2` needs `as_text` to be sorted.

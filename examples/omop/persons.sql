@@ -41,12 +41,12 @@ CREATE MACRO parse_required_date(x, column_name) AS coalesce(
     error(column_name || ' is empty in some row, but the common data model requires it; '
           || 'fill it in, or remove the row'));
 
--- An event with no end date lasts one day.
+-- An event with no end date, or with one before its start, lasts one day.
 CREATE MACRO parse_event(owner, event_concept, first_day, last_day, start_column) AS {
     'person_id': parse_integer(owner),
     'concept_id': parse_integer(event_concept),
     'start_date': parse_required_date(first_day, start_column),
-    'end_date': coalesce(parse_event_date(last_day), parse_event_date(first_day))
+    'end_date': greatest(parse_event_date(last_day), parse_event_date(first_day))
 };
 
 WITH diagnoses AS (
@@ -156,8 +156,7 @@ dated_events AS (
 -- One row per person and concept, before the join with the ancestors multiplies them.
 recorded AS (
     SELECT person_id, domain, concept_id, bool_or(is_observed) AS is_observed,
-           bool_or(is_observed AND greatest(start_date, end_date) > index_date() - 365)
-               AS is_recent,
+           bool_or(is_observed AND end_date > index_date() - 365) AS is_recent,
            min(start_date) AS first_date,
            min(start_date) FILTER (coalesce(prior_days, 0) < 365) AS first_early_date,
            bool_or(prior_days IS NULL OR (domain = 'visits' AND end_date > last_observed_date))
@@ -178,6 +177,20 @@ ancestors AS (
     FROM hierarchy SEMI JOIN recorded USING (concept_id)
     UNION
     SELECT concept_id, concept_id FROM recorded
+),
+
+own_ancestors AS (
+    SELECT parse_integer(descendant_concept_id) FROM concept_ancestor
+    WHERE parse_integer(ancestor_concept_id) = parse_integer(descendant_concept_id)
+),
+
+-- A vocabulary with such rows has one per standard concept. A few recorded ones may be deprecated,
+-- and ids from 2 billion on are local.
+is_vocabulary_partial AS (
+    SELECT count(*) FILTER (concept_id NOT IN (FROM own_ancestors)) > greatest(5, count(*) / 10)
+           AND EXISTS (FROM own_ancestors)
+    FROM (SELECT DISTINCT concept_id FROM recorded
+          WHERE domain IN ('conditions', 'drugs') AND concept_id < 2_000_000_000)
 ),
 
 codes AS (
@@ -250,6 +263,9 @@ FROM persons LEFT JOIN code_lists USING (person_id), exported
 WHERE (persons.age IS NULL OR persons.age >= 0)
   AND CASE WHEN EXISTS (FROM hierarchy WHERE code <> concept_id) THEN true
            ELSE error('concept_ancestor lists no ancestor of another concept; '
+                      || 'export it from the complete vocabulary') END
+  AND CASE WHEN NOT (FROM is_vocabulary_partial) THEN true
+           ELSE error('concept_ancestor lacks over a tenth of the recorded conditions and drugs; '
                       || 'export it from the complete vocabulary') END
   AND CASE WHEN EXISTS (FROM periods) OR NOT is_exported('observation_period') THEN true
            ELSE error('observation_period has no rows, so no event would count') END;

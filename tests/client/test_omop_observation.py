@@ -49,6 +49,13 @@ def load_export(directory, schema=SCHEMA, **rows):
             "observation_period_end_date is empty",
         ),
         ({"observation_period": []}, "observation_period has no rows"),
+        (
+            {
+                "concept_ancestor": ["1,1", "1,2", "2,2"],
+                "drug_exposure": [f"1,{it},2018-05-01," for it in range(1, 10)],
+            },
+            "concept_ancestor lacks over a tenth",
+        ),
         ({"concept_ancestor": []}, "concept_ancestor lists no ancestor"),
         ({"concept_ancestor": ["1,1"]}, "concept_ancestor lists no ancestor"),
     ],
@@ -61,6 +68,14 @@ def test_incomplete_export_is_refused(tmp_path, rows, expected):
 def test_event_that_ends_before_its_start_lasts_one_day(tmp_path):
     rows = ["1,4,2018-05-01,1900-01-01", "2,4,2017-05-01,1900-01-01"]
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
+
+
+def test_visit_that_ends_before_its_start_has_the_conditions_of_its_first_day(tmp_path):
+    rows = {
+        "visit_occurrence": ["1,9201,2018-05-10,2018-05-09"],
+        "condition_occurrence": ["1,4,2018-05-10,,"],
+    }
+    assert load_export(tmp_path, **rows)("has_code(inpatient_conditions, '4')") == [1]
 
 
 @pytest.mark.parametrize(

@@ -105,3 +105,11 @@ def test_icd_9_procedure_needs_a_declaration_and_a_serial_number_does_not(tmp_pa
         load_column(tmp_path, PLAIN, ["47.01"])
     codes = [f"X{number}" for number in range(1, 200)]
     assert load_column(tmp_path, PLAIN, codes) == [[code] for code in codes]
+
+
+@pytest.mark.parametrize(("code", "float_type"), [(44054006, "float32"), (2**55 + 1, "float64")])
+def test_float_that_may_have_lost_digits_is_no_code(tmp_path, code, float_type):
+    array = pa.array([code, None]).cast(float_type, safe=False)
+    for values in (array, pa.ListArray.from_arrays([0, 2], array)):
+        with pytest.raises(LoadError, match="may have lost digits"):
+            load_column(tmp_path, PLAIN, values)

@@ -56,6 +56,9 @@ def test_one_extreme_patient_is_reported_and_does_not_change_the_draft(tmp_path,
     assert draft.warnings[0].count("is outside the declared range") == 3
     with pytest.raises(LoadError, match="the sources have 3 problems"):
         validate_sources(parse_schema(expected), [path], LoadOptions(null_tokens=("NA",)))
+    flags = draft.warnings[0].splitlines()[0].partition(" with ")[2]
+    options = LoadOptions(null_tokens=("NA", *shlex.split(flags)[1::2]))
+    assert validate_sources(parse_schema(expected), [path], options).row_count == 201
 
 
 @pytest.mark.parametrize("values", [("+", "-"), ("Mild", "None"), ("EU", "NA")])
@@ -179,7 +182,6 @@ def test_first_row_never_becomes_the_column_names(tmp_path, value):
     assert "MRN0" not in str(error_info.value)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tail counts as outliers")
 @pytest.mark.parametrize("row_count", [300, 5000])
 def test_draft_accepts_the_tail_of_a_log_normal_column(tmp_path, row_count):
     def create_row(index):
@@ -189,3 +191,13 @@ def test_draft_accepts_the_tail_of_a_log_normal_column(tmp_path, row_count):
     draft = draft_schema([path])
     assert not draft.warnings
     assert validate_sources(parse_schema(draft.text), [path]).null_counts == {"crp": 0}
+
+
+def test_missing_value_code_within_a_long_tail_is_reported_but_not_published(tmp_path):
+    values = [f"{math.exp(NormalDist(3, 1).inv_cdf((it + 0.5) / 300)):.1f}" for it in range(300)]
+    drafts = [
+        draft_schema([write_table(tmp_path, "id,crp", lambda i, rows=rows: f"{i},{rows[i]}")])
+        for rows in (values, [*values[:-1], "999"])
+    ]
+    assert drafts[0].text == drafts[1].text
+    assert drafts[1].warnings[0].endswith("pass --null 'crp=999'")

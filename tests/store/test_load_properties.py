@@ -44,6 +44,11 @@ class Export:
             )
         return [f"part_{index}" for index in range(part_count)]
 
+    def format_line(self, row, names=NAMES):
+        return ";".join(
+            "" if row.get(it) is None else self.locale.format_value(it, row[it]) for it in names
+        )
+
     def get_locale_options(self):
         return {"decimal_separator": self.locale.separator, "date_order": self.locale.date_order}
 
@@ -128,12 +133,53 @@ def test_concatenated_exports_load_or_name_a_line(export):
         lines += generator.choice([[], [""]]) + [";".join(names)] * (
             generator.random() < 0.8 or bool(lines)
         )
-        for row in rows:
-            fields = (
-                "" if row.get(it) is None else export.locale.format_value(it, row[it])
-                for it in names
-            )
-            lines.append(";".join(fields))
+        lines += [export.format_line(row, names) for row in rows]
     (export.directory / "all.csv").write_text("\n".join(lines))
     for sql in QUERIES[:2]:
         export.check_load(sql, r"line \d+|no header", invalid="null", **export.get_locale_options())
+
+
+def test_pattern_selects_the_right_year_or_names_a_parser(export):
+    export.write_parts()
+    year = next((row["seen"].year for row in export.rows if row["seen"]), 2024)
+    rows = [row for row in export.rows if row["seen"] and row["seen"].year == year]
+    conditions = [
+        f"seen LIKE '{year}%'",
+        f"left(seen, 4) = '{year}'",
+        f"regexp_matches(seen, '^{year}')",
+        f"seen[:4] IN (FROM unnest(['{year}']))",
+        f"left(seen, 4) COLLATE nocase = '{year}'",
+    ]
+    for condition in export.generator.sample(conditions, 2):
+        sql = f"FROM export WHERE {condition}"
+        export.check_load(sql, "parse_|strptime", rows, **export.get_locale_options())
+
+
+def test_title_and_total_are_no_rows(export):
+    generator, names = export.generator, ["ward", *NAMES]
+    title = generator.choice(
+        ["Hospital;St Mary;Site;12", "Registry;;;2024", "Generated;2024-01-31"]
+    )
+    has_total = generator.random() < 0.5
+    rows = [row | {"ward": generator.choice(["Partial", "Total"])} for row in export.rows]
+    key = generator.choice([None, len(rows), sum(row["patient_id"] for row in rows)])
+    rows += [{"ward": "Total", "patient_id": key, "visits": 99}] * has_total
+    lines = [title, ";".join(names), *(export.format_line(row, names) for row in rows)]
+    (export.directory / "all.csv").write_text("\n".join(lines))
+    for sql in QUERIES[:2]:
+        export.check_load(sql, has_total and "summary row", **export.get_locale_options())
+
+
+def test_subtotals_are_not_added_to_their_events(export):
+    export.write_parts()
+    generator, lines = export.generator, ["patient_id;ward;visits"]
+    label = generator.choice([None, "Total", "Subtotal", "North Total"])
+    for row in filter(lambda row: row["visits"], export.rows):
+        first = generator.randint(1, row["visits"])
+        counts = {"North": first, "South": row["visits"] - first, label: row["visits"]}
+        lines += [f"{row['patient_id']};{ward};{it}" for ward, it in counts.items() if ward and it]
+    (path := export.directory.with_name("events.csv")).write_text("\n".join(lines))
+    sql = f"""SELECT * REPLACE ((SELECT sum(parse_integer(visits)) FROM '{path}' WHERE
+              parse_integer(patient_id) = parse_integer(export.patient_id)) AS visits)
+              FROM export"""
+    export.check_load(sql, label and "summary row", **export.get_locale_options())

@@ -79,7 +79,14 @@ def test_date_order_applies_to_a_named_month(tmp_path):
 
 def test_proof_after_many_ambiguous_values_counts(tmp_path):
     values = [f"{1 + index // 1000}.{index % 1000:03}" for index in range(6000)]
-    assert load_column(tmp_path, DOSE, [*values, "2,5"])[0] == 1_000_000
+    assert load_column(tmp_path, DOSE, values + ["2,5"] * 300)[0] == 1_000_000
+
+
+@pytest.mark.parametrize(("value", "stray"), [("1.250", "2,5"), ("1,250", "2.5"), ("1,250", "2,5")])
+@pytest.mark.parametrize(("row_count", "stray_count"), [(2, 1), (100, 4)])
+def test_stray_value_proves_no_separator(tmp_path, value, stray, row_count, stray_count):
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        load_column(tmp_path, DOSE, [value] * row_count + [stray] * stray_count)
 
 
 @pytest.mark.parametrize("value", ["1900-01-01 00:00:00.000", "01JAN1900:00:00:00", "1/1/1900"])
@@ -107,8 +114,8 @@ def test_token_or_invalid_number_proves_no_separator(tmp_path, value, options):
 
 
 def test_token_is_read_with_the_separator_of_its_file(tmp_path):
-    path = write_csv(tmp_path, "id;x\n1;9.999\n2;9,999\n3;2,5\n")
-    assert load_rows(path, DOSE, null_tokens=("x=9.999",)) == [None, 9999, 2500]
+    path = write_csv(tmp_path, "id;x\n1;9.999\n2;9,999\n3;2,5\n4;2,5\n")
+    assert load_rows(path, DOSE, null_tokens=("x=9.999",)) == [None, 9999, 2500, 2500]
 
 
 @pytest.mark.parametrize("is_dictionary", [False, True])
@@ -248,10 +255,9 @@ def test_batches_of_distinct_text_hold_no_copies_of_a_dictionary(tmp_path):
         ",,2024-01-31,,",
         "Rows: ,1,User:,kim",
         "Diabetes registry,,,Page,1",
-        pytest.param(
-            "Hospital,St Mary,Site,12",
-            marks=pytest.mark.xfail(strict=True, raises=LoadError, reason="12 may be a key"),
-        ),
+        "Hospital,St Mary,Site,12",
+        "Diabetes registry,,,2024",
+        "Report 12,Ward,4B,2024-01-31",
     ],
 )
 def test_title_with_dates_or_labelled_numbers_is_skipped(tmp_path, title):
@@ -260,7 +266,7 @@ def test_title_with_dates_or_labelled_numbers_is_skipped(tmp_path, title):
 
 def test_declared_category_value_is_no_summary_label(tmp_path):
     declaration = 'type = "category", values = ["partial", "total"]'
-    path = write_csv(tmp_path, "x,id\nPartial,1\nTotal,2\n")
+    path = write_csv(tmp_path, "x,id\nPartial,0\nTotal,1\n")
     assert load_rows(path, declaration) == [0, 1]
     with pytest.raises(LoadError, match="summary row"):
         load_rows(path, declaration.replace("total", "other") + ', rare_value = "other"')
@@ -271,7 +277,34 @@ def test_first_field_can_equal_the_name_of_its_column(tmp_path):
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="no declaration shows it to be a value")
 def test_value_of_an_unused_column_is_no_summary_label(tmp_path):
     text = "resection,id,x\nPartial,1,1\nTotal,2,1\nPartial,3,1\nTotal,4,1\n"
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 4
+
+
+@pytest.mark.parametrize("earlier_label", ["Partial", "Total"])
+def test_last_row_is_a_summary_unless_it_has_a_key_of_its_own(tmp_path, earlier_label):
+    text = f"resection,id,x\nPartial,11,1\n{earlier_label},12,1\nPartial,13,1\nTotal,{{}},1\n"
+    schema = create_schema(DOSE)
+    assert validate_csv(tmp_path, text.format(14), schema).row_count == 4
+    for key in (3, 36, "", "3 patients"):
+        with pytest.raises(LoadError, match="summary row"):
+            validate_csv(tmp_path, text.format(key), schema)
+    report = validate_csv(tmp_path, text.format(3), schema, exact_spelling_columns=("resection",))
+    assert report.row_count == 4
+
+
+def test_subtotal_of_each_key_is_no_patient(tmp_path):
+    with pytest.raises(LoadError, match="'1 Total' marks a summary row"):
+        validate_csv(tmp_path, "x,id\n1,1\n1,1 Total\n2,2\n2,2 Total\n", create_schema(DOSE))
+
+
+def test_bound_id_accepts_the_weak_proofs_of_earlier_versions(tmp_path):
+    dates = [f"01/{month:02}/2024" for month in range(2, 13)] + ["13/02/2024"]
+    for declaration, values, expected in [
+        (DATE, dates, get_days("2024-02-01")),
+        (DOSE, ["1,250", "1,250", "2,5"], 1250),
+    ]:
+        assert load_column(tmp_path, declaration, values, rebinding_markers="none")[0] == expected
+        with pytest.raises(LoadError, match="is ambiguous"):
+            load_column(tmp_path, declaration, values)

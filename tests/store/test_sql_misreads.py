@@ -2,6 +2,7 @@
 
 import datetime
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -139,8 +140,14 @@ def test_token_does_not_erase_a_computed_value(load_query, token):
 
 
 def test_events_without_a_key_are_no_patient(load_query):
-    sql = "SELECT id, count(*) AS x FROM t WHERE id IS NOT NULL GROUP BY id"
-    assert load_query(sql, {"t.csv": "id,v\n1,a\nNULL,b\n"}, null_tokens=("NULL",)) == [10]
+    files = {"t.csv": "id,v\n1,a\nNULL,b\n", "person.csv": PERSON}
+    load = partial(load_query, files=files, null_tokens=("NULL",))
+    sql = "SELECT id, count(v) AS x FROM {} GROUP BY id"
+    assert load(sql.format("t WHERE nullif(id, 'NULL') IS NOT NULL")) == [10]
+    assert load(sql.format("person LEFT JOIN t USING (id)")) == [10, 0]
+    for table in ("t", "t WHERE id IS NOT NULL", "(SELECT coalesce(id, '2') AS id, v FROM t)"):
+        with pytest.raises(LoadError, match="never applies to the key"):
+            load(sql.format(table))
 
 
 def test_token_does_not_erase_a_renamed_category_value(load_query):
@@ -203,6 +210,20 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("v BETWEEN 'E10' AND 'E14'", ["E11.9", "250.00"]),
         ("v IN ('Female', 'female')", ["Female", "male"]),
         ("v = 'positive'", ["positive", "7.0"]),
+        ("v COLLATE nocase = 'FEMALE'", ["Female", "MALE"]),
+        ("v IN (FROM unnest(['7', '9']))", ["7", "8"]),
+        ("v LIKE '2024-06%' OR v LIKE '1999-01%'", ["2024-06-01", "2023-06-01"]),
+        ("v LIKE '%/2024'", ["15/03/2024", "15/03/2023"]),
+        ("right(v, 4) = '2024'", ["15/03/2024", "15/03/2023"]),
+        ("v LIKE 'E11.%' OR v LIKE '250%'", ["E11.9", "E11"]),
+        ("v ILIKE '%metformin%'", ["Metformin 500 mg", "iron"]),
+        ("regexp_matches(v, '^E1[01]')", ["E11.9", "I10"]),
+        ("try_strptime(v, '%d/%m/%Y') IS NOT NULL", ["15/03/2024", "unknown"]),
+        ("v::TIME > TIME '10:00'", ["13:05", "9:30"]),
+        ("v = (SELECT max(v) FROM t)", ["E11.9", "E11.65"]),
+        ("v = (SELECT max(v) FROM t)", ["P2000", "P1999"]),
+        ("v = (SELECT max(v) FROM t)", ["2024-Q1", "2023-Q4"]),
+        ("v = (SELECT max(v) FROM t)", [GUID[::-1], GUID]),
         ("replace(v, ',', '.')::DOUBLE > 10", ["10,2", "9,5"]),
         ("parse_number(split_part(v, ' ', 1)) > 1000", ["20.000 IE", "2,5 IE"]),
         ("list_max(v) = 2", pa.array([[2.0, float("nan")], [1.0]])),
@@ -283,19 +304,47 @@ def test_variable_does_not_hide_unparsed_numbers(load_query):
         load_query(sql.format("v"), {})
 
 
-@pytest.mark.xfail(strict=True, reason="a subtotal with a valid key is read as an event")
-def test_subtotal_among_events_is_refused(load_query):
-    sql = "SELECT id, sum(parse_integer(cost)) AS x FROM t GROUP BY id"
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "1,a,2|1,b,3|1,Total,5|2,a,4|2,Total,4",
+        "1,a,2|1,b,3|2,a,4|1,Total,5|2,Total,4",
+        "1,Total,5.00|1,a,2|1,b,3|2,Total,4.00|2,a,4",
+        "1,a,2|1,Total,2|1,b,3|1,Total,3|2,a,4",
+        "1,a,2|1,b,3|1,Total,2.5|2,a,4",
+        "1,a,2|1,b,3|,Total,5|2,a,4",
+    ],
+)
+@pytest.mark.parametrize("label", ["Total", "SUBTOTAL:", "a Total", "Sum"])
+def test_subtotal_among_events_is_refused(load_query, rows, label):
+    sql = "SELECT id, sum(parse_number(cost)) AS x FROM t {} GROUP BY id"
+    files = {"t.csv": "id,ward,cost\n" + rows.replace("|", "\n").replace("Total", label)}
     with pytest.raises(LoadError, match="summary row"):
-        load_query(sql, {"t.csv": "id,ward,cost\n1,a,2\n1,b,3\n1,Total,5\n2,a,4\n2,Total,4\n"})
+        load_query(sql.format("WHERE ward <> 'c'"), files)
+    assert load_query(sql.format(f"WHERE ward <> '{label}'"), files) == [50, 40]
 
 
-def test_token_does_not_erase_an_alphabetic_key(load_query):
+@pytest.mark.parametrize(
+    "rows", ["1,HDL,50|1,LDL,120|1,Total,200", "1,Partial,2020|1,Total,2024|1,Total,2024"]
+)
+def test_total_that_sums_nothing_is_an_event(load_query, rows):
+    files = {"t.csv": "id,name,v\n" + rows.replace("|", "\n")}
+    assert load_query("SELECT id, count(*) AS x FROM t GROUP BY id", files) == [30]
+
+
+@pytest.mark.parametrize("other_key", ["NB", "ALICE", "7"])
+def test_token_does_not_erase_an_alphabetic_key(load_query, other_key):
     sql = "SELECT 1 AS id, count(*) AS x FROM person JOIN t USING (id)"
-    files = {"person.csv": "id\nMZ\nNA\nNB\n", "t.csv": "id,v\nMZ,NA\nNA,1\nNB,2\n"}
-    with pytest.raises(LoadError, match="'NA' matches a --null token, but may be a key"):
-        load_query(sql, files, null_tokens=("NA",))
-    assert load_query(sql, files, null_tokens=("v=NA",)) == [30]
+    files = {"person.csv": f"id\nNA\n{other_key}\n", "t.csv": f"id,v\nNA,1\n{other_key},NA\n"}
+    assert load_query(sql, files, null_tokens=("NA",)) == [20]
+
+
+def test_bound_id_accepts_a_query_that_relies_on_detected_types(load_query):
+    sql = "SELECT id, max(v) + 1 AS x FROM t WHERE v > 1 GROUP BY id"
+    files = {"t.csv": "id,v\n1,9.5\n1,10\n"}
+    assert load_query(sql, files, rebinding_markers="none") == [110]
+    with pytest.raises(LoadError, match="parse_number"):
+        load_query(sql, files)
 
 
 @pytest.mark.parametrize(
@@ -326,22 +375,104 @@ def test_timestamp_is_compared_only_with_the_start_of_a_period(load_query, bound
             load_query(sql.format(condition), files)
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="the check cannot prove the order safe")
-@pytest.mark.parametrize("order", ["day || ' ' || clock", "drug"])
+@pytest.mark.parametrize(
+    "order",
+    [
+        "day || ' ' || clock",
+        "day || clock",
+        "concat(day, 'T', clock)",
+        "concat_ws(' ', day, clock)",
+        "day || ' ' || clock >= '2024-01-01 08:30'",
+        "(day, clock)",
+        "drug",
+    ],
+)
 def test_concatenated_timestamps_and_names_can_be_ordered(load_query, order):
     files = {"t.csv": "id,v,day,clock,drug\n1,1,2024-01-01,08:00,5-FU\n1,2,2024-01-01,09:00,iron\n"}
     assert load_query(f"SELECT id, arg_max(v, {order}) AS x FROM t GROUP BY id", files) == [20]
 
 
-@pytest.mark.xfail(strict=True, reason="the check does not trace these constants")
 @pytest.mark.parametrize(
     ("condition", "value"),
     [
         ("v LIKE '2024%'", "15/03/2024"),
         ("v IN (FROM unnest(['7']))", "7.0"),
         ("v COLLATE nocase = '7'", "7.0"),
+        ("v COLLATE de = '7'", "7.0"),
+        ("v IN (SELECT trim(c) FROM (VALUES (' 7')) AS u(c))", "7.0"),
+        ("v IN (SELECT unnest(string_split('7;8', ';')))", "7.0"),
+        ("v IN (FROM repeat('7', 1))", "7.0"),
+        ("v = chr(55)", "7.0"),
+        ("v = coalesce(nullif(id, '0'), '7')", "7.0"),
+        ("MAP {'7': true}[v]", "7.0"),
+        ("v LIKE '7'", "7.0"),
+        ("v LIKE '7.%'", "7,5"),
+        ("v LIKE 'E11.9%'", "E119"),
+        ("v NOT LIKE '2500%'", "250.00"),
+        ("v = 'E119'", "E11.9"),
+        ("v LIKE '%metformin%'", "Metformin"),
+        ("v LIKE '24%'", "15/03/24"),
+        ("v LIKE '24%'", "2024-03-15"),
+        ("v LIKE '%/2024'", "2024-03-15"),
+        ("v LIKE '2024-3%'", "2024-03-15"),
+        ("v LIKE '2024-03%'", "20240315"),
+        ("v LIKE id || '%'", "15/03/2024"),
+        ("v GLOB '2024*'", "15/03/2024"),
+        ("v SIMILAR TO '2024.*'", "15/03/2024"),
+        ("regexp_matches(v, '^2024')", "15/03/2024"),
+        ("starts_with(v, '2024')", "15/03/2024"),
+        ("instr(v, '2024-03') > 0", "15/03/2024"),
+        ("left(v, 4) = '2024'", "15/03/2024"),
+        ("split_part(v, '-', 1) = '2024'", "15/03/2024"),
+        ("v = '2024-03'", "03/2024"),
+        ("v = '09:30'", "9:30"),
+        ("id || '-' || v = '0-03'", "3"),
+        ("try_strptime(v, '%Y-%m-%d') IS NULL", "15/03/2024"),
+        ("try_cast(v AS DATE) IS NULL", "Mar 2024"),
+        ("hour(v::TIME) > 12", "01:05 PM"),
+        ("levenshtein(v, '7') = 0", "7.0"),
+        ("hash(v) = hash('7')", "7.0"),
     ],
 )
 def test_constant_in_another_format_is_refused(load_query, condition, value):
     with pytest.raises(LoadError, match="is text"):
         load_query(f"SELECT id, ({condition})::INT AS x FROM t", create_table([value]))
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["Visit 10", "Visit 9"],
+        ["V10", "V9"],
+        ["Mai 2024", "Okt 2023"],
+        ["Spring 2024", "Winter 2023"],
+        ["KW 01/24", "KW 52/23"],
+        ["2024-W10", "2024-W9"],
+        ["100-109", "90-99"],
+        ["120/80", "90/60"],
+        ["10h05", "9h30"],
+        ["1-Feb", "2-Jan"],
+    ],
+)
+def test_text_with_numbers_is_ordered_only_in_a_known_format(load_query, values):
+    for condition in (
+        "v = (SELECT max(v) FROM t)",
+        "v = (SELECT list(v ORDER BY v) FROM t)[-1]",
+        f"v >= '{values[0]}'",
+    ):
+        with pytest.raises(LoadError, match="compares or sorts it"):
+            load_query(f"SELECT id, ({condition})::INT AS x FROM t", create_table(values))
+
+
+@pytest.mark.parametrize(
+    "codes",
+    [
+        "list(DISTINCT v ORDER BY v)",
+        "string_agg(v, '|' ORDER BY v)",
+        "array_to_string(list_sort(list(v)), '|')",
+    ],
+)
+def test_codes_can_be_collected_in_any_order(load_query, codes):
+    names = ["0.9% saline", "metformin 1000 mg", "metformin 500 mg"]
+    sql = f"SELECT 1 AS id, {codes} AS x FROM t"
+    assert load_query(sql, create_table(names), 'type = "codes", pattern = ".+"') == [names]

@@ -32,8 +32,8 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     threads: int = min(4, os.cpu_count() or 1)  # --threads
     memory_limit_bytes: int = 2 << 30  # --memory-limit
     limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
-    # Set only for a snapshot id that is already bound. No spelling of a key or code is then
-    # refused, since an earlier version may have accepted it. The caller checks the fingerprint.
+    # Set only for a snapshot id that is already bound. Spellings, titles, totals and uses of text
+    # are then accepted, as an earlier version may have done. The caller checks the fingerprint.
     rebinding_markers: CodeMarkers | None = None
 
     def __post_init__(self) -> None:

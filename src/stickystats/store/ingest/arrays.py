@@ -66,6 +66,17 @@ def convert_float_identifiers(array: pa.Array) -> pa.Array:
         ) from None
 
 
+def check_float_precision(array: pa.Array) -> None:
+    """Raise ColumnTypeError if floating-point codes are so large that they may be rounded."""
+    if pa.types.is_floating(array.type):
+        limit = 2 ** (np.finfo(f"float{array.type.bit_width}").nmant + 1)
+        if (pc.max(pc.abs(array.cast(pa.float64()))).as_py() or 0) >= limit:
+            raise ColumnTypeError(
+                f"a {array.type.bit_width}-bit floating-point code of {limit:,} or more may have "
+                "lost digits; export the column as text or as integers"
+            )
+
+
 def encode_dictionary(array: pa.Array) -> tuple[list[str], npt.NDArray[np.int32]]:
     """Return the distinct values as text, with "" for null, and each row's index into them."""
     if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):

@@ -23,6 +23,7 @@ from stickystats.query.schema import MAX_ROW_CODES, Column, is_valid_code, norma
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import (
     ColumnTypeError,
+    check_float_precision,
     convert_float_identifiers,
     convert_to_text,
     encode_dictionary,
@@ -168,6 +169,8 @@ class CodesNormalizer:
     def _convert_numbers(self, array: pa.Array) -> pa.Array:
         """Cast numeric codes to integers. A decimal's scale is no part of a code's spelling."""
         if not pa.types.is_decimal(array.type):
+            if not isinstance(self._parser, RebindingCodeParser):
+                check_float_precision(array)
             return convert_float_identifiers(array)
         texts = format_decimals(array)
         if not pc.match_substring(texts, ".").true_count:

@@ -4,7 +4,9 @@ Only a valid value that is no `--null` token is evidence, and every row of the f
 """
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 
 import msgspec
 import pyarrow as pa
@@ -20,49 +22,74 @@ from stickystats.store.ingest.values import Conventions, ValueParser
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
 INFERRED_TYPES = ("integer", "decimal", "date")
+# Three decimal places without trailing zeros prove the separator in a tenth of the rows.
+MIN_PROOF_SHARE = 0.05
+MAX_CACHED_TEXTS = 4096
 
 
 class Evidence:
     """What the values of one column of one file prove."""
 
-    def __init__(self, column: Column, conventions: Conventions) -> None:
-        self.separators: set[DecimalSeparator] = set()
+    def __init__(self, column: Column, conventions: Conventions, options: LoadOptions) -> None:
+        # An earlier version took one value as proof, and the fingerprint confirms its reading.
+        self._is_rebinding = options.rebinding_markers is not None
+        self.separators: Counter[DecimalSeparator] = Counter()  # Of the rows that require each.
+        self._ambiguous_count = 0
         self.has_ambiguous_value = False
         self._column = column
         self._parser = ValueParser(column, conventions)
+        self._find_required_separator = lru_cache(MAX_CACHED_TEXTS)(self._parse_separator)
         self._has_comma = False
         self._orders_by_date: dict[str, set[DateOrder]] = {}
 
-    def add_texts(self, array: pa.Array) -> None:
-        is_date = self._column.type == "date"
-        distinct = pc.utf8_trim_whitespace(convert_to_text(pc.unique(array)))
-        is_relevant = pc.match_substring_regex(distinct, get_evidence_pattern(self._column))
-        add_text = self._add_date if is_date else self._add_number
-        for text in distinct.filter(is_relevant).to_pylist():
+    def add_texts(self, array: pa.Array, counts: pa.Array) -> None:
+        """`counts` has the number of rows with each text."""
+        texts = pc.utf8_trim_whitespace(convert_to_text(array))
+        mask = pc.match_substring_regex(texts, get_evidence_pattern(self._column))
+        for text, count in zip(
+            *(it.filter(mask).to_pylist() for it in (texts, counts)), strict=True
+        ):
             with contextlib.suppress(spelling.ParseError):
-                add_text(text)
+                if self._column.type == "date":
+                    self._add_date(text)
+                else:
+                    self._add_number(text, count)
 
     def get_separator(
         self, file_evidence: Iterable["Evidence"], is_comma_separated: bool
     ) -> DecimalSeparator | None:
-        separators = self.separators or {it for other in file_evidence for it in other.separators}
-        if separators:
-            return next(iter(separators)) if len(separators) == 1 else None
+        counts: Counter[DecimalSeparator] = Counter()
+        for item in {self, *file_evidence}:
+            counts += item.separators
+        if separators := list(self.separators or counts):
+            # A stray 2,5 must not multiply every 1.250 by 1,000.
+            required = max(min(2, self._ambiguous_count), MIN_PROOF_SHARE * self._ambiguous_count)
+            is_proven = counts[separators[0]] >= required or self._is_rebinding
+            return separators[0] if len(separators) == 1 and is_proven else None
         # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
         is_plain = is_comma_separated and not self._has_comma and self._column.type == "decimal"
         return "." if is_plain else None
 
     def get_date_order(self) -> DateOrder | None:
+        orders = set(spelling.DATE_ORDERS).intersection(
+            *filter(None, self._orders_by_date.values())
+        )
+        if self._is_rebinding and orders in ({"dmy"}, {"mdy"}):
+            return orders.pop()
         return spelling.select_date_order(self._orders_by_date.values())
 
-    def _add_number(self, text: str) -> None:
+    def _add_number(self, text: str, count: int) -> None:
         self._has_comma |= "," in text
         if spelling.is_ambiguous_number(text):
             self.has_ambiguous_value = True
-        elif text.strip("-0123456789") not in self.separators:
-            readings = spelling.parse_number(text)
-            if len(readings) == 1 and self._parser.parse_units(text) is not None:
-                self.separators.update(readings)
+            self._ambiguous_count += count
+        elif separator := self._find_required_separator(text):
+            self.separators[separator] += count
+
+    def _parse_separator(self, text: str) -> DecimalSeparator | None:
+        readings = spelling.parse_number(text)
+        is_proof = len(readings) == 1 and self._parser.parse_units(text) is not None
+        return next(iter(readings)) if is_proof else None
 
     def _add_date(self, text: str) -> None:
         date_text = spelling.remove_time(text)
@@ -105,12 +132,14 @@ def infer_conventions(
         if not is_text_type(source.get_column_type(header)):
             conventions[column] = conventions[column].convert_to_typed()
         elif needs_inference(column, options):
-            evidence[column] = Evidence(column, conventions[column])
+            evidence[column] = Evidence(column, conventions[column], options)
     names = list({headers[column] for column in evidence})
     with contextlib.suppress(LoadError, ColumnTypeError):  # The pass that loads reports these.
         for batch in source.read_batches(names) if names else ():
             for column, item in evidence.items():
-                item.add_texts(batch.table[headers[column]].combine_chunks())
+                item.add_texts(
+                    *pc.value_counts(batch.table[headers[column]].combine_chunks()).flatten()
+                )
     for column, item in evidence.items():
         conventions[column] = msgspec.structs.replace(
             conventions[column],

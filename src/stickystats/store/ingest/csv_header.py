@@ -9,6 +9,7 @@ from typing import Any
 
 from stickystats.query.schema import Schema
 from stickystats.store.ingest.spelling import (
+    BOOLEANS,
     fold_name,
     has_digit,
     is_number_or_date,
@@ -31,6 +32,10 @@ class HeaderHints:
     is_match_required: bool = False
     key_name: str = ""  # Counts twice, because a title or a value is unlikely to equal it.
     schema: Schema | None = None
+
+    def find_key_index(self, header: Sequence[str]) -> int | None:
+        key_name = fold_name(self.schema.key) if self.schema else None
+        return next((index for index, it in enumerate(header) if fold_name(it) == key_name), None)
 
 
 def create_reader(
@@ -74,7 +79,9 @@ def find_header(
             f"{source_name}, line {line}: the header has a number, a date or a value like those "
             "below it, so it looks like a row; add a header line, or rename that column"
         )
-    _check_titles(source_name, records[:index], line, header, rows[1:])
+    key_index = hints.find_key_index(header) or 0
+    if options.rebinding_markers is None:
+        _check_titles(source_name, records[:index], line, header, rows[1:], key_index)
     return delimiter, line, header
 
 
@@ -124,7 +131,12 @@ def _score_records(
 
 
 def _check_titles(
-    source_name: str, titles: Records, header_line: int, header: list[str], rows: list[list[str]]
+    source_name: str,
+    titles: Records,
+    header_line: int,
+    header: list[str],
+    rows: list[list[str]],
+    key_index: int,
 ) -> None:
     """Raise LoadError if a record above the header may be a row, which skipping would lose."""
     rows = [row for row in rows if row != header]
@@ -138,6 +150,8 @@ def _check_titles(
         if is_other_header(fields, header):
             header_widths.add(len(fields))
             continue
+        if len(fields) not in header_widths and _is_caption(fields, rows, key_index):
+            continue
         is_similar = _compare_with_rows(fields, rows)
         if (
             len(fields) in header_widths
@@ -150,6 +164,22 @@ def _check_titles(
                 f"the header from line {header_line} to the top, or if the file has several "
                 "exports, save each as a separate file"
             )
+
+
+def _is_caption(fields: list[str], rows: list[list[str]], key_index: int) -> bool:
+    """Return whether `fields` has no key, and mostly words that no row has, as a title does."""
+    texts = list(filter(None, map(str.strip, fields)))
+    words = {text for text in texts if re.search(r"[^\W\d]{3}(\W|$)", text)}
+    values = {field.strip() for row in rows for field in row}
+    key = "".join(fields[key_index : key_index + 1]).strip()
+    return (
+        any(has_digit(row[key_index]) for row in rows)
+        and not any(has_key_shape(key, row[key_index]) for row in rows)
+        and (not key or key in words)
+        and not any(it in values or it.lower() in BOOLEANS or parse_date(it) for it in words)
+        and 2 * len(words) >= len(texts)
+        and sum(_compare_with_rows(fields, rows)) < 2
+    )
 
 
 def _is_title(fields: list[str], first_shapes: Collection[str]) -> bool:

@@ -10,6 +10,7 @@ import io
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterator
+from decimal import Decimal
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NoReturn
@@ -34,6 +35,7 @@ from stickystats.store.ingest.spelling import fold_case, fold_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
+TAIL_ROW_COUNT = 1000  # Of the rows with which a possible summary row is compared.
 
 # What sqlcmd, psql and SQL*Plus print around the rows.
 _FOOTER = re.compile(r"\((\d+) row(?:s|\(s\))?(?: affected)?\)|(\d+) rows? selected\.")
@@ -55,6 +57,7 @@ class CsvSource(Source):
         lines = list(itertools.islice(self._iterate_lines(), MAX_HEADER_LINE))
         self._delimiter, self._header_line, header = find_header(self.name, lines, hints, options)
         self.column_names = [name.strip() for name in header]
+        self._key_index = hints.find_key_index(header)
 
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
@@ -64,7 +67,8 @@ class CsvSource(Source):
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated
-        is_total_by_index: dict[int, bool] = {}  # Of each batch's first and last row.
+        last_rows: list[dict[str, str]] = []
+        last_index, tail_names = 0, list({"0", str(self._key_index or 0)})
 
         def skip_line(text: str) -> str:
             nonlocal needs_check
@@ -94,9 +98,12 @@ class CsvSource(Source):
                     table = table if is_row.all() else table.filter(is_row)
                     record_indexes = record_count + np.flatnonzero(is_row)
                     yield SourceBatch(table, record_indexes)
-                    for index in np.flatnonzero(is_row)[[0, -1] if table.num_rows else []].tolist():
-                        is_total = self._is_total_label(batch[0][index].as_py())
-                        is_total_by_index[record_count + index] = is_total
+                    if table.num_rows:
+                        tail = batch.take(np.flatnonzero(is_row)[-TAIL_ROW_COUNT:])
+                        last_rows = (
+                            last_rows[-TAIL_ROW_COUNT:] + tail.select(tail_names).to_pylist()
+                        )
+                        last_index = int(record_indexes[-1])
                     record_count += batch.num_rows
                     row_count += table.num_rows
         except (pa.ArrowException, UnicodeError, OSError) as error:
@@ -104,12 +111,11 @@ class CsvSource(Source):
                 raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
         if needs_check:
             self._check_records()
-        last_index = max(is_total_by_index, default=0)
-        # A label that the first row has too is a value of the column.
-        if is_total_by_index.get(last_index) and not is_total_by_index[min(is_total_by_index)]:
+        if last_rows and self._ends_with_total(last_rows, row_count):
             raise LoadError(
                 f"{self.locate_records([last_index])[last_index]}: the first field marks a "
-                "summary row; remove the row"
+                "summary row; remove the row, or if it is a record, pass --exact-spelling "
+                f"{self.column_names[0]!r}"
             )
         if footer_counts and row_count not in (footer_counts[-1], sum(footer_counts)):
             raise LoadError(
@@ -129,9 +135,31 @@ class CsvSource(Source):
                 locations[index] += f" (line {line})"
         return locations
 
+    def _ends_with_total(self, last_rows: list[dict[str, str]], row_count: int) -> bool:
+        """A summary has no key of its own, but at most a count or the sum of the others."""
+        *labels, label = (row["0"].strip() for row in last_rows)
+        if not labels or not self._is_total_label(label):
+            return False
+        if self._key_index is None:
+            return label not in labels
+        *keys, key = (row[str(self._key_index)].strip() for row in last_rows)
+        if not key or " " in key:
+            return not has_key_shape(key, keys[-1])
+        if not key.isdecimal():
+            return label not in labels and not has_key_shape(key, keys[-1])
+        number, numbers = Decimal(key), [Decimal(it) for it in keys if it.isdecimal()]
+        if not numbers or number == sum(numbers) or number > 2 * max(numbers) + 1:
+            return True
+        if label in labels:
+            return number == row_count - 1 != numbers[-1] + 1
+        return number < row_count
+
     def _is_total_label(self, first_field: str) -> bool:
         """A declared category value is no label. A draft validates later, with its schema."""
         if self._schema is None or not re.match(TOTAL_LABEL, first_field):
+            return False
+        exact_names = map(fold_name, self._options.exact_spelling_columns)
+        if self._options.rebinding_markers or fold_name(self.column_names[0]) in exact_names:
             return False
         return not any(
             fold_case(first_field.strip()) in map(fold_case, column.values)

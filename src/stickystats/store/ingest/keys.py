@@ -19,8 +19,8 @@ from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote
 from stickystats.store.parallel import map_in_order
 
 REPEATED_KEY = "is repeated"
-# For RE2 and for `re`. A code such as TOTAL-7 is no label.
-TOTAL_LABEL = r"(?i)^\W*(grand |sub-?)?totals?(\s*[:(=].*|\s+\d.*)?$"
+# For RE2 and for `re`. A code such as TOTAL-7 is no label. Excel writes `7 Total`.
+TOTAL_LABEL = r"(?i)^\W*(\S+ )?(sub-?)?totals?(\s*[:(=].*|\s+\d.*)?$"
 MIN_KEYS_PER_LABEL = 5
 
 _SUMMARY_LABELS = [

@@ -9,9 +9,11 @@ import datetime
 import json
 import math
 import re
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Collection
 from decimal import Decimal
+from itertools import accumulate
 from typing import TypeVar
 
 from stickystats.query.schema import MAX_VALUE_LENGTH, Column
@@ -23,6 +25,7 @@ from stickystats.store.options import LoadOptions
 
 MAX_CATEGORY_VALUES = 300
 MAX_DRAFT_SCALE = 3
+MAX_TAIL_RANK = 100
 MAX_STRAY_WORD_SHARE = 0.05  # Of distinct values. With more, the column may be a category.
 RARE_VALUE = "(rare)"
 
@@ -83,13 +86,32 @@ def _format_fields(fields: list[str]) -> str:
     return f"{{ {', '.join(fields)} }}"
 
 
-def _get_inner_range(counts: Counter[Value]) -> tuple[Value, Value]:
-    """Return the range without the MIN_PUBLIC_COUNT - 1 most extreme rows at each end."""
-    ordered = sorted(
-        value for value, count in counts.items() for _ in range(min(count, MIN_PUBLIC_COUNT))
-    )
-    low, high = ordered[MIN_PUBLIC_COUNT - 1], ordered[-MIN_PUBLIC_COUNT]
+def _get_inner_range(counts: Counter[Value], rank: int = MIN_PUBLIC_COUNT) -> tuple[Value, Value]:
+    """Return the range without the `rank` - 1 most extreme rows at each end."""
+    ordered = sorted(counts)
+    totals = list(accumulate(map(counts.__getitem__, ordered)))
+    low, high = (ordered[bisect_left(totals, it)] for it in (rank, totals[-1] + 1 - rank))
     return min(low, high), max(low, high)
+
+
+def _extrapolate_tail(numbers: Counter[Decimal]) -> int:
+    """Return a round upper bound for a column with a long right tail, and otherwise 0.
+
+    It continues the growth up to the MIN_PUBLIC_COUNT-th largest value as a power law, to where a
+    tenth of a row is expected. A wider bound would admit a missing-value code such as 99.
+    """
+    positive = Counter({number: count for number, count in numbers.items() if number > 0})
+    rank = min(MAX_TAIL_RANK, positive.total() // 2)
+    if rank < 2 * MIN_PUBLIC_COUNT:
+        return 0
+    low, high = _get_inner_range(positive)
+    median, inner = (_get_inner_range(positive, it)[1] for it in (positive.total() // 2, rank))
+    if high - median <= 2 * (median - low):
+        return 0
+    exponent = math.log(10 * MIN_PUBLIC_COUNT, rank / MIN_PUBLIC_COUNT)
+    bound = high * (high / inner) ** Decimal(exponent)
+    step: int = max(1, 10 ** max(0, bound.adjusted()) // 2)
+    return math.ceil(bound / step) * step
 
 
 def _declare_number(counts: Counter[str], options: LoadOptions) -> str:
@@ -111,6 +133,8 @@ def _declare_number(counts: Counter[str], options: LoadOptions) -> str:
     width, magnitude = (maximum - minimum) * 10**scale, max(maximum, -minimum) * 10**scale
     if width > MAX_WIDTH or magnitude > MAX_MAGNITUDE:
         raise NoDeclaration("its range is too wide; it may be an identifier")
+    limit = min(minimum + MAX_WIDTH // 10**scale, MAX_MAGNITUDE // 10**scale)
+    maximum = max(maximum, min(limit, _extrapolate_tail(numbers)))
     fields = f'type = "decimal", scale = {scale}' if scale else 'type = "integer"'
     return f"{fields}, min = {minimum}, max = {maximum}"
 

@@ -9,7 +9,7 @@ import re
 import shlex
 import tempfile
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
-from stickystats.query.schema import DEFAULT_MAX_ROW_CODES, parse_schema
+from stickystats.query.schema import DEFAULT_MAX_ROW_CODES, Schema, parse_schema
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
 from stickystats.store.ingest.codes import CODE_SEPARATOR, ROW_LIMIT_KINDS, UNIQUE_CODE_DIVISOR
@@ -50,8 +50,8 @@ _HEADER = f"""\
 """
 _OUTLIER_WARNING = (
     "a load will fail: a few values are outside the drafted bounds. If they are real, widen the "
-    "bounds to what is plausible for any hospital; otherwise pass --null, or declare rare_outliers "
-    '= "null"'
+    "bounds to what is plausible for any hospital. If they are errors or mark a missing value, "
+    'declare rare_outliers = "null", or load the draft as it is with '
 )
 _LARGE_ROWS_WARNING = (
     f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes, or more than "
@@ -134,7 +134,9 @@ def draft_schema(
                 has_large_rows = True
                 problems = [problem for problem in problems if problem.kind not in ROW_LIMIT_KINDS]
             elif not others:
-                draft.warnings.append(f"{_OUTLIER_WARNING}\n{error}")
+                draft.warnings.append(
+                    f"{_OUTLIER_WARNING}{_format_outlier_flags(outliers)}\n{error}"
+                )
                 return draft
             elif not problems:
                 warnings.append(f"a load will fail: {error}")
@@ -142,10 +144,40 @@ def draft_schema(
                     dataset, key_name, list(lines.values()), tokens, warnings, has_large_rows
                 )
         else:
+            draft.warnings.extend(
+                _list_marker_warnings(parse_schema(draft.text), profiles, load_options)
+            )
             return draft
         for problem in problems:
             profile = profiles[problem.column_name or ""]
             profile.add_counts(problem.value_counts - profile.counts)
+
+
+def _format_outlier_flags(outliers: list[Problem]) -> str:
+    """These quote records, so unlike the other tokens they are no part of the draft's text."""
+    return " ".join(
+        f"--null {_quote_token(f'{it.column_name}={text}')}"
+        for it in outliers
+        for text in it.value_counts
+    )
+
+
+def _list_marker_warnings(
+    schema: Schema, profiles: dict[str, _Profile], options: LoadOptions
+) -> Iterator[str]:
+    """A long tail widens the bounds, which may then admit a code such as 999."""
+    for column in (it for it in schema.columns if it.type in ("integer", "decimal")):
+        readings = filter(None, map(spelling.parse_number, profiles[column.name].counts))
+        numbers = {min(it.values()) for it in readings}
+        *others, largest = [
+            0,
+            *sorted(numbers - get_null_tokens(options, column.name, None).get_numbers()),
+        ]
+        if re.fullmatch(r"99+", str(int(largest))) and 2 * largest > 3 * others[-1]:
+            yield (
+                f"column {column.name!r}: its largest value, {largest}, will load as a number; if "
+                f"it marks a missing value, pass --null {_quote_token(f'{column.name}={largest}')}"
+            )
 
 
 def _format_draft(

@@ -1,6 +1,6 @@
 """Checking each statement of a query before it runs, and deciding how its text is parsed."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from copy import deepcopy
 
 from stickystats.query.schema import Column, Schema
@@ -8,7 +8,7 @@ from stickystats.store.ingest.conventions import get_unbounded_column
 from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
 from stickystats.store.ingest.problems import quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_digit
-from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser
+from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser, describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
 from stickystats.store.ingest.sql.origins import Computed, Node, Origins, get_input_columns
@@ -26,7 +26,9 @@ class QueryAnalysis:
         facts: InputFacts,
         schema: Schema | None,
         options: LoadOptions,
+        constants: Collection[str],
     ) -> None:
+        self._constants = constants
         self._views = views
         self._schema = schema
         self._options = options
@@ -55,8 +57,10 @@ class QueryAnalysis:
                 raise LoadError(error)
         if error := self._find_input_error(self._dependency_tracer.used_columns):
             raise LoadError(error)
-        for use in uses:
+        for use in () if self._options.rebinding_markers else uses:
             self._checker.check_use(use)
+            if use.kind == "null":
+                self._check_null_test(use.origins)
         for type_name in PARSED_TYPES.values():
             column = get_unbounded_column("", type_name)
             origins = Origins().union(*(use.origins for use in uses if use.kind == type_name))
@@ -73,6 +77,12 @@ class QueryAnalysis:
     def find_result_error(self, index: int) -> str | None:
         """Return the error of an input that the result's column at `index` depends on."""
         return self._find_input_error(self._dependency_tracer.get_result_origins(index))
+
+    def list_key_tokens(self, index: int) -> set[str]:
+        """Return the tokens that can reach the result's key at `index`, and are unlike a key."""
+        cleaners = self._get_cleaners(self._text_tracer.get_result_origins(index))
+        lengths = {length for it in cleaners for length in it.alphabetic_key_lengths}
+        return {text for it in cleaners for text in it.key_tokens if len(text) not in lengths}
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""
@@ -125,6 +135,15 @@ class QueryAnalysis:
                         f"of {column.name!r}; instead pass --null COLUMN=TOKEN for each column in "
                         "which it means null, or use nullif in the query"
                     )
+
+    def _check_null_test(self, origins: Origins) -> None:
+        """No token applies to a column of the key's name, so `IS NULL` would miss it."""
+        for cleaner in self._get_cleaners(origins):
+            for text in sorted(cleaner.key_tokens.difference(self._constants)):
+                raise LoadError(
+                    f"{cleaner.source.name}, column {cleaner.header!r}: the query tests it for "
+                    f"NULL, but {describe_key_token(text)}"
+                )
 
     def _find_input_error(self, origins: Origins) -> str | None:
         errors = (

@@ -25,7 +25,7 @@ from stickystats.store.ingest.conventions import (
     get_unbounded_column,
     infer_conventions,
 )
-from stickystats.store.ingest.nulls import NullTokens
+from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
 from stickystats.store.ingest.problems import quote_value
 from stickystats.store.ingest.source import Source, SourceBatch, match_columns
 from stickystats.store.ingest.spelling import AmbiguousValue
@@ -57,6 +57,7 @@ class ColumnCleaner:
         self.common_type: pa.DataType | None = None  # Set if the view's files differ in type.
         self.error: str | None = None
         self.null_texts: set[str] = set()  # The values that matched a token.
+        self.key_tokens: set[str] = set()  # The tokens that a column of the key's name has.
         self.alphabetic_key_lengths: set[int] = set()  # Of the other keys without a digit.
         self.has_formatted_fraction = False
         self._schema = schema
@@ -68,18 +69,21 @@ class ColumnCleaner:
         try:
             array = batch.table[self.header].combine_chunks()
             array = self._clean_array(array, batch.record_indexes)
-            self._record_key_lengths(array)
+            self._record_key_tokens(array)
             return self._convert_to_common_type(array)
         except (ColumnTypeError, pa.ArrowException) as error:
             self.error = self.error or f"{self.source.name}, column {self.header!r}: {error}"
             return pa.nulls(batch.table.num_rows, self.common_type or self.data_type)
 
-    def _record_key_lengths(self, array: pa.Array) -> None:
+    def _record_key_tokens(self, array: pa.Array) -> None:
         key_name = spelling.fold_name(self._schema.key) if self._schema else None
-        is_key = spelling.fold_name(self.header) == key_name
-        if is_key and self.tokens.unqualified and self.data_type == pa.string():
-            keys = array.filter(pc.match_substring_regex(array, r"^\D+$"))
-            self.alphabetic_key_lengths.update(pc.unique(pc.utf8_length(keys)).to_pylist())
+        tokens = get_null_tokens(self._options, self.header, None).unqualified
+        if spelling.fold_name(self.header) == key_name and tokens and self.data_type == pa.string():
+            keys = pc.unique(array.filter(pc.match_substring_regex(array, r"^\D+$")))
+            is_token = pc.is_in(keys, pa.array(tokens))
+            self.key_tokens.update(keys.filter(is_token).to_pylist())
+            lengths = pc.utf8_length(keys.filter(pc.invert(is_token)))
+            self.alphabetic_key_lengths.update(pc.unique(lengths).to_pylist())
 
     def _clean_array(self, array: pa.Array, record_indexes: np.ndarray) -> pa.Array:
         if is_list_type(array.type):
@@ -196,6 +200,13 @@ class ColumnCleaner:
             texts = pc.replace_substring_regex(texts, r"^(-?[1-9]\d{0,2}\.\d{3})$", r"\10")
             texts = pc.replace_substring(texts, ".", self._options.decimal_separator or ".")
         return texts
+
+
+def describe_key_token(text: str) -> str:
+    return (
+        f"{text!r} is a --null token, which never applies to the key; if it marks a missing key, "
+        f"use nullif(..., {text!r}) or exclude it in the query"
+    )
 
 
 def create_parser(column: Column, conventions: Conventions) -> CodeParser | ValueParser:

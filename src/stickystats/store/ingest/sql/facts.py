@@ -1,7 +1,9 @@
 """Facts about every value of a query's input columns, computed from the staged copies on demand."""
 
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any
 
 import duckdb
 import duckdb.func
@@ -12,7 +14,7 @@ from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import is_list_type, is_numeric_type, is_text_type
 from stickystats.store.ingest.keys import fold_keys
 from stickystats.store.ingest.source import Source
-from stickystats.store.ingest.sql.origins import InputColumn
+from stickystats.store.ingest.sql.origins import InputColumn, format_argument
 from stickystats.store.ingest.sql.staging import PART_COLUMN, StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
 
@@ -24,6 +26,12 @@ _SCALAR = (
     r"\pL{0,6}[-/., ]*\d.{0,50}"
 )
 _INTEGER = r"0|-?[1-9]\d*"
+_DETECTED_TYPES = {
+    "BIGINT": _INTEGER,
+    "DOUBLE": r"-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?",
+    "DATE": r"\d{4}-\d\d-\d\d",
+    "TIMESTAMP": r"\d{4}-\d\d-\d\d([ T][\d:.]+)?",
+}
 _GUID = r"^\{?(\w{8})-?(\w{4})-?(\w{4})-?(\w{4})-?(\w{12})\}?$"
 
 
@@ -61,8 +69,10 @@ class InputFacts:
             self._examples[column] = {text for row in rows for text in row}
         return self._examples[column]
 
-    def iterate_texts(self, column: InputColumn, pattern: str) -> Iterator[tuple[Source, pa.Array]]:
-        """Yield batches of each file's distinct values that contain a match of `pattern`.
+    def iterate_texts(
+        self, column: InputColumn, pattern: str
+    ) -> Iterator[tuple[Source, list[pa.Array]]]:
+        """Yield batches of each file's distinct values with a match of `pattern`, and their counts.
 
         Typed values that staging formatted are left out, because the file did not spell them.
         """
@@ -73,35 +83,69 @@ class InputFacts:
             if is_numeric_type(it.data_type) and not column.steps
         ]
         result = self._cursor.execute(
-            f"SELECT DISTINCT * FROM ({self._select_values(column)}) "
-            "WHERE regexp_matches(value, ?)",
+            f"SELECT *, count(*) FROM ({self._select_values(column)}) "
+            "WHERE regexp_matches(value, ?) GROUP BY ALL",
             [pattern],
         )
         while rows := result.fetchmany(1 << 16):
             texts_by_part = defaultdict(list)
-            for part_index, text in rows:
-                texts_by_part[part_index].append(text)
+            for part_index, *row in rows:
+                texts_by_part[part_index].append(row)
             for part_index, texts in texts_by_part.items():
                 if view.sources[part_index] not in typed_sources:
-                    yield view.sources[part_index], pa.array(texts)
+                    yield view.sources[part_index], list(map(pa.array, zip(*texts, strict=True)))
+
+    def format_detected_cast(self, column: InputColumn) -> str:
+        """Return a select item that gives `column` the first type that all of its texts have."""
+        name, texts = quote_identifier(column.name), self.get_examples(column)
+        is_text = is_text_type(self._views[column.view].types[column.name])
+        for type_name, pattern in _DETECTED_TYPES.items() if is_text and texts else ():
+            if all(re.fullmatch(pattern, text) for text in texts):
+                return f"{name}::{type_name} AS {name}"
+        return name
+
+    def query_texts(
+        self,
+        query: str,
+        columns: Sequence[InputColumn],
+        constants: Collection[str] = (),
+        **parameters: object,
+    ) -> tuple[Any, ...] | None:
+        """Return a row of `query`, whose table `texts` has each distinct `value` of the inputs."""
+        selections = [f"SELECT value FROM ({self._select_values(it)})" for it in columns]
+        union = " UNION ".join([*selections, "SELECT unnest($constants::VARCHAR[])"])
+        rows = self._cursor.execute(
+            f"WITH texts AS ({union}) FROM ({query}) ORDER BY 1 LIMIT 1",
+            {"constants": list(constants), **parameters},
+        ).fetchall()
+        return rows[0] if rows else None
+
+    def has_match(
+        self, columns: Sequence[InputColumn], function: str, pattern: str, subject: str = "value"
+    ) -> bool:
+        """Return whether `function(subject, pattern)` is neither null nor false for some value."""
+        call = f"{quote_identifier(function)}({subject}, {format_argument(pattern)})"
+        query = f"FROM texts WHERE {call}::VARCHAR NOT IN ('false', '0')"
+        return self.query_texts(query, columns) is not None
 
     def find_two_spellings(
-        self, columns: Sequence[InputColumn], literals: Collection[str], rules: Collection[str]
+        self,
+        columns: Sequence[InputColumn],
+        constants: Collection[str],
+        literals: Collection[str],
+        rules: Collection[str],
     ) -> tuple[str, str] | None:
         """Return two texts that `rules` fold to one. With `literals`, only one is among them."""
-        selections = [f"SELECT value FROM ({self._select_values(it)})" for it in columns]
-        row = self._cursor.execute(
-            f"""
-            SELECT min(value), max(value)
-            FROM ({" UNION ".join(selections)} UNION SELECT unnest($literals::VARCHAR[]))
+        query = f"""
+            SELECT min(value), max(value) FROM texts
             GROUP BY _fold_spellings(value, $rules)
             HAVING count(*) > 1
                 AND ({not literals} OR count(DISTINCT value IN $literals::VARCHAR[]) = 2)
-            ORDER BY 1 LIMIT 1
-            """,
-            {"literals": list(literals), "rules": " ".join(rules)},
-        ).fetchall()
-        return (row[0][0], row[0][1]) if row else None
+            """
+        row = self.query_texts(
+            query, columns, constants, literals=[*literals], rules=" ".join(rules)
+        )
+        return (row[0], row[1]) if row else None
 
     def _select_values(self, column: InputColumn) -> str:
         """Return a query with the columns `part` and `value`, and one row per non-empty text."""
@@ -139,6 +183,8 @@ def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.
         return pa.array([str(spelling.BOOLEANS.get(it.lower(), it)) for it in texts.to_pylist()])
     ignores_case = pc.or_(pc.match_substring_regex(texts, r"^\S*\d\S*$"), "words" in rules)
     texts = pc.if_else(ignores_case, pc.utf8_lower(texts), texts)
+    if "words" in rules:
+        texts = pc.replace_substring_regex(texts, r"^([a-z]\d\d)\.(\w+)$", r"\1\2")  # ICD-10.
     texts = pc.replace_substring_regex(texts, _GUID, r"\1\2\3\4\5")
     texts = pc.replace_substring_regex(texts, r"^0*(\d+)(?:\.0)?$", r"\1")
     texts = pc.replace_substring_regex(

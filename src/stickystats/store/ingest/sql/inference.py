@@ -39,12 +39,12 @@ class QueryInference:
             if (origin, column) in self._evidence or not needs_inference(column, self._options):
                 continue
             evidence = self._evidence[origin, column] = {}
-            for source, texts in self._facts.iterate_texts(origin, get_evidence_pattern(column)):
+            for source, table in self._facts.iterate_texts(origin, get_evidence_pattern(column)):
                 if source not in evidence:
-                    evidence[source] = Evidence(column, Conventions(tokens))
+                    evidence[source] = Evidence(column, Conventions(tokens), self._options)
                     if not origin.steps:  # Rewritten text proves nothing about the file.
                         self._evidence_by_source[source].append(evidence[source])
-                evidence[source].add_texts(texts)
+                evidence[source].add_texts(*table)
 
     def list_date_orders(self, origins: Origins) -> list[DateOrder | None]:
         """Return the order that each file's column proves. With `--date-order`, there are none."""
@@ -90,5 +90,5 @@ class QueryInference:
 
 def _may_be_ambiguous(origin: Computed | str) -> bool:
     if isinstance(origin, Computed):
-        return origin in (Computed.TEXT, Computed.DECLARED_TEXT)
+        return origin in (Computed.TEXT, Computed.CONCATENATION, Computed.DECLARED_TEXT)
     return spelling.is_ambiguous_number(origin) or len(spelling.parse_date(origin)) > 1

@@ -4,14 +4,17 @@ import enum
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import Any
+
+import duckdb
 
 Node = dict[str, Any]
 
 OPERAND_FIELDS = ("left", "right", "input", "lower", "upper", "expression", "child")
 
 # These return some of their arguments' texts unchanged.
-_PRESERVING_FUNCTION = re.compile(
+PRESERVING_FUNCTION = re.compile(
     r"|__cast|min|max|least|greatest|median|mode|\w*quantile\w*|arg_?(min|max)\w*|(min|max)_by"
     r"|(first|last|any|nth)(_value)?|arbitrary|lag|lead|list|flatten|row|unnest|unpivot_list|error"
     r"|apply|filter|element_at|map|(list|array|struct|map)_(?!to_|reduce)\w+|remap_struct"
@@ -19,7 +22,7 @@ _PRESERVING_FUNCTION = re.compile(
 # These cannot fail, so they can be applied to every value of a column.
 _REPLAYABLE_FUNCTION = re.compile(
     r"[lr]?trim|lower|upper|[lu]case|left|right|substr(ing)?|[lr]pad|replace|translate|concat|\|\|"
-    r"|regexp_(replace|extract)|array_(slice|extract)|strip_accents|nfc_normalize"
+    r"|regexp_(replace|extract)|array_(slice|extract)|strip_accents|nfc_normalize|concat_ws"
 )
 _SPLITTING_FUNCTION = re.compile(
     r"(str(ing)?_)?split(_regex)?|string_to_array|regexp_(split_to_array|extract_all)"
@@ -33,11 +36,16 @@ class InputColumn:
     steps: tuple[str, ...] = ()  # SQL expressions of `value` that the query applies, in order.
     field_names: tuple[str, ...] = ()  # The fields of structs that the query selects.
 
+    def remove_steps(self) -> "InputColumn":
+        return replace(self, steps=())
+
 
 class Computed(enum.Enum):
     """Text whose values are not known before the query runs."""
 
     TEXT = enum.auto()
+    CONCATENATION = enum.auto()  # Of several columns, with no further function applied.
+    SORTED = enum.auto()  # A sorted list or its text. The order matters only if it is then read.
     DECLARED_TEXT = enum.auto()  # The result of `as_text`.
     INTEGER = enum.auto()  # This and the following are typed values that were cast to text.
     FRACTION = enum.auto()
@@ -50,6 +58,19 @@ Origins = frozenset[InputColumn | Computed | str]  # A string is a constant.
 
 def get_input_columns(origins: Origins) -> list[InputColumn]:
     return sorted(it for it in origins if isinstance(it, InputColumn))
+
+
+def is_computed(origins: Origins) -> bool:
+    return not origins.isdisjoint([Computed.TEXT, Computed.CONCATENATION])
+
+
+def list_text_constants(value: Any) -> list[str]:
+    """Return the texts in a plan's constant, which may be a list or a struct."""
+    if isinstance(value, dict):
+        return list_text_constants([value.get("value"), value.get("children")])
+    if isinstance(value, list):
+        return [text for item in value for text in list_text_constants(item)]
+    return [value] if isinstance(value, str) else []
 
 
 def get_function_name(node: Node) -> str:
@@ -99,17 +120,28 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
     if function == "struct_extract":
         return _append_to_columns(operands[0], "field_names", str(constants[1]).lower())
     is_splitting = _SPLITTING_FUNCTION.fullmatch(function)
-    if (is_splitting or _REPLAYABLE_FUNCTION.fullmatch(function)) and None in constants:
-        index = constants.index(None)
+    if is_splitting or _REPLAYABLE_FUNCTION.fullmatch(function):
+        index = constants.index(None) if None in constants else 0
+        constants[index] = None
         if get_type(children[index])["id"] != "VARCHAR":
             return origins  # The function's overload for lists.
-        if constants.count(None) > 1:
-            return origins | {Computed.TEXT}
-        step = f'"{function}"({", ".join(map(_format_argument, constants))})'
-        return _append_to_columns(
-            operands[index], "steps", f"unnest({step})" if is_splitting else step
-        )
-    return origins if _PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
+        if constants.count(None) > 1 or Computed.CONCATENATION in origins:
+            is_concatenation = function in ("concat", "concat_ws", "||")
+            return origins | {Computed.CONCATENATION if is_concatenation else Computed.TEXT}
+        step = f'"{function}"({", ".join(map(format_argument, constants))})'
+        step = f"unnest({step})" if is_splitting else step
+        texts = frozenset(it for it in operands[index] if isinstance(it, str))
+        return _append_to_columns(operands[index] - texts, "steps", step) | _apply_step(texts, step)
+    return origins if PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
+
+
+@lru_cache(maxsize=1024)
+def _apply_step(constants: frozenset[str], step: str) -> Origins:
+    if not constants:
+        return Origins()
+    with duckdb.cursor() as cursor:
+        query = f"SELECT {step} FROM unnest(?::VARCHAR[]) AS constants(value)"
+        return Origins(text for (text,) in cursor.execute(query, [[*constants]]).fetchall() if text)
 
 
 def _get_cast_origins(data_type: Node) -> Origins:
@@ -134,7 +166,7 @@ def _append_to_columns(origins: Origins, attribute: str, item: str) -> Origins:
     )
 
 
-def _format_argument(constant: str | int | None) -> str:
+def format_argument(constant: str | int | None) -> str:
     if isinstance(constant, str):
         return "'" + constant.replace("'", "''") + "'"
     return "value" if constant is None else str(constant)

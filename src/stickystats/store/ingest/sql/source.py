@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
 from stickystats.store.disk_space import get_usable_bytes
@@ -25,12 +26,16 @@ from stickystats.store.ingest.source import (
     group_batches,
     match_columns,
 )
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql import views
 from stickystats.store.ingest.sql.analysis import QueryAnalysis
+from stickystats.store.ingest.sql.cleaning import describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.functions import ParseFunctions
+from stickystats.store.ingest.sql.origins import InputColumn, Node
 from stickystats.store.ingest.sql.plans import get_plans
 from stickystats.store.ingest.sql.staging import Stager
+from stickystats.store.ingest.sql.subtotals import check_subtotals
 from stickystats.store.ingest.sql.tokens import analyze_query, get_input_name, quote_identifier
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
@@ -85,6 +90,7 @@ class SqlSource(Source):
         self._stager = Stager(names, schema, options, self._input_directory)
         self._functions = ParseFunctions(options)
         self._conventions: dict[Column, Conventions] = {}
+        self._key_tokens: dict[str, set[str]] = {}  # By the name of the result's key.
         self._connection = duckdb.connect(
             config={
                 "threads": options.threads,
@@ -134,17 +140,36 @@ class SqlSource(Source):
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
         staged_views = self._stager.views
         facts = InputFacts(self._facts_cursor, staged_views)
-        analysis = QueryAnalysis(staged_views, facts, self._schema, self._options)
+        analysis = QueryAnalysis(
+            staged_views, facts, self._schema, self._options, self._query.constants
+        )
         for statement in statements:
-            analysis.check_statement(get_plans(connection, statement.query, staged_views))
+            analysis.check_statement(self._get_plans(statement.query, facts))
             if statement is not statements[-1]:
                 self._functions.conventions = analysis.infer_parser_conventions()
                 connection.execute(statement)
-        self._check_files(analysis.scanned_views)
+        if self._options.rebinding_markers is None:
+            self._check_files(analysis.scanned_views)
         result = connection.sql(statements[-1])
         self._check_result(analysis, result.columns)
         self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
+
+    def _get_plans(self, statement: str, facts: InputFacts) -> list[Node]:
+        staged_views = self._stager.views
+        try:
+            return get_plans(self._connection, statement, staged_views)
+        except duckdb.BinderException:
+            if self._options.rebinding_markers is None:
+                raise
+        # Version 0.3.0 let DuckDB choose the types of a CSV file's columns.
+        for view, staged in staged_views.items():
+            casts = (facts.format_detected_cast(InputColumn(view, it)) for it in staged.types)
+            self._connection.execute(
+                f"CREATE OR REPLACE VIEW {quote_identifier(view)} AS SELECT {', '.join(casts)} "
+                f"FROM {quote_identifier(get_input_name(view))}()"
+            )
+        return get_plans(self._connection, statement, staged_views)
 
     def _check_files(self, scanned_views: list[str]) -> None:
         sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
@@ -153,6 +178,13 @@ class SqlSource(Source):
         for view in scanned_views:
             views.check_copies(view, self._files_by_view[view])
             sources_by_view[view] = self._stager.views[view].sources
+            check_subtotals(
+                self._facts_cursor,
+                self._stager.views[view],
+                self._key_name,
+                self._query.constants,
+                self._options.exact_spelling_columns,
+            )
         views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)
 
     def _check_result(self, analysis: QueryAnalysis, result_names: list[str]) -> None:
@@ -166,6 +198,13 @@ class SqlSource(Source):
         names, _ = match_columns(self, self._schema)
         for error in filter(None, map(errors.get, names.values())):
             raise LoadError(error)
+        # A query that does not name the key passes it on, and is checked as a direct load is.
+        key = fold_name(self._key_name)
+        is_exact = key in map(fold_name, self._options.exact_spelling_columns)
+        is_named = key in map(fold_name, self._query.names) and self._key_name in names
+        if is_named and not (is_exact or self._options.rebinding_markers):
+            header = names[self._key_name]
+            self._key_tokens = {header: analysis.list_key_tokens(result_names.index(header))}
         self._conventions = analysis.infer_result_conventions(
             {
                 it: result_names.index(names[it.name])
@@ -181,7 +220,16 @@ class SqlSource(Source):
         )
         with self._translate_errors():
             while batch := self._call_interruptibly(lambda: next(batches, None)):
+                self._check_keys(batch.table)
                 yield batch
+
+    def _check_keys(self, table: pa.Table) -> None:
+        """Events without a patient must not be grouped into one."""
+        for name, tokens in self._key_tokens.items():
+            if name in table.column_names and is_text_type(table[name].type):
+                for text in sorted(tokens):
+                    if pc.any(pc.equal(table[name], text)).as_py():
+                        raise LoadError(f"{self.name}: the key {describe_key_token(text)}")
 
     def get_column_type(self, column_name: str) -> pa.DataType:
         return self._reader.schema.field(column_name).type

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 from stickystats.query.schema import Schema
 from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import spelling
-from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
+from stickystats.store.ingest.nulls import get_null_tokens
 from stickystats.store.ingest.source import Source, SourceBatch, get_required_names
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, find_common_type
@@ -40,15 +40,6 @@ class StagedView:
 
     def find_column_error(self, name: str) -> str | None:
         errors = [self.column_errors.get(name), *(it.error for it in self.cleaners[name])]
-        key_lengths = {length for it in self.cleaners[name] for length in it.alphabetic_key_lengths}
-        errors += (
-            f"{it.source.name}, column {it.header!r}: {text!r} matches a --null token, but may be "
-            "a key; instead pass --null COLUMN=TOKEN for each column in which it means null, or "
-            "use nullif in the query"
-            for it in self.cleaners[name]
-            for text in sorted(it.null_texts)
-            if len(text) in key_lengths
-        )
         return next(filter(None, errors), None)
 
     def format_query(self) -> str:
@@ -164,12 +155,6 @@ class Stager:
     def _create_cleaner(self, source: Source, header: str) -> ColumnCleaner:
         name, schema = fold_name(header), self._schema
         tokens = get_null_tokens(self._options, header, schema)
-        if schema and name == fold_name(schema.key) and name in map(fold_name, self._query_names):
-            # In a table of events, the column of the key's name is a foreign key, and can be null.
-            all_tokens = get_null_tokens(self._options, header, None).unqualified
-            tokens = NullTokens(
-                unqualified=frozenset(it for it in all_tokens if not spelling.has_digit(it))
-            )
         column = self._columns.get(name)
         if schema and schema.has_column(header):
             column = schema.get_column(header)

@@ -1,10 +1,10 @@
 """Refusing a query that treats numbers or dates as text: '9.5' > '10.2', and '7.0' <> '7'.
 
-One value of a column suffices for a refusal, since a filter may select exactly the rows like it.
+A use of text that has digits is accepted only if a rule here shows it to be safe. One value of a
+column suffices for a refusal, since a filter may select exactly the rows like it.
 """
 
 import re
-from collections.abc import Collection
 
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.conventions import get_unbounded_column
@@ -16,24 +16,27 @@ from stickystats.store.ingest.sql.origins import (
     Origins,
     get_element_type,
     get_input_columns,
+    is_computed,
 )
+from stickystats.store.ingest.sql.text_formats import (
+    ISO_DATE,
+    ISO_TIME,
+    choose_parse_function,
+    find_two_date_formats,
+    get_date_format,
+    get_shape,
+    has_dates,
+)
+from stickystats.store.ingest.sql.text_order import is_order_safe
 from stickystats.store.ingest.sql.text_uses import TextUse
 from stickystats.store.options import DecimalSeparator, LoadError
 
-_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:[\d:.]+Z?)?")
-_ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
-_ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
-# Dates, months and times that the parsers need not read, and whose order as text is wrong.
-_CALENDAR_TEXT = re.compile(
-    r"^\d\d?([-/.])(\d\d?\1\d\d(\d\d)?|(19|20)\d\d)\b|^\d:\d\d|:\d\d ?[ap]m$"
-    r"|\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
-    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d"
-    r"|^\d\d/\d\d$|^(19|20)\d\d[-/m]\d$|^q[1-4][-/ ]\d",
-    re.IGNORECASE,
-)
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
-_QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
+# Folds a value or a pattern: its case, a decimal comma, and for a pattern like ICD, the point.
+_FOLDED_TEXT = r"""regexp_replace(regexp_replace(lower({0}), '^(\d+),', '\1.'),
+    '^([a-z\d]\d\d)(\d\w{{0,3}}%?)$',
+    if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2'))"""
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
@@ -57,6 +60,8 @@ class TextChecker:
             "equality": self._describe_equality_problem,
             "cast": self._describe_cast_problem,
             "substring": self._describe_substring_problem,
+            "pattern": self._describe_pattern_problem,
+            "other": self._describe_other_problem,
         }.get(use.kind)
         if describe_problem is None or not use.origins or use in self._checked_uses:
             return
@@ -67,67 +72,49 @@ class TextChecker:
         texts = {text.strip() for it in columns for text in self._facts.get_examples(it)}
         texts.update(text for origin, text in _CAST_EXAMPLES.items() if origin in use.origins)
         if problem := describe_problem(use, columns, texts):
-            functions = {it: _choose_parse_function(self._facts.get_examples(it)) for it in columns}
+            columns = [it.remove_steps() if self._has_dates([it]) else it for it in columns]
+            functions = {it: choose_parse_function(self._facts.get_examples(it)) for it in columns}
             column = next(filter(functions.get, columns), columns[0])
-            function = functions[column] or "lower"
+            function = functions[column] or "lower" * (use.kind in ("equality", "pattern"))
+            if function == "parse_number" and self._has_dates([column]):
+                function = "parse_date"
             arguments = column.name + ", FORMAT" * (function == "strptime")
+            advice = f"use {function}({arguments})" if function else "extract and parse its numbers"
             raise LoadError(
-                f"column {column.name!r} of {column.view} is text, and the query {problem}; use "
-                f"{function}({arguments}), or as_text({column.name}) to treat it as text"
+                f"column {column.name!r} of {column.view} is text, and the query {problem}; "
+                f"{advice}, or as_text({column.name}) to treat it as text"
             )
 
     def _describe_order_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]
     ) -> str | None:
-        constants = {it for it in use.origins if isinstance(it, str) and spelling.has_digit(it)}
-        is_computed = Computed.TEXT in use.origins
-        if use.literals and all(
-            it[:1].isalpha() and not _is_ordered_value(it) for it in use.literals
-        ):
-            is_safe = True  # As in `code BETWEEN 'E10' AND 'E14'`.
-        elif is_computed:
-            is_safe = not any(map(spelling.has_digit, texts))
-        elif all(text.lower() in spelling.BOOLEANS for text in texts | constants):
-            values = [spelling.BOOLEANS[text.lower()] for text in sorted(texts | constants)]
-            is_safe = values == sorted(values)
-        elif any(map(_is_ordered_value, texts)):
-            if use.has_period_start:  # A prefix sorts before every text that starts with it.
-                periods = filter(_ISO_PERIOD.fullmatch, use.literals)
-                constants -= {it for it in periods if len(it) < min(map(len, texts))}
-            is_safe = self._has_one_iso_format(columns, texts, constants)
-        else:
-            is_safe = True
-        return (
-            None
-            if is_safe
-            else "compares or sorts it, which can differ from the order of its values"
-        )
+        if is_order_safe(self._facts, use, columns, texts):
+            return None
+        return "compares or sorts it, which can differ from the order of its values"
 
-    def _has_one_iso_format(
-        self, columns: list[InputColumn], texts: set[str], constants: set[str]
-    ) -> bool:
-        """As text, a date is less than the same date at midnight."""
-        texts = texts | constants
-        if len(columns) == 1 and not constants:
-            texts = {re.sub(r"(:\d\d)\.\d+$", r"\1", text) for text in texts}
-        if len({re.sub(r"\d", "0", text) for text in texts}) > 1:
-            return False
-        if all(it.steps for it in columns) and all(map(_ISO_MONTH.fullmatch, texts)):
-            inputs = [InputColumn(it.view, it.name, (), it.field_names) for it in columns]
-            texts = {text for it in inputs for text in self._facts.get_examples(it)}
-        return all(map(_ISO_DATE.fullmatch, texts))
+    def _describe_other_problem(
+        self, use: TextUse, columns: list[InputColumn], texts: set[str]
+    ) -> str | None:
+        if not any(map(spelling.has_digit, texts)):
+            return None
+        return f"passes it to {use.function}, whose result the load cannot check"
 
     def _describe_cast_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]
     ) -> str | None:
         target_type = get_element_type(use.target_type or {})
         type_name, scale = target_type["id"], (target_type.get("type_info") or {}).get("scale", 0)
-        if Computed.TEXT in use.origins and any(map(spelling.has_digit, texts)):
+        if is_computed(use.origins) and any(map(spelling.has_digit, texts)):
             return f"converts text that it computes from it to {type_name}"
         for text in sorted(texts):
             number, readings = _PLAIN_NUMBER.fullmatch(text), spelling.parse_number(text)
             if type_name.startswith(("DATE", "TIMESTAMP")):
-                is_changed = bool(_get_date_format(text)) and not _ISO_DATE.match(text)
+                is_changed = spelling.has_digit(text) and not ISO_DATE.match(text)
+                is_changed |= type_name != "DATE" and text.lower().endswith(("am", "pm"))
+            elif type_name.startswith("TIME"):
+                is_changed = spelling.has_digit(text) and not any(
+                    map(ISO_TIME.fullmatch, (text, "0" + text))
+                )
             elif type_name == "BOOLEAN":
                 is_changed = text.lower() in ("checked", "unchecked", "1.0", "0.0")
             elif not readings:
@@ -149,11 +136,23 @@ class TextChecker:
         self, use: TextUse, columns: list[InputColumn], texts: set[str]
     ) -> str | None:
         literals = use.literals
-        if all(map(_INTEGER.fullmatch, texts | literals)):
+        constants = {it for it in use.origins if isinstance(it, str)}
+        numbered = sorted(filter(spelling.has_digit, literals))
+        is_unknown = is_computed(use.origins) if literals else Computed.TEXT in use.origins
+        is_unknown &= use.is_comparison and bool(numbered or not literals)
+        if is_unknown and any(map(spelling.has_digit, texts)):
+            return "matches computed text, whose format the load cannot check"
+        if numbered and self._has_dates(columns):
+            shapes = set(map(get_shape, texts))
+            for literal in (it for it in numbered if get_shape(it) not in shapes):
+                return (
+                    f"matches values in different formats, such as {min(texts)!r} and {literal!r}"
+                )
+        if all(map(_INTEGER.fullmatch, texts | constants)):
             return None
         pair = None
-        if not literals or any(map(_get_date_format, literals)):
-            pair = _find_two_date_formats(texts | literals)
+        if not literals or any(map(get_date_format, literals)):
+            pair = find_two_date_formats(texts | literals)
         if not pair and not literals and self._has_uncertain_date_order(columns):
             return "matches dates that are not proven to have one order of day and month"
         if not pair and not use.origins.isdisjoint([Computed.INTEGER, Computed.FRACTION]):
@@ -172,18 +171,67 @@ class TextChecker:
             return f"matches it with {literal!r}, which has two readings"
         for separator in separators:
             pair = pair or self._facts.find_two_spellings(
-                columns, literals, [separator, *filter(rules.get, rules)]
+                columns, constants, literals, [separator, *filter(rules.get, rules)]
             )
         return pair and f"matches values in different formats, such as {pair[0]!r} and {pair[1]!r}"
 
     def _describe_substring_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]
     ) -> str | None:
-        pair = _find_two_date_formats(set(map(spelling.remove_time, texts)))
+        pair = find_two_date_formats(set(map(spelling.remove_time, texts)))
         return (
             pair
             and f"reads parts of dates in different formats, such as {pair[0]!r} and {pair[1]!r}"
         )
+
+    def _describe_pattern_problem(
+        self, use: TextUse, columns: list[InputColumn], texts: set[str]
+    ) -> str | None:
+        if self._has_dates(columns):
+            if problem := self._describe_substring_problem(use, columns, texts):
+                return problem
+            if not use.literals:
+                return "matches dates with a pattern that is not a constant"
+            for pattern in sorted(use.literals):
+                if not self._is_date_pattern_safe(use.function, pattern, columns, texts):
+                    return (
+                        f"matches {min(texts)!r} with {pattern!r}, which may assume another format"
+                    )
+        elif use.literals and not use.function.startswith(("regexp", "try_")):
+            folded = ", ".join(map(_FOLDED_TEXT.format, ("value", "pattern")))
+            query = f"""
+                SELECT value FROM texts, unnest($patterns::VARCHAR[]) AS patterns(pattern)
+                GROUP BY value
+                HAVING bool_or("{use.function}"({folded})::BOOLEAN)
+                    AND NOT bool_or("{use.function}"(value, pattern)::BOOLEAN)
+                """
+            if row := self._facts.query_texts(query, columns, patterns=list(use.literals)):
+                return f"has a pattern that misses {row[0]!r} only because of its spelling"
+        return None
+
+    def _is_date_pattern_safe(
+        self, function: str, pattern: str, columns: list[InputColumn], texts: set[str]
+    ) -> bool:
+        """The pattern must match some date in the format of `columns`."""
+        if function == "try_strptime":
+            return self._facts.has_match(columns, function, pattern)
+        if not spelling.has_digit(re.sub(r"\{[\d,]+\}|0-9", "", pattern)):
+            return True
+        has_year = re.search(r"\d{3}", pattern)
+        dates = filter(spelling.has_digit, texts)
+        if not has_year and not all(ISO_DATE.match(it) or ISO_TIME.match(it) for it in dates):
+            return False  # Two digits may be meant as another field.
+        if self._facts.has_match(columns, function, pattern):
+            return True
+        return bool(has_year or re.search("[-:]", pattern)) and self._facts.has_match(
+            columns,
+            function,
+            re.sub(r"\d\d", "11", pattern),
+            r"regexp_replace(value, '\d\d', '11', 'g')",
+        )
+
+    def _has_dates(self, columns: list[InputColumn]) -> bool:
+        return any(has_dates(self._facts.get_examples(it.remove_steps())) for it in columns)
 
     def _get_separators(self, origins: Origins) -> tuple[DecimalSeparator, ...]:
         column = get_unbounded_column("", "decimal")
@@ -198,34 +246,5 @@ class TextChecker:
         return len(orders) > 1 and (None in orders or len(set(orders)) > 1)
 
 
-def _choose_parse_function(texts: Collection[str]) -> str | None:
-    if any(_get_date_format(it) and not it.isdigit() for it in texts):
-        return "parse_date"
-    if any(_CALENDAR_TEXT.search(it) and not spelling.parse_number(it) for it in texts):
-        return "strptime"
-    if any(map(_is_ordered_value, texts)):
-        return "parse_number"
-    return "parse_boolean" if all(it.lower() in spelling.BOOLEANS for it in texts) else None
-
-
-def _is_ordered_value(text: str) -> bool:
-    is_number = _QUANTITY.fullmatch(text) or spelling.parse_number(text)
-    return bool(is_number or _get_date_format(text) or _CALENDAR_TEXT.search(text))
-
-
-def _get_date_format(text: str) -> str | None:
-    """An invalid date stands for the valid ones of its format, so the digits are ignored."""
-    if not spelling.parse_date(re.sub(r"\d", "1", text)):
-        return None
-    return re.sub(r"\d\d?", "0", re.sub(r"[A-Za-z]{2,}", "a", text))
-
-
 def _needs_date_order(text: str) -> bool:
     return any(spelling.parse_date(re.sub(r"\d", "1", text)))
-
-
-def _find_two_date_formats(texts: set[str]) -> tuple[str, str] | None:
-    dates = list(
-        {_get_date_format(it): it for it in sorted(filter(_get_date_format, texts))}.values()
-    )
-    return (dates[0], dates[1]) if len(dates) > 1 and not all(map(str.isdigit, dates)) else None

@@ -8,6 +8,7 @@ from typing import Any
 from stickystats.query.units import ColumnType
 from stickystats.store.ingest.sql.origins import (
     OPERAND_FIELDS,
+    PRESERVING_FUNCTION,
     Computed,
     InputColumn,
     Node,
@@ -18,6 +19,7 @@ from stickystats.store.ingest.sql.origins import (
     get_function_name,
     get_type,
     iterate_operands,
+    list_text_constants,
 )
 from stickystats.store.ingest.sql.tokens import get_input_name
 
@@ -33,11 +35,26 @@ _ORDERING_FUNCTION = re.compile(
 _SELECTING_FUNCTION = re.compile(r"arg_?(min|max)\w*|(min|max)_by")  # Orders by argument 2.
 _ORDERING_NODE = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN|NOT_BETWEEN)\w*|(A|DE)SCENDING")
 _PREDICATE_NODE = re.compile("COMPARE_|CONJUNCTION_")
-_EQUALITY_FUNCTION = re.compile(r"(list|array)_(contains|has\w*|position|indexof|intersect|unique)")
-_SUBSTRING_FUNCTION = re.compile(
-    r"!?~~\*?|left|right|substr(ing)?|array_slice|(starts|ends)_with|prefix|suffix|\^@|try_strptime"
+_EQUALITY_FUNCTION = re.compile(
+    r"(list|array)_(contains|has\w*|position|indexof|intersect|unique)"
+    r"|map_(contains|extract)|element_at|&&|@>|<@"
 )
-_CONVERTED_TYPE = re.compile(r"\w*INT(EGER)?|FLOAT|DOUBLE|DECIMAL|BOOLEAN|DATE|TIMESTAMP.*")
+_GROUPING_FUNCTION = re.compile(r"mode|histogram|entropy|approx_(count_distinct|top_k)")
+_SUBSTRING_FUNCTION = re.compile(r"left|right|substr(ing)?|array_slice|regexp_extract(_all)?")
+_PATTERN_FUNCTION = re.compile(
+    r"!?~~[*~]?|(not_)?i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains|instr|strpos"
+    r"|position|regexp_(matches|full_match)|try_strptime"
+)
+# These give a typed result that does not depend on how a value is spelled, or state the format.
+_NEUTRAL_FUNCTION = re.compile(
+    r"count|(str)?len|(array_|char_|character_)?length|cardinality|typeof|strptime|_parse_boolean"
+)
+_COLLECTING_FUNCTIONS = ("list", "array_agg", "string_agg", "group_concat", "listagg")
+# The result of these is the same, or the same set of codes, for a list in any order.
+_UNORDERED_FUNCTION = re.compile(
+    r"|__cast|count|len|(array_)?length|string_agg|(list|array)_(distinct|contains|has\w*)"
+)
+_CONVERTED_TYPE = re.compile(r"\w*INT(EGER)?|FLOAT|DOUBLE|DECIMAL|BOOLEAN|DATE|TIME.*")
 # The index of the operand that is an inclusive lower or an exclusive upper bound of the other.
 _PERIOD_START_INDEXES = {
     "COMPARE_GREATERTHANOREQUALTO": 1,
@@ -60,12 +77,13 @@ Columns = list[Origins] | None  # An operator's output. With None, any input may
 
 @dataclass(frozen=True)
 class TextUse:
-    kind: str  # "order", "equality", "cast", "substring", or one of the `PARSED_TYPES`.
+    kind: str  # order, equality, cast, substring, pattern, null, other, or a parsed type.
     origins: Origins
     target_type: Node | None = None  # Of a cast.
     is_comparison: bool = False  # As opposed to sorting or grouping the values of one expression.
     literals: frozenset[str] = frozenset()  # Set if one operand is compared with constants only.
     has_period_start: bool = False  # The comparison is `operand >= constant`, or its negation.
+    function: str = ""  # For "pattern" and "other".
 
 
 class PlanTracer:
@@ -176,7 +194,9 @@ class PlanTracer:
             if table_name in self._views_by_table:
                 self.scanned_views.add(self._views_by_table[table_name])
             columns = dict(enumerate(self._tables.get(table_name or "") or ()))
-            default = self._all_origins if table_name else Origins()
+            default = self._all_origins if table_name else Origins([Computed.TEXT])
+            if get_function_name(node) == "unnest":
+                default = Origins(list_text_constants(node.get("parameters")))
             return [columns.get(it["index"], default) for it in node["column_indexes"]] or [default]
         if kind in ("CTE_REF", "DELIM_GET"):
             return self._tables.get(node.get("cte_index", -1))
@@ -218,12 +238,16 @@ class PlanTracer:
         elif kind == "BOUND_COLUMN_REF":  # Below a lateral function, references have no index.
             origins = self._all_origins if inputs is None else Origins().union(*inputs)
         elif kind == "VALUE_CONSTANT":
-            value = node["value"].get("value")
-            return Origins([value] if isinstance(value, str) else [])
+            return Origins(list_text_constants(node["value"]))
         else:
             operands = [self._trace_expression(it, inputs) for it in iterate_operands(node)]
             origins = Origins().union(*operands)
-            if _SELECTING_FUNCTION.fullmatch(function):
+            if Computed.SORTED in origins and not _UNORDERED_FUNCTION.fullmatch(function):
+                self._uses.append(TextUse("order", origins))
+            if operands and self._is_sorted_collection(node, operands[0], inputs):
+                node.pop("order_bys", None)
+                origins |= {Computed.SORTED}
+            elif _SELECTING_FUNCTION.fullmatch(function):
                 self._uses.append(TextUse("order", operands[1]))
                 origins = operands[0]
             else:
@@ -238,16 +262,23 @@ class PlanTracer:
                 self._uses.append(TextUse("equality", self._trace_expression(partition, inputs)))
         return self._derive_origins(node, operands, origins)
 
+    def _is_sorted_collection(self, node: Node, origins: Origins, inputs: Columns) -> bool:
+        """Return whether `node` is `list_sort(codes)` or like `list(code ORDER BY code)`."""
+        function, orders = get_function_name(node), (node.get("order_bys") or {}).get("orders")
+        if function in _COLLECTING_FUNCTIONS and orders:
+            return all(self._trace_expression(it["expression"], inputs) == origins for it in orders)
+        return function in ("list_sort", "array_sort")
+
     def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
         if "return_type" not in node:
             return Origins() if _PREDICATE_NODE.match(str(node.get("type"))) else origins
-        has_text = "VARCHAR" in str(node["return_type"])
-        return derive_origins(node, operands, origins) if has_text else Origins()
+        return derive_origins(node, operands, origins) if _has_text(node) else Origins()
 
     def _add_uses(self, node: Node, operands: list[Origins]) -> None:
         kind, function = str(node.get("type")), get_function_name(node)
         origins = Origins().union(*operands)
         is_list_search = function == "contains" and get_type(node["children"][0])["id"] != "VARCHAR"
+        is_distinct = node.get("distinct") or node.get("aggregate_type") == "DISTINCT"
         if function in PARSED_TYPES:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
@@ -256,17 +287,36 @@ class PlanTracer:
             self._add_comparison(use_kind, operands, _PERIOD_START_INDEXES.get(kind))
         elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
             self._uses.append(TextUse("order", origins))
-        elif node.get("distinct") or node.get("aggregate_type") == "DISTINCT":
-            if function not in ("list", "array_agg", "string_agg"):  # These keep each spelling.
+        elif is_distinct or _GROUPING_FUNCTION.fullmatch(function):
+            if function not in _COLLECTING_FUNCTIONS:  # These keep each spelling.
                 self._uses += [TextUse("equality", it) for it in operands]
         elif _SUBSTRING_FUNCTION.fullmatch(function):
             self._uses.append(TextUse("substring", operands[0]))
-        elif kind == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(
-            get_element_type(get_type(node))["id"]
+        elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
+            self._uses.append(TextUse("null", origins))
+        elif _PATTERN_FUNCTION.fullmatch(function):
+            self._add_pattern(function, operands)
+        elif kind == "OPERATOR_CAST":
+            type_name = get_element_type(get_type(node))["id"]
+            if _CONVERTED_TYPE.fullmatch(type_name):
+                self._uses.append(TextUse("cast", origins, node["return_type"]))
+            elif type_name != "UUID" and (type_name == "VARIANT" or not _has_text(node)):
+                self._uses.append(TextUse("other", origins, function=f"a cast to {type_name}"))
+        elif not (
+            _has_text(node)  # Then the uses of the result are checked.
+            or _NEUTRAL_FUNCTION.fullmatch(function)
+            or PRESERVING_FUNCTION.fullmatch(function)
         ):
-            self._uses.append(TextUse("cast", origins, node["return_type"]))
-        elif kind == "OPERATOR_CAST" and get_type(node)["id"] in ("BLOB", "VARIANT"):
-            self._uses.append(TextUse("order", origins))  # Later uses cannot be traced.
+            self._uses.append(TextUse("other", origins, function=function))
+
+    def _add_pattern(self, function: str, operands: list[Origins]) -> None:
+        function = function.removeprefix("!").removeprefix("not_")
+        function = {"like_escape": "~~", "ilike_escape": "~~*"}.get(function, function)
+        patterns = frozenset(it for it in operands[1] if isinstance(it, str))
+        patterns = patterns if patterns == operands[1] else frozenset()
+        self._uses.append(TextUse("pattern", operands[0], literals=patterns, function=function))
+        if function == "~~" and (exact := [it for it in patterns if not re.search("[%_]", it)]):
+            self._add_comparison("equality", [operands[0], Origins(exact)])
 
     def _add_comparison(
         self, kind: str, operands: list[Origins], start_index: int | None = None
@@ -276,6 +326,8 @@ class PlanTracer:
         variables = [it for it in operands if not all(isinstance(origin, str) for origin in it)]
         literals = frozenset(str(text) for it in operands if it not in variables for text in it)
         origins = Origins().union(*operands)
+        if len({Computed.CONCATENATION in it for it in variables}) > 1:
+            origins |= {Computed.TEXT}
         literals = literals if len(variables) == 1 else frozenset()
         has_period_start = start_index is not None and operands[start_index] not in variables
         self._uses.append(TextUse(kind, origins, None, True, literals, has_period_start))
@@ -297,6 +349,10 @@ class DependencyTracer(PlanTracer):
         if self._operator_kind != "PROJECTION":
             self.used_columns |= origins
         return origins
+
+
+def _has_text(node: Node) -> bool:
+    return "VARCHAR" in str(node.get("return_type"))
 
 
 def _has_typed_argument(call: Node) -> bool:

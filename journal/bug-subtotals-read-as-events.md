@@ -1,0 +1,20 @@
+# A query added subtotals to their events
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** `1,Total,5` after `1,a,2` and `1,b,3` doubled the patient's sum. Excel's `1 Total` after every key
+doubled the number of patients.
+
+**Cause.** Only the key and the last row's first field were checked for a label, and text among numbered keys
+only if it was rare.
+
+**Fix.** `sql/subtotals.py` searches every text column of a query's tables for labels. It refuses one whose rows
+have the sum, mean or count of their key's other rows, unless the query names it. `1 Total` is never a key.
+
+Refusing every label would refuse total cholesterol and total resections. A tolerance of 0.5% took the year 2024
+for the sum of 2020, so it is now the rounding error.
+
+**Test.** `test_sql_misreads.py` and `test_load_properties.py` in `tests/store`.
+
+**Cost.** One more scan of each text column. A real value that is a sum, such as total bilirubin, must be named in
+the query or by `--exact-spelling`. A subtotal without an English label cannot be told from an event.

@@ -1,0 +1,58 @@
+"""Recognising the text of dates, times and quantities, whether or not a parser reads it."""
+
+import re
+from collections.abc import Collection
+
+from stickystats.store.ingest import spelling
+
+ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:[\d:.]+Z?)?")
+ISO_TIME = re.compile(r"\d\d:\d\d(:\d\d(\.\d+)?)?")
+YEAR_AND_PERIOD = re.compile(r"(19|20)\d\d([-/]|[- ]?[QWMqwm])\d\d?")
+# Dates, months and times that the parsers need not read. Also valid in RE2.
+CALENDAR_TEXT = re.compile(
+    r"(?i)^\d\d?[-/.](\d\d?[-/.]\d\d(\d\d)?|(19|20)\d\d)\b|^\d:\d\d|:\d\d ?[ap]m$"
+    r"|\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d"
+    r"|^\d\d?-(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)$"
+    r"|^\d\d/\d\d$|^(19|20)\d\d[-/m]\d$|^q[1-4][-/ ]\d"
+)
+
+_QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
+
+
+def choose_parse_function(texts: Collection[str]) -> str | None:
+    if any(get_date_format(it) and not it.isdigit() for it in texts):
+        return "parse_date"
+    if any(CALENDAR_TEXT.search(it) and not spelling.parse_number(it) for it in texts):
+        return "strptime"
+    if any(_QUANTITY.fullmatch(it) or spelling.parse_number(it) for it in texts):
+        return "parse_number"
+    return "parse_boolean" if all(it.lower() in spelling.BOOLEANS for it in texts) else None
+
+
+def has_dates(texts: Collection[str]) -> bool:
+    """Return whether `texts` has dates, months or times. A lone 20240131 may be an id."""
+    numbered = list(filter(spelling.has_digit, texts))
+    return (
+        choose_parse_function(numbered) in ("parse_date", "strptime")
+        or any(ISO_TIME.fullmatch(it) or YEAR_AND_PERIOD.fullmatch(it) for it in numbered)
+        or (bool(numbered) and all(it[0] in "12" and spelling.parse_date(it) for it in numbered))
+    )
+
+
+def get_shape(text: str) -> str:
+    return re.sub(r"\d", "0", re.sub(r"[A-Za-z]{2,}", "a", text))
+
+
+def get_date_format(text: str) -> str | None:
+    """An invalid date stands for the valid ones of its format, so the digits are ignored."""
+    if not spelling.parse_date(re.sub(r"\d", "1", text)):
+        return None
+    return get_shape(text).replace("00", "0")
+
+
+def find_two_date_formats(texts: set[str]) -> tuple[str, str] | None:
+    dates = list(
+        {get_date_format(it): it for it in sorted(filter(get_date_format, texts))}.values()
+    )
+    return (dates[0], dates[1]) if len(dates) > 1 and not all(map(str.isdigit, dates)) else None

@@ -1,0 +1,105 @@
+"""The cases in which text is ordered as its values are. Any other ordering is refused."""
+
+import re
+
+from stickystats.store.ingest import spelling
+from stickystats.store.ingest.sql.facts import InputFacts
+from stickystats.store.ingest.sql.origins import Computed, InputColumn, is_computed
+from stickystats.store.ingest.sql.text_formats import (
+    CALENDAR_TEXT,
+    ISO_DATE,
+    ISO_TIME,
+    YEAR_AND_PERIOD,
+    get_shape,
+)
+from stickystats.store.ingest.sql.text_uses import TextUse
+
+_ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
+_ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
+_CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
+# Returns a row unless every text with a digit is a hash, or is a name or code such as `5-FU` or
+# `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
+# with two numbers as in `W02-23`, a later part may be the more significant one.
+_UNORDERED_NAME_QUERY = r"""
+    WITH names AS (
+        SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
+               regexp_replace(
+                   regexp_replace(value, '(^|\D\.|[^.\d])(\d)',
+                                  '\1' || repeat('0', 30) || '\2', 'g'),
+                   '0*(\d{30})', '\1', 'g') AS padded,
+               CASE WHEN NOT regexp_full_match(value, '\pL\d[\dAB][\w.]{0,5}')
+                   THEN regexp_extract(value, '^\D*([\d.]+)[^\d.]+\d', 1) END AS first_number
+        FROM texts
+        WHERE regexp_matches(value, '\d') AND NOT (
+            regexp_full_match(value, '\{?[-\da-fA-F]{16,}\}?') AND regexp_matches(value, '\pL'))
+    )
+    SELECT value FROM names
+    QUALIFY NOT regexp_matches(value, '^(\d+(,\d+)*-)?\pL')
+        OR regexp_matches(value, $calendar_text)
+        OR padded < lag(padded) OVER (ORDER BY value)
+        OR first_number <> min(first_number) OVER (PARTITION BY template)
+        OR regexp_matches(value, '(\pL{3}|\W)(19|20)\d\d$')
+            AND min(template) OVER () <> max(template) OVER ()
+"""
+
+
+def is_order_safe(
+    facts: InputFacts, use: TextUse, columns: list[InputColumn], texts: set[str]
+) -> bool:
+    """`texts` has examples of every format of `columns`."""
+    constants = {it for it in use.origins if isinstance(it, str) and spelling.has_digit(it)}
+    if use.literals and all(map(_CODE_OR_WORD.fullmatch, use.literals)):
+        # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9, V10 is no code.
+        letters = "".join(it[0] for it in use.literals & constants)
+        return not (letters and facts.has_match(columns, "regexp_full_match", rf"[{letters}]\d"))
+    if is_computed(use.origins):
+        timestamps = _concatenate_timestamps(facts, use, columns)
+        if timestamps is None:
+            return not any(map(spelling.has_digit, texts))
+        texts = timestamps
+    if all(text.lower() in spelling.BOOLEANS for text in texts | constants):
+        values = [spelling.BOOLEANS[text.lower()] for text in sorted(texts | constants)]
+        return values == sorted(values)
+    periods = filter(_ISO_PERIOD.fullmatch, use.literals if use.has_period_start else ())
+    # A prefix sorts before every text that starts with it.
+    prefixes = {it for it in periods if len(it) < min(map(len, texts))}
+    if prefixes and not all(get_shape(a).startswith(get_shape(b)) for a in texts for b in prefixes):
+        return False
+    return _has_one_sortable_format(
+        facts, columns, texts, constants - prefixes
+    ) or not facts.query_texts(
+        _UNORDERED_NAME_QUERY, columns, texts | constants, calendar_text=CALENDAR_TEXT.pattern
+    )
+
+
+def _concatenate_timestamps(
+    facts: InputFacts, use: TextUse, columns: list[InputColumn]
+) -> set[str] | None:
+    """Return examples of `day || ' ' || clock`, or None for any other computed text."""
+    others = use.origins - {Computed.CONCATENATION, Computed.SORTED, *columns, *use.literals}
+    if not others <= {" ", "T"}:
+        return None
+    texts = {text for column in columns for text in facts.get_examples(column)}
+    times = {it for it in texts if ISO_TIME.fullmatch(it.lstrip(" T"))}
+    return {
+        f"{day}{separator}{time}"
+        for day in texts - times
+        for separator in others or [""]
+        for time in times
+    } or None
+
+
+def _has_one_sortable_format(
+    facts: InputFacts, columns: list[InputColumn], texts: set[str], constants: set[str]
+) -> bool:
+    texts = texts | constants
+    if len(columns) == 1 and not constants:
+        texts = {re.sub(r"(:\d\d)\.\d+$", r"\1", text) for text in texts}
+    times = set() if constants else set(filter(ISO_TIME.fullmatch, texts))  # Of `(day, clock)`.
+    if any(len(set(map(get_shape, group))) > 1 for group in (times, texts - times)):
+        return False
+    if all(it.steps for it in columns) and all(map(_ISO_MONTH.fullmatch, texts)):
+        texts = {text for it in columns for text in facts.get_examples(it.remove_steps())}
+    formats = (ISO_DATE, ISO_TIME, YEAR_AND_PERIOD)
+    texts = {re.sub(r"^(\d{4}-\d\d-\d\d)(?=\d)", r"\1 ", it) for it in texts}  # `day || clock`.
+    return all(any(it.fullmatch(text) for it in formats) for text in texts)
