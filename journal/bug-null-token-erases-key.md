@@ -11,7 +11,7 @@
 
 **Test.** `test_token_does_not_erase_an_alphabetic_key` in `tests/store/test_sql_misreads.py`.
 
-**Cost.** Such an export needs `--null COLUMN=TOKEN`.
+**Cost.** Such an export needed `--null COLUMN=TOKEN`.
 
 **Second fix.** That rule still erased `NA` beside `ALICE`, and refused `NA` beside `NB`, which 0.5.0 loaded. No
 token applies to a column of the key's name any more. The load instead stops where the token would do harm: if
