@@ -1,5 +1,8 @@
 """A deleted source is no drift, and an unmounted source is an incomplete check."""
 
+import shutil
+import zipfile
+
 import pytest
 
 from stickystats.protocol.source_file import SourceState
@@ -16,6 +19,29 @@ def test_deleting_a_source_beside_a_skipped_file_is_no_drift(tmp_path, skipped_n
     monitor = SourceMonitor(describe_sources([tmp_path]))
     source_path.unlink()
     assert SourceState.CHANGED not in monitor.read_report().states
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "is_drift"),
+    [
+        ("table/_SUCCESS", "", False),
+        ("table/README.md", "# Export", False),
+        ("table/notes.txt", "Exported by the registry.", False),
+        ("__MACOSX/table/._part-0.csv", "\0", False),
+        ("table/part-1.csv", "id\n2\n", True),
+        ("table/other.csv", "id\n2\n", True),
+        ("table/other.dat", "2,true\n", True),
+    ],
+)
+def test_archive_without_its_extracted_files(tmp_path, name, content, is_drift):
+    with zipfile.ZipFile(path := tmp_path / "delivery.zip", "w") as archive:
+        archive.writestr("table/part-0.csv", "id,x\n1,true\n")
+        archive.extractall(tmp_path)
+    monitor = SourceMonitor(describe_sources([tmp_path]))
+    with zipfile.ZipFile(path, "a") as archive:
+        archive.writestr(name, content)
+    shutil.rmtree(tmp_path / "table")
+    assert (SourceState.CHANGED in monitor.read_report().states) == is_drift
 
 
 @pytest.mark.parametrize(

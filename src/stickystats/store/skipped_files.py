@@ -4,6 +4,7 @@ import os
 import re
 import stat
 import zipfile
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -41,17 +42,14 @@ class SkipRules:
     def may_hold_rows(self, path: Path) -> bool:
         """Raises OSError if the result depends on content that cannot be read."""
         name, stem = path.name.lower(), remove_format_suffixes(path)
-        if name.endswith(BACKUP_SUFFIXES) or _NON_DATA_NAME.fullmatch(name) or stem in self._stems:
-            return False
-        described_name = _DESCRIPTION_SUFFIX.sub("", name)
-        if remove_format_suffixes(path.parent / described_name) in self._stems:
+        if self._has_skipped_name(path):
             return False
         try:
             status = path.stat()
             if not stat.S_ISREG(status.st_mode) or status.st_size == 0:
                 return False
             if name.endswith(".zip"):
-                return not _is_extracted_archive(path, self._data_files)
+                return not self._is_extracted_archive(path)
             if _get_series_name(stem) in self._series_names or status.st_size > MAX_NOTE_BYTES:
                 return True
             return not _is_note(path.read_bytes())
@@ -59,6 +57,49 @@ class SkipRules:
             if os.path.lexists(path):
                 raise  # The target of a dangling link may be an unmounted part.
             return False
+
+    def _has_skipped_name(self, path: Path) -> bool:
+        name = path.name.lower()
+        if name.endswith(BACKUP_SUFFIXES) or _NON_DATA_NAME.fullmatch(name):
+            return True
+        described_path = path.parent / _DESCRIPTION_SUFFIX.sub("", name)
+        return not self._stems.isdisjoint(map(remove_format_suffixes, (path, described_path)))
+
+    def _is_extracted_archive(self, path: Path) -> bool:
+        """The extracted files may have been deleted since their publication."""
+        try:
+            with zipfile.ZipFile(path) as archive:
+                members = {path.parent / it.filename: it for it in archive.infolist()}
+                is_loaded = not self._data_files.isdisjoint(members)
+                return all(
+                    file.stat().st_size == member.file_size
+                    if file.is_file()
+                    else file in self._data_files
+                    or (is_loaded and self._is_skipped_member(archive, member, file))
+                    for file, member in members.items()
+                    if not member.is_dir()
+                )
+        except (zipfile.BadZipFile, RuntimeError, EOFError, zlib.error):
+            return False  # It is damaged or encrypted.
+
+    def _is_skipped_member(
+        self, archive: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path
+    ) -> bool:
+        names = set(Path(member.filename).parts) - {".."}
+        if any(map(is_hidden_name, names)) or self._has_skipped_name(path):
+            return True
+        return member.file_size == 0 or (
+            path.suffix.lower() in ("", ".txt")
+            and _get_series_name(remove_format_suffixes(path)) not in self._series_names
+            and member.file_size <= MAX_NOTE_BYTES
+            and member.compress_type in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED)
+            and _is_note(archive.read(member))
+        )
+
+
+def is_hidden_name(name: str) -> bool:
+    """`_SUCCESS` is a marker, but `_year=2024` is a partition."""
+    return name.startswith(".") or (name.startswith("_") and "=" not in name)
 
 
 def remove_format_suffixes(path: Path) -> Path:
@@ -68,23 +109,6 @@ def remove_format_suffixes(path: Path) -> Path:
 
 def _get_series_name(stem: Path) -> str:
     return re.sub(r"[\W\d_]+", "", stem.name)
-
-
-def _is_extracted_archive(path: Path, data_files: set[Path]) -> bool:
-    """A member that is among `data_files` may have been deleted since its publication."""
-    try:
-        with zipfile.ZipFile(path) as archive:
-            sizes = {
-                path.parent / it.filename: it.file_size
-                for it in archive.infolist()
-                if not it.is_dir()
-            }
-    except zipfile.BadZipFile:
-        return False
-    return all(
-        file.stat().st_size == size if file.is_file() else file in data_files
-        for file, size in sizes.items()
-    )
 
 
 def _is_note(content: bytes) -> bool:

@@ -24,6 +24,8 @@ from stickystats.store.source_listing import (
 from stickystats.store.timestamps import has_reliable_timestamps
 
 AUDIT_CORE_SHARE = 0.002  # Spent on hashing files that look unchanged.
+# A write sets the timestamps when it begins, and a reader cannot wait for one with O_DIRECT.
+MAX_DIRECT_WRITE_NS = 60 * 10**9
 _READ_SIZE_BYTES = 1 << 18
 
 StatSignature = tuple[int, int, int, int, int]
@@ -79,7 +81,8 @@ class FileMonitor:
         self._signature = verified_signature
         self._is_changed = False
         self._has_reliable_timestamps: bool | None = None
-        self._last_signature: StatSignature | None = None
+        self._last_signature = verified_signature
+        self._may_have_direct_write = False  # One may have outlasted the latest hash.
         self.version = 0  # Increases whenever a check finds the file written or replaced.
 
     def has_changed(self, is_strict: bool = False) -> bool:
@@ -90,14 +93,18 @@ class FileMonitor:
         with self._lock:
             status = os.stat(self.path)
             signature = get_stat_signature(status)
-            self.version += signature != self._last_signature
+            if signature != self._last_signature:
+                self.version += 1
+                self._may_have_direct_write = self._last_signature is not None
             self._last_signature = signature
             if status.st_size != self._size_bytes:
                 return True
-            if signature != self._signature:
+            if signature != self._signature or (is_strict and self._may_have_direct_write):
                 self._signature = self._has_reliable_timestamps = None
                 self._on_hash()
-                is_recent = abs(time.time_ns() - status.st_ctime_ns) < _get_tick_ns(status)
+                age_ns = abs(time.time_ns() - status.st_ctime_ns)
+                is_recent = age_ns < _get_tick_ns(status)
+                self._may_have_direct_write &= age_ns < MAX_DIRECT_WRITE_NS
                 is_clean = _write_back_pages(self.path)
                 self._is_changed = hash_file(self.path, self._on_hash) != self.digest
                 if get_stat_signature(self.path.stat()) != signature:
@@ -127,7 +134,7 @@ class FileMonitor:
     def get_verified_signature(self) -> StatSignature | None:
         """Return a signature with which the file certainly has the digest, if one is known."""
         with self._lock:
-            return None if self._is_changed else self._signature
+            return None if self._is_changed or self._may_have_direct_write else self._signature
 
 
 class DirectoryMonitor:
@@ -303,6 +310,9 @@ def _get_tick_ns(status: os.stat_result) -> int:
 def _write_back_pages(path: Path) -> bool:
     """Return whether all pages are clean. Only then does a mapped write update the timestamps."""
     with path.open("rb") as file:
+        # This waits for the inode lock of a buffered write in progress. On XFS, a read does.
+        with suppress(OSError):  # The file is empty, or its file system has no SEEK_DATA.
+            os.lseek(file.fileno(), 0, os.SEEK_DATA)
         try:
             os.fdatasync(file.fileno())
         except OSError as error:

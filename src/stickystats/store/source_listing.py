@@ -17,7 +17,7 @@ from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
 from stickystats.store.options import LoadError
-from stickystats.store.skipped_files import BACKUP_SUFFIXES, SkipRules
+from stickystats.store.skipped_files import BACKUP_SUFFIXES, SkipRules, is_hidden_name
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
 DATA_SUFFIXES = (*PARQUET_SUFFIXES, ".csv", ".tsv", ".csv.gz", ".tsv.gz")
@@ -115,7 +115,7 @@ def _expand_wildcards(
                     matches.append(path)
             elif glob.has_magic(parts[0]):
                 names = [it for it in os.listdir(path) if it[0] != "." or parts[0][0] == "."]
-                names = [it for it in names if _is_hidden(parts[0]) or not _is_hidden(it)]
+                names = [it for it in names if is_hidden_name(parts[0]) or not is_hidden_name(it)]
                 pending += [(path / name, parts[1:]) for name in fnmatch.filter(names, parts[0])]
             else:
                 pending.append((path / parts[0], parts[1:]))
@@ -184,11 +184,6 @@ def list_other_entries(directory: Path, known_paths: Collection[Path]) -> list[P
     ]
 
 
-def _is_hidden(name: str) -> bool:
-    """`_SUCCESS` is a marker, but `_year=2024` is a partition."""
-    return name.startswith(".") or (name.startswith("_") and "=" not in name)
-
-
 def _has_data_suffix(path: Path) -> bool:
     return path.name.lower().endswith(DATA_SUFFIXES)
 
@@ -224,7 +219,7 @@ def _walk_directories(
         visited.add(real_path)
         files = []
         try:
-            entries = sorted(it for it in directory.iterdir() if not _is_hidden(it.name))
+            entries = sorted(it for it in directory.iterdir() if not is_hidden_name(it.name))
         except OSError as error:
             on_error(error)
             continue
