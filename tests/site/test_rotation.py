@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from decimal import Decimal
 
 import pytest
@@ -146,3 +147,21 @@ def test_publication_reaches_a_coordinator_that_was_down(network):
         publish_rows(network, "site-01", "s2", 11, timeout_s=2)
     network.start_all()
     wait_until(lambda: request_new_counts(network)["site-01"] == ("s2", 11))
+
+
+@pytest.mark.parametrize(("as_of", "expected"), [("2027-01-31", "other"), ("2027-03-31", "slow")])
+def test_overtaken_publication_is_compared_with_the_new_current_snapshot(network, as_of, expected):
+    def publish_other_snapshot(*_):
+        if not futures:
+            futures.append(
+                executor.submit(publish_rows, network, "site-01", "other", 11, as_of="2027-02-28")
+            )
+            futures[0].result()
+
+    futures = []
+    refusal = pytest.raises(ValueError, match="the current snapshot other is as of 2027-02-28")
+    with ThreadPoolExecutor() as executor, refusal if expected == "other" else nullcontext():
+        publish_rows(
+            network, "site-01", "slow", 11, as_of=as_of, on_upload_progress=publish_other_snapshot
+        )
+    assert request_new_counts(network)["site-01"] == (expected, 11)

@@ -22,7 +22,7 @@ from stickystats.site.server import methods
 from stickystats.site.server.methods import DatasetStatus, LedgerEntry
 from stickystats.site.server.transfer import UploadCallback
 from stickystats.site.state import commands
-from stickystats.site.state.administration import check_snapshot_id
+from stickystats.site.state.administration import OVERTAKEN_PUBLICATION, check_snapshot_id
 from stickystats.site.state.offers import Approval
 from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
@@ -112,8 +112,10 @@ def publish_snapshot(
                 return Publication(report, True, [], 0, upload_store(), {}, current)
             source_files = () if is_unwatched else tuple(report.source_files)
             check_sources(client, dataset, source_files, timeout_s)  # Before any rows are uploaded.
-            if doubts := _list_refresh_doubts(client, status, key, as_of, report.row_count):
-                confirm_refresh(f"snapshot {snapshot} {', and '.join(doubts)}")
+            check_refresh = partial(
+                _check_refresh, client, key, as_of, report.row_count, confirm_refresh
+            )
+            check_refresh(status)
             upload_failures = upload_store()
         source_reports = check_sources(client, dataset, source_files, timeout_s)
         command = commands.PublishSnapshot(
@@ -127,8 +129,9 @@ def publish_snapshot(
             status.erasure_count,
             source_reports,
             is_unwatched,
+            expected_snapshot=status.current_snapshot or "",
         )
-        event_number = client.submit_command(command)
+        event_number = _submit_publication(client, command, check_refresh)
         erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
     is_rebinding = snapshot in status.snapshots
@@ -243,6 +246,34 @@ def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> b
     if bound is None or key.snapshot == status.current_snapshot:
         return False
     return bound.is_repair_expected or _read_row_count(client, key) is None
+
+
+def _submit_publication(
+    client: StewardClient,
+    command: commands.PublishSnapshot,
+    check_refresh: Callable[[DatasetStatus], None],
+) -> int:
+    """Return the event number. `check_refresh` runs again if the current snapshot has changed."""
+    while True:
+        try:
+            return client.submit_command(command)
+        except RpcError as error:
+            if OVERTAKEN_PUBLICATION not in str(error):
+                raise
+        check_refresh(status := client.call_leader(methods.GetDataset(command.dataset)))
+        command = msgspec.structs.replace(command, expected_snapshot=status.current_snapshot or "")
+
+
+def _check_refresh(
+    client: StewardClient,
+    key: StoreKey,
+    as_of: str | None,
+    row_count: int,
+    confirm_refresh: Callable[[str], None],
+    status: DatasetStatus,
+) -> None:
+    if doubts := _list_refresh_doubts(client, status, key, as_of, row_count):
+        confirm_refresh(f"snapshot {key.snapshot} {', and '.join(doubts)}")
 
 
 def _list_refresh_doubts(

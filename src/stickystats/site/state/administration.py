@@ -33,6 +33,7 @@ OBSOLETE_PUBLICATION = (
     "a publication with --retire-previous ran during this one, and erased its upload; "
     "check that the source has no withdrawn rows, and publish again"
 )
+OVERTAKEN_PUBLICATION = "another snapshot became current during this publication; publish again"
 SNAPSHOT_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,63}")
 
 
@@ -279,6 +280,9 @@ class Administration:
         is_obsolete = command.erasure_count not in (None, dataset.erasure_count)
         if is_obsolete and command.snapshot not in dataset.snapshots:
             raise ValueError(OBSOLETE_PUBLICATION)
+        current = dataset.current_snapshot or ""
+        if command.expected_snapshot not in (None, current) and command.snapshot != current:
+            raise ValueError(OVERTAKEN_PUBLICATION)
         snapshot = dataset.snapshots.setdefault(
             command.snapshot, Snapshot(command.as_of, command.schema_version, b"", binding)
         )

@@ -66,6 +66,8 @@ class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
     erasure_count: int | None = None  # The dataset's, before the store was uploaded.
     source_reports: tuple[SourceReport, ...] = ()  # Of the hosts that checked `sources` before.
     is_unwatched: bool = False  # The steward chose to bind no `sources`.
+    # The current snapshot that the steward's command compared this one with, or "" for none.
+    expected_snapshot: str | None = None
 
 
 class UnwatchSources(DatasetCommand, frozen=True, tag=30):
