@@ -170,6 +170,19 @@ def test_published_release_that_a_repeated_drop_has_superseded_is_recovered(coor
     assert_recovered(coordinator, {release_id: document})
 
 
+def test_release_that_was_superseded_after_the_restore_keeps_its_redirect(coordinator, monkeypatch):
+    with coordinator.roll_back_on_exit():
+        publish_documents(coordinator, PROBE_QUERIES[1:2])
+    with monkeypatch.context() as patch:  # Every site commits, and nothing is published.
+        patch.setattr(coordinator.application, "finish_assembly", lambda *arguments: None)
+        release_id = coordinator.request_release(PROBE_QUERIES[0])
+        assert coordinator.sites["site-c"].get_account() == ("0.2", "0")
+        coordinator.change_roster("site-a", "site-b")
+    assert isinstance(redirect := coordinator.machine.get_release(release_id), Redirect)
+    coordinator.recover_history("site-c")
+    assert coordinator.machine.get_release(release_id) == redirect
+
+
 @pytest.mark.parametrize("was_refused", [True, False])
 def test_request_that_was_open_at_the_backup_ends_as_it_did_before(coordinator, was_refused):
     site = coordinator.sites["site-b"]

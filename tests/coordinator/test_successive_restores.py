@@ -165,6 +165,16 @@ def test_recovered_release_costs_quota_once(coordinator, is_analyst_lost, report
     assert format_amount(account.charged) == "0.1"
 
 
+def test_charge_that_a_dropped_site_reports_counts_towards_the_quota(coordinator):
+    coordinator.apply_command(CREATE_ANALYST)
+    with coordinator.roll_back_on_exit():
+        coordinator.apply_command(create_admit_command("ada", [FIRST]))
+    coordinator.change_roster("site-a", "site-b")
+    report_charges(coordinator, coordinator.sites["site-c"])
+    account = coordinator.machine.state.analysts["ada"].accounts[DATASET]
+    assert format_amount(account.charged) == "0.1"
+
+
 @pytest.mark.parametrize("source", ["clock behind", "recovery", "report"])
 def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, source):
     backup = save_site(site)

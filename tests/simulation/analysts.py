@@ -267,13 +267,12 @@ class Analysts:
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
         refusal = submission.refusal
         self._world.counters[f"refusal: {refusal.code}"] += 1
-        if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_no_vote_lost(submission):
-            self._world.counters["no vote lost"] += 1
+        if self._has_refusal_cause(submission, refusal, refusal.sites):
             return
-        if ENDED_REQUEST_REFUSAL.detail in refusal.detail and self._is_ending_lost(submission):
-            self._world.counters["refusal lost"] += 1
-            return
-        has_cause = self._has_refusal_cause(submission, refusal, refusal.sites)
+        has_ended = ENDED_REQUEST_REFUSAL.detail in refusal.detail
+        is_no_vote_lost = has_ended and self._is_no_vote_lost(submission)
+        self._world.counters["no vote lost"] += is_no_vote_lost
+        has_cause = is_no_vote_lost or (has_ended and self._is_ending_lost(submission))
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
 
     def _list_submissions(self, definitions):
@@ -433,9 +432,10 @@ class Analysts:
 
     def _is_over_budget(self, site, submission):
         totals = self._model.list_reported_values(site, site.total, submission.started_ms)
-        if len(totals) == 1:
+        has_lost_charges = self._model.rollback_count and site.sent_draws - site.recorded_draws
+        if len(totals) == 1 and not has_lost_charges:
             return self._exceeds_total(site, submission, totals[0])
-        # What was admitted under another total does not wait for the site's reservations.
+        # What was admitted under another total, or too few charges, does not wait for reservations.
         return self._exceeds_total(site, submission, min(totals), site.voted_draws)
 
     def _exceeds_total(self, site, submission, total, reserved_draws=frozenset()):

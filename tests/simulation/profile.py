@@ -276,6 +276,11 @@ PRESETS = {
         "query_count": 36,
     },
 }
+PRESETS["lost_votes"] = PRESETS["doubts"] | {
+    "steward_action_names": ("toggle_drift",),
+    "steward_interval_ms": 200,
+    "forbids_smoker": False,
+}
 # The runner treats every attempt of these presets as one that was open at an upgrade.
 UNRECORDED_COMMIT_PRESETS = {
     f"unrecorded_{name}": PRESETS[name] for name in ("doubts", "dropped_doubts")

@@ -41,8 +41,19 @@ def test_sources_are_missing_only_between_a_lost_publication_and_the_next_one():
     assert not site.may_lack_sources(400)
 
 
+@pytest.fixture(scope="module")
+def lost_no_vote_seed():
+    """Return the first seed in which a rollback loses a justified no vote, and causes a refusal."""
+    for seed in range(600):
+        counters, failures = run_seeds([seed], "lost_votes")
+        assert not failures
+        if counters["no vote lost"]:
+            return seed
+    pytest.fail("no seed loses a no vote")
+
+
 @pytest.mark.parametrize("defect", ["no cause", "before the backup", "after the rollback"])
-def test_invalid_no_vote_does_not_excuse_a_refusal(monkeypatch, defect):
+def test_invalid_no_vote_does_not_excuse_a_refusal(monkeypatch, lost_no_vote_seed, defect):
     record_no_vote = Analysts._record_no_vote
 
     def record_invalid_no_vote(self, *arguments):
@@ -55,5 +66,5 @@ def test_invalid_no_vote_does_not_excuse_a_refusal(monkeypatch, defect):
             record_no_vote(self, *arguments)
 
     monkeypatch.setattr(Analysts, "_record_no_vote", record_invalid_no_vote)
-    _, [failure] = run_seeds([67], "restores")
+    _, [failure] = run_seeds([lost_no_vote_seed], "lost_votes")
     assert "refused without cause" in failure.message

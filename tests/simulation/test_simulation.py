@@ -242,9 +242,5 @@ def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
     run_passing_seeds([40027974])
 
 
-def test_request_is_refused_after_a_rollback_lost_a_justified_no_vote():
-    assert run_passing_seeds([211], "restores")["no vote lost"]
-
-
 def test_two_replicas_do_not_depose_each_other_in_every_term():
     run_passing_seeds([40078185])

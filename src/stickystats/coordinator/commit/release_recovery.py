@@ -115,12 +115,16 @@ class ReleaseRecovery:
         return commit.release_id in self._machine.state.requests
 
     def _is_commit_lost(self, commit: recovery.AttemptEvent) -> bool:
-        """A redirect from before the rollback is final, since nobody has seen that release."""
+        """A redirect is final, unless the lost entries can have published that attempt."""
         if not isinstance(self._machine.get_release(commit.release_id), Redirect):
             return self._is_lost(commit.release_id)
         state = self._machine.state
-        is_recent = state.rollback is not None and commit.attempt >= state.rollback.first_attempt
-        return is_recent and may_report_history(state, self._site)
+        if (rollback := state.rollback) is None or commit.attempt < rollback.first_attempt:
+            return False
+        is_new = rollback.last_attempt is not None and commit.attempt > rollback.last_attempt
+        if is_new and self._machine.archive.has_unsettled_attempt(commit.attempt):
+            return False  # This log has both started and superseded it.
+        return may_report_history(state, self._site)
 
     def _recover_open_requests(self) -> Task[None]:
         """A published release can be open again, and then be refused."""

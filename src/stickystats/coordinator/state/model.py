@@ -290,6 +290,7 @@ class Rollback(msgspec.Struct):
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
     are_sites_suspended: bool = True  # Until the operator's `ConfirmSites`.
     first_attempt: int = 0  # The lost entries can have published attempts from this number on.
+    last_attempt: int | None = None  # The last one that was started before the lost entries.
     # Approved before the lost entries, and not proposed then. A recovery does not activate them.
     obsolete_roster_ids: list[bytes] = []
     recovered_sites: list[str] = []  # Those whose history has been recovered completely.

@@ -123,10 +123,12 @@ class Quotas:
         else:
             if not account.roster_id and self._state.keeps_legacy_charges:
                 account.legacy_charge = account.charged
-            members = self._archive.get_roster(roster_id).site_names
+            members = dict.fromkeys(self._archive.get_roster(roster_id).site_names)
             charges = self._read_charges(analyst, dataset, (*amounts.sites, *members))
             for site in amounts.sites:
                 charges[site] += amounts.get_amount(site)
+                if site not in members:  # A repair reports the charges of a dropped site too.
+                    account.charged = max(account.charged, charges[site])
             self._archive.put_quota_charges(analyst, dataset, charges)
             account.roster_id, account.common_charge = roster_id, 0
             account.roster_maximum = max((charges[site] for site in members), default=0)

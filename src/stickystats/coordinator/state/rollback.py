@@ -13,6 +13,7 @@ def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
     open_attempts = [request.attempt for request in state.requests.values() if request.attempt]
     state.rollback = Rollback(first_attempt=min(open_attempts, default=state.last_attempt + 1))
+    state.rollback.last_attempt = state.last_attempt
     views = [view for site in state.sites.values() for view in site.datasets.values()]
     approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
     proposed_ids = [dataset.proposed_roster_id for dataset in state.datasets.values()]
