@@ -8,10 +8,13 @@ returned later, the analyst started from 0. The sum itself was not kept.
 **Fix.** The upgrade gives each site that such an account lacks an upper bound: the smaller of the analyst's charge
 and of everything that the site has charged. No displayed charge changes.
 
-**What remains.** If the site returned, and the analyst paid there, before this upgrade, the account looks like a
-correct one. The coordinator never recorded who paid for a release, and raising every such account would take quota
-from analysts who have not spent it. No site's budget is affected.
+If the site returned, and the analyst paid there, before this upgrade, the account looks like a correct one. It cannot
+be computed again, because those versions never recorded who paid for a release. But the archive has every roster, so
+the upgrade finds the sites that left and returned, and adds the same bound there, up to what the site has charged.
 
-**Test.** `tests/coordinator/test_determinism.py`, with an expected failure for the remainder.
+**Wrong guess.** The first fix left that case open, because raising every converted account seemed the only safe way.
 
-**Cost.** An analyst from before 0.4.0 can start above 0 at a site that joined after their last release.
+**Test.** `tests/coordinator/test_determinism.py`.
+
+**Cost.** An analyst from before 0.4.0 can start above 0 at a site that joined after their last release. In a dataset to
+which a site has returned, such an analyst's charge can up to double, unless version 0.5.0 kept their sum.

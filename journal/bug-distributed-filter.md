@@ -17,5 +17,12 @@ stay free. Looking both up in the ledger was rejected, because a restored coordi
 sites hold. Factoring before merging would separate other spellings. Groups above 48 conditions or 4,096
 table cells keep the old form. A description can look less like the filter that was typed.
 
+**Why an existing lineage cannot be fixed.** Let A and B be the two spellings. Take three histories from one state:
+0.5.0 then draws A, or B, or neither. Now replace the disks of the coordinator and of a site by copies of that first
+state, and upgrade. All three are the same system, so it gives A and B the same identities in each. The first history
+requires that A keeps its identity: otherwise its repeat has fresh noise, and the ledger shows one charge for two
+draws. The second requires that of B. So they differ in the third too. Any look-up in the ledgers, including a
+restriction to the new form, therefore trades a second draw that is charged for one that is not.
+
 Of 3,000 random pairs with up to 12 conditions on five columns, one still had two forms, because its
 expansion exceeded 48 conditions. Canonicalizing such a filter took 1.7 ms on average, on a busy machine.

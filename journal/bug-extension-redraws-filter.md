@@ -1,16 +1,32 @@
-# An added category value draws a filter again (open)
+# An added category value drew a filter again
 
 **Found by.** An independent tester (a model).
 
 **Symptom.** After `sex` gained a value, a site on its old snapshot drew and charged
-`sex = 'm' AND bmi < 13 OR sex = 'f' AND bmi < 12` again. Version 0.5.0 did not.
+`sex = 'm' AND bmi < 13 OR sex = 'f' AND bmi < 12` again. Version 0.5.0 did not, but did so for `sex <> 'm'`.
 
-**Cause.** The normal form omits a test that all values pass. Every version has the same dependence for `sex <> 'm'`.
+**Cause.** A canonical form lists category values and omits a test that all of them pass, so it depends on the
+schema. Every site's draw was identified by the form under the newest schema in use.
 
-**Fix.** None. The filter equals `bmi < 12 OR bmi < 13 AND sex = 'm'` before the extension, but not after it,
-so in any form that unites equivalent filters, one of the two must change. A fix needs each site to identify
-a draw by the form under its own snapshot's schema, and the coordinator's ledger to do the same.
+**Fix.** A site on an older schema draws the statistic's restriction to that schema (`query/restriction.py`), in old
+and new lineages. Definitions and release ids are unchanged. The coordinator's worker computes the restricted ids,
+and the admission fixes them per site. The site computes them again before it votes, since one noise stream must never
+cover two statistics. The ids are stored in the catalogue and the audit trail, from which restores and repairs take them.
 
-**Test.** `test_added_category_value_keeps_the_draws_of_older_snapshots`, expected to fail.
+A draw that version 0.5.0 made under the unrestricted id keeps that id. If the coordinator has lost that charge, the
+site refuses the restriction until a repair. If both have lost it, the request gets the restricted draw instead.
 
-**Cost.** The second draw is charged, so no budget is exceeded.
+**What failed, on paper.** No form can do this alone. `sex <> 'm'` and `sex = 'f'` must be equal before the extension
+and differ after it, so one of them changes. A form that says "all but" would separate that documented pair. If each
+side derived the ids by itself, the simplifier would run in `apply`, and two ledgers could disagree. Storing the
+restricted definitions would multiply an entry of up to 4 MiB by the number of schemas in use.
+
+A restore takes ids on the coordinator's word, so a cheap definition could mark a costly draw as charged. A site
+therefore refuses a request for a draw that it has at another cost.
+
+**Tests.** `tests/coordinator/test_restrictions.py` and `tests/query/test_restriction.py`. They replace an expected
+failure that demanded equal definitions under both schemas, which would have omitted the rows with the new value.
+
+**Cost.** While the sites use different schemas, a new request with a category takes one more worker job. A site spends
+about 20,000 steps per 200 ms on its checks, and postpones further votes. A statistic that needs more steps than that
+is not restricted. A histogram over the extended column has another cell, and remains a new statistic.

@@ -8,12 +8,14 @@
 complete document was discarded, and the request was drawn again.
 
 **Fix.** The leader logs that approval only once those attempts have closed. Meanwhile it logs no further votes on
-pooled attempts that the drop supersedes, so no site commits them. It does not wait if a site of the attempt is
-down, or for more than 5 s. `apply` is unchanged, so a drop still takes effect in one entry.
+pooled attempts that the drop supersedes, so no site commits them. It waits for at most 5 s.
+
+**What the first fix missed.** A roster can also be completed by another entry, such as a repeated proposal that every
+steward had approved. `apply` now only marks that roster, and the leader activates it after the same wait. The first fix
+also waited only for sites that were up, but a new leader has heard from none. That condition is gone.
 
 **Tests.** `tests/simulation/test_healthy_drop.py` and `tests/coordinator/test_pooled_drain.py`.
 
 **Cost.** The last approval, that site's other changes and new pooled releases can wait up to 5 s.
 
-**What remains.** A site that fails after its vote: see `bug-pooled-release-charged-twice.md`. By reading, a roster
-that another entry activates, such as a repeated proposal that every steward approved earlier, is not delayed.
+**What remains.** A site that fails after its vote: see `bug-pooled-release-charged-twice.md`.

@@ -12,3 +12,10 @@
 
 **Cost and alternatives.** An existing dataset keeps its prices, since another cost is another draw; its
 estimate states the larger margin. Narrowing the interval would change saved documents.
+
+**Why an existing lineage cannot be fixed.** A document is a function of its definition and values, so the request
+needs a higher cost. Take two histories: 0.5.0 saved this request after the coordinator's backup, or it did not. After
+a restore of that backup, the coordinator's state is the same in both. The first requires the old cost, or the repeat
+is a second draw. So the second gets the old cost too, and a refusal would deny the first its saved answer. Asking the
+sites moves the same argument to a site's backup. An analyst who needs the stated width can subtract one unit of the
+column divided by `expected_count` from the margin.

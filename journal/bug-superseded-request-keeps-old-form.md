@@ -16,8 +16,8 @@ votes keeps its definitions. The archive records their context, and the API trie
 the repeat is free. A waiting per-site request now uses the transitional roster too.
 
 **Wrong guesses.** One body per request is not enough: `sex <> 'male'` and `sex = 'female'` share a request
-under two values, and one id cannot redirect to two releases. Such a request is refused, and a redirect is
-followed only by the bodies that it was made for. An alias from the repeat's id to the kept release would
+under two values. Refusing both, and following a redirect only for the bodies that it was made for, were
+wrong too: see `bug-drop-refuses-shared-release.md`. An alias from the repeat's id to the kept release would
 have given that release to a request with an explicit, different cost.
 
 **Test.** `tests/coordinator/test_supersession.py`.

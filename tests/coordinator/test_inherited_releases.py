@@ -88,12 +88,17 @@ def test_pooled_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(d
     assert list(log.requests) == [expected_id]
 
 
-def test_retry_lets_a_pooled_margin_from_before_the_upgrade_be_resolved_again():
+UNKNOWN_MARGIN = pytest.mark.xfail(strict=True, reason="version 0.5.0 did not log the margin")
+
+
+@pytest.mark.parametrize("is_retried", [True, pytest.param(False, marks=UNKNOWN_MARGIN)])
+def test_pooled_margin_from_before_the_upgrade_is_resolved_after_a_drop(is_retried):
     log = UpgradedLog()
     log.update_policy("site-a", pooled_max_colluding=1)
     old = log.requests[log.admit_count(MARGIN, key="key", output="pooled").release_id]
     log.start_incarnation()
-    log.admit_count(MARGIN, key="key", output="pooled")
+    if is_retried:
+        log.admit_count(MARGIN, key="key", output="pooled")
     log.change_roster(SITES[:2])
     log.finish_roster_change()
     request = log.get_final_release(old.release_id)

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS
 from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS, PooledDrain
-from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster
+from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordVotes
 from stickystats.protocol.messages import SiteEvent
 from tests.support.coordinator_log import DATASET, POSITION, SITES, CoordinatorLog
 
 
-@pytest.mark.parametrize("is_up", [True, False])
-def test_last_approval_waits_only_for_sites_that_are_up_and_until_the_timeout(is_up):
+@pytest.mark.parametrize("is_new_leader", [True, False])
+def test_last_approval_waits_until_the_timeout(is_new_leader):
     log = CoordinatorLog()
     request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
     log.submit_command(ProposeRoster(DATASET, SITES[:2]))
@@ -23,12 +23,15 @@ def test_last_approval_waits_only_for_sites_that_are_up_and_until_the_timeout(is
         SiteEvent(9, POSITION, {DATASET: view}),
         [Attempt(request, False, "recording")],
     )
-    links = [SimpleNamespace(name=name, is_up=lambda now_ms: is_up) for name in SITES]
+    if is_new_leader:  # It has not heard from every site, so it has started no attempt.
+        log.apply_entry(RecordVotes(b"", 0, {}, ((request.release_id, request.attempt, b"x"),)))
+        attempts = []
+    links = [SimpleNamespace(name=name, is_up=lambda now_ms: not is_new_leader) for name in SITES]
     drain = PooledDrain(log.machine, lambda request: links)
     assert not drain.delay_event(event, {SITES[0]}, attempts, 0)
     times_ms = (0, DRAIN_TIMEOUT_MS / 2, DRAIN_TIMEOUT_MS)
     delays = [drain.delay_event(event, set(SITES[:2]), attempts, now_ms) for now_ms in times_ms]
-    assert delays == [is_up, is_up, False]
+    assert delays == [True, True, False]
     assert not drain.is_draining(request, DRAIN_TIMEOUT_MS + SILENCE_TIMEOUT_MS)
 
 

@@ -53,6 +53,11 @@ def test_only_a_blocked_analyst_reads_its_name():
         assert {name for name in names if f"analyst {name}" in detail} == {reader} - {"bob"}
 
 
+def test_administrator_reads_the_cause_of_a_personal_refusal():
+    release = run_shared_request([("eve", "")], blocked_analysts=("eve",))
+    assert select_refusal(release, "root", True) == select_refusal(release, "eve", False)
+
+
 @pytest.mark.parametrize(
     "refusal",
     [

@@ -88,6 +88,7 @@ class SiteModel:
         self.sent_draws = set()  # Their sealed values left the site.
         # By draw: the analysts of the commits that were sent before its first values left.
         self.possible_payers = defaultdict(set)
+        self.unpublished_draws = set()  # Of the attempts that were aborted after a commit call.
         self.recorded_draws = set()  # The coordinator's log charged them.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
@@ -295,6 +296,8 @@ class Model:
             return self.sites[site].voted_draws.update(self.attempts[call.attempt].get_draws(site))
         attempt = self.attempts.get(call.attempt)
         if isinstance(call, Abort):
+            if attempt is not None and attempt.is_commit_sent and site in attempt.snapshots:
+                self.sites[site].unpublished_draws |= attempt.get_draws(site)
             is_dropped = any(site not in roster.site_names for roster in self.active_rosters)
             if is_dropped and (attempt is None or site in self._get_dropped_sites(attempt.roster)):
                 return self._counters.update(["settlement requested"])
@@ -493,13 +496,16 @@ class Model:
     def check_reported_commits(self, analyst, name, snapshot, definitions):
         """A repair adds only draws that the site was told to commit, each with who caused that.
 
-        A restored site's report names no `analyst`, since its requests were refused.
+        A restored site's report names no `analyst`, since its requests were refused. Nor does
+        that of an attempt which the coordinator aborted after the commit.
         """
         site = self.sites[name]
         draws = {(snapshot, definition) for definition in definitions} - site.recorded_draws
-        for payers in (site.possible_payers[draw] for draw in sorted(draws)):
+        for draw in sorted(draws):
+            payers = site.possible_payers[draw]
             require(payers, f"P4: {name} reports a draw that it was never told to commit")
-            is_payer = analyst in payers or (site.is_rolled_back and not analyst)
+            may_be_free = site.is_rolled_back or draw in site.unpublished_draws
+            is_payer = analyst in payers or (may_be_free and not analyst)
             require(is_payer, f"P4: {name} charges {analyst!r} for a draw of {sorted(payers)}")
         if analyst:
             self._charge_quota(analyst, name, snapshot, definitions)

@@ -84,7 +84,8 @@ class RandomHistory:
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
         encoded = msgspec.json.encode(get_ledger_fields(self.dataset))
-        encoded = encoded.replace(b',"restricted_ids":[]', b"")  # Added in version 0.6.0.
+        for added_field in (b',"restricted_ids":[]', b',"is_unpublished":false'):
+            encoded = encoded.replace(added_field, b"")
         # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.
         self.records.digest.update(encoded.replace(b'",[],null]', b'",[]]'))
 

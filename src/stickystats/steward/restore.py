@@ -20,7 +20,7 @@ from stickystats.query.schema import decode_schema, is_schema_subset
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
-from stickystats.site.state.audit import AuditEvent, decode_audit_event
+from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
 from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.restore import merge_snapshots
 from stickystats.steward.audit_report import iterate_events
@@ -48,8 +48,16 @@ def _iterate_site_only_charges(
     """A draw has an origin if the audit trail shows its commit. That is exact to a day."""
     votes: dict[tuple[str, int], tuple[str, list[Difference]]] = {}  # By dataset and attempt.
     last_sequence = client.call_leader(GetAuditHead()).sequence
-    for _, _, encoded in iterate_events(client.call_leader, last_sequence):
-        event = decode_audit_event(encoded)
+
+    def read_events() -> Iterator[AuditEvent]:
+        stored_events = iterate_events(client.call_leader, last_sequence)
+        return (decode_audit_event(encoded) for _, _, encoded in stored_events)
+
+    # These commits cost no quota before the rollback either.
+    unpublished = {
+        (it.release_id, it.attempt) for it in read_events() if it.kind == UNPUBLISHED_KIND
+    }
+    for event in read_events():
         key, analyst = (event.dataset, event.attempt), event.analyst
         draws = list(_find_site_only_draws(comparison, event))
         if event.kind == "prepare" and draws:
@@ -59,6 +67,7 @@ def _iterate_site_only_charges(
             continue
         if event.kind == "commit":
             analyst, draws = votes.pop(key, ("", []))
+            analyst = "" if (event.release_id, event.attempt) in unpublished else analyst
         day_start_ms = max(0, event.time_ms - event.time_ms % MILLISECONDS_PER_DAY)
         origin = ReleaseOrigin(b"", 0, day_start_ms, analyst if charges_quotas else "")
         yield from ((draw, None if event.kind == "restore_charges" else origin) for draw in draws)

@@ -1,4 +1,4 @@
-"""Lets committed pooled attempts finish before the drop of a site that is up becomes active.
+"""Lets committed pooled attempts finish before the drop of a site becomes active.
 
 A superseded pooled attempt is drawn and charged again. So the leader logs the last approval of a
 drop only once no pooled attempt is between its votes and its publication, and meanwhile records no
@@ -10,6 +10,7 @@ The leader then waits in the same way, and logs an `ActivateRosters`.
 
 import math
 from collections.abc import Callable, Iterable
+from itertools import chain
 from typing import NamedTuple
 
 from stickystats.coordinator.commit.attempts import Attempt
@@ -19,7 +20,7 @@ from stickystats.coordinator.state.model import Request
 from stickystats.protocol.messages import SiteEvent
 from stickystats.query.pooled import read_mechanism
 
-DRAIN_TIMEOUT_MS = 5000.0  # A site that is up, and does not commit, cannot prevent its drop.
+DRAIN_TIMEOUT_MS = 5000.0  # A site that does not commit cannot prevent its drop.
 ACTIVATION_INTERVAL_MS = 1000.0  # Between proposals of `ActivateRosters`.
 
 
@@ -80,12 +81,13 @@ class PooledDrain:
             self._drains[name] = drain._replace(expiry_ms=now_ms + SILENCE_TIMEOUT_MS)
             if now_ms < drain.start_ms + DRAIN_TIMEOUT_MS:
                 names.add(name)
+        # A new leader starts its attempts only once it has heard from all of their sites.
+        requests = chain(
+            (attempt.request for attempt in attempts if attempt.phase == "recording"),
+            (item for item in self._machine.state.requests.values() if item.vote_signatures),
+        )
         return bool(names) and any(
-            (attempt.phase == "recording" or attempt.request.vote_signatures)
-            and attempt.request.dataset in names
-            and self.is_draining(attempt.request, now_ms)
-            and all(link.is_up(now_ms) for link in self._get_links(attempt.request))
-            for attempt in attempts
+            request.dataset in names and self.is_draining(request, now_ms) for request in requests
         )
 
     def is_draining(self, request: Request, now_ms: float) -> bool:

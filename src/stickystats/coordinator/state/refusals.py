@@ -48,13 +48,17 @@ def refuse_request(
 
 
 def redact_refusal(refusal: Refusal) -> Refusal:
-    return replace(refusal, detail=PERSONAL_DETAIL, sites=())
+    """A combined refusal can have the code of another site's cause, which the text omits."""
+    code = refusal.code if refusal.code == "quota_exceeded" else "site_policy"
+    return replace(refusal, code=code, detail=PERSONAL_DETAIL, sites=())
 
 
 def select_refusal(release: RefusedRelease, analyst: str, is_administrator: bool) -> Refusal:
     refusal, personal = release.refusal, release.personal_refusals
     if analyst in personal:
         return replace(personal[analyst], earlier=refusal.earlier)
+    if is_administrator and personal and refusal.detail == PERSONAL_DETAIL:
+        return replace(next(reversed(personal.values())), earlier=refusal.earlier)
     # Versions up to 0.5.0 stored a personal refusal for every reader.
     is_personal = refusal.code == "quota_exceeded" or is_requester_refusal(refusal)
     return redact_refusal(refusal) if is_personal and not is_administrator else refusal

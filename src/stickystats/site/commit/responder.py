@@ -252,7 +252,8 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
         if (attempt := dataset.attempts.get(number)) is None and not dataset.is_forgotten(number):
             return True  # A tombstone, against a late prepare.
         is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
-        return is_decided or (attempt is not None and attempt.state == "prepared")
+        is_new = attempt is not None and attempt.state != "aborted" and not attempt.is_unpublished
+        return is_decided or is_new
 
     return [
         AbortAttempt(time_ms, call.dataset, number, call.keeps_charge.get(number), call.floor)

@@ -15,7 +15,7 @@ from stickystats.protocol.messages import ABORTED, Refusal, encode
 from stickystats.protocol.packing import unpack_values
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state import spending
-from stickystats.site.state.audit import AuditEvent, AuditTrail
+from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, AuditTrail
 from stickystats.site.state.commands import (
     AbortAttempt,
     CommitAttempt,
@@ -259,6 +259,16 @@ class Ledger:
 
     def abort(self, entry: AbortAttempt) -> None:
         self._abort(entry.dataset, entry.attempt, "")
+        attempt = self._state.datasets[entry.dataset].attempts.get(entry.attempt)
+        if (
+            attempt
+            and attempt.state == "committed"
+            and not attempt.is_unpublished
+            and self._state.rules_version
+        ):
+            # The charge stays. A repair of the coordinator reads this event, and charges no quota.
+            attempt.is_unpublished, detail = True, "the coordinator ended it after the commit"
+            self._append_outcome(UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail)
         in_doubt_draws = self._state.datasets[entry.dataset].in_doubt_draws
         if entry.keeps_charge is not None and entry.attempt in in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, entry.keeps_charge)

@@ -51,6 +51,7 @@ class Attempt(msgspec.Struct):
     refusal: Refusal | None = None
     # An attempt that this one supersedes, or its own lost commit, has charged its draws.
     is_charge_inherited: bool = False
+    is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
 
 

@@ -1,0 +1,20 @@
+# A drop refused requests that shared a release, and their reworded retries
+
+**Found by** independent testers (models). No released version had either fault.
+
+**How it showed.** A pooled margin and its explicit cost shared a pending release, and a drop gave both
+`snapshot_retired`. A keyed retry with `age > 64` for `age >= 65` got it for good, although the release was charged.
+
+**Cause.** A redirect had one target, and recognized a request by the hash of its text.
+
+**Fix.** An open request records who sent each body, and each body has its own group of idempotency keys. Bodies that
+differ on the new snapshot become separate requests. A `POST` follows the redirect by its body, and a poll by its
+analyst. An unknown spelling is canonicalized for the redirect's snapshot, and is accepted if that gives a target.
+
+**Test.** `tests/coordinator/test_split_requests.py`. It replaces two tests that expected the refusal.
+
+**Cost.** A poll has no body, so an analyst who sent two of the requests gets `release_split`, and must send each
+again. The Python client does that itself.
+
+**Found on the way.** A successor lost `requires_charged_draws`, so a request that had been refused before a restore
+could be charged after a drop. `tests/coordinator/test_supersession.py` shows it.
