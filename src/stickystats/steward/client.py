@@ -135,8 +135,13 @@ class StewardClient:
         )
 
     def submit_command(self, command: commands.StewardCommand) -> int:
-        """Apply `command` at the site, and return its event number."""
-        return self.call_leader(methods.SubmitCommand(command, get_actor()))
+        """Apply `command` at the site, at most once, and return its event number."""
+        call_id, actor = secrets.token_bytes(16), get_actor()
+        while True:  # It repeats only if another client's command was applied meanwhile.
+            call = commands.StewardCall(call_id, self.call_leader(methods.GetLastCallId()))
+            event_number = self.call_leader(methods.SubmitCommand(command, actor, call))
+            if event_number is not None:
+                return event_number
 
     def wait_for_coordinator(
         self, event_number: int, description: str, unerased_replicas: Collection[str] = ()

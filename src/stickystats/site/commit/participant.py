@@ -212,9 +212,11 @@ class Participant:
         command: commands.StewardCommand,
         callback: Callable[[Exception | None], None],
         actor: str = "",
+        call: commands.StewardCall | None = None,
     ) -> None:
         """Replicate a steward command; `callback` gets `None`, `ValueError` or `LeadershipLost`.
 
+        With a `call`, `machine.calls` has the outcome, and `callback` gets no `ValueError`.
         To wait for the coordinator too, then call `reporter.wait_for_event`.
         """
         if self.reporter is None:
@@ -223,7 +225,9 @@ class Participant:
         ticket = (self._group.term, self._ticket_count)
         self._steward_callbacks[ticket] = callback
         member = self.machine.administration.find_own_member(command)
-        self._propose(commands.StewardAction(self._get_time_ms(), ticket, command, actor, member))
+        self._propose(
+            commands.StewardAction(self._get_time_ms(), ticket, command, actor, member, call)
+        )
 
     def query_history(
         self, query: messages.HistoryQuery, callback: Callable[[messages.HistoryPage], None]

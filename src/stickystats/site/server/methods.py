@@ -15,7 +15,7 @@ from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.drift import CheckProgress
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.stores import FileName
-from stickystats.site.state.commands import StewardCommand
+from stickystats.site.state.commands import StewardCall, StewardCommand
 from stickystats.site.state.model import Snapshot
 from stickystats.site.state.offers import Approval
 from stickystats.store.build.row_checksum import RowChecksum
@@ -83,11 +83,19 @@ class ReadLedger(Request[list[LedgerEntry]], frozen=True):
     start: bytes
 
 
-class SubmitCommand(Request[int], frozen=True):
-    """Replicate and apply `command`; return the event number to pass to `WaitForEvent`."""
+class GetLastCallId(Request[bytes], frozen=True):
+    """Return the `previous_id` for a new `StewardCall`."""
+
+
+class SubmitCommand(Request[int | None], frozen=True):
+    """Replicate and apply `command`; return the event number to pass to `WaitForEvent`.
+
+    Return `None`, without effect, if another call has followed `call.previous_id`.
+    """
 
     command: StewardCommand
     actor: Name
+    call: StewardCall
 
 
 class WaitForEvent(Request[bool], frozen=True):

@@ -21,6 +21,7 @@ from stickystats.site.state.administration import OBSOLETE_PUBLICATION
 from stickystats.site.state.commands import (
     PublishSnapshot,
     ReplaceKeys,
+    StewardCall,
     StewardCommand,
     UpdatePolicy,
 )
@@ -49,6 +50,7 @@ class StewardServer:
         register_method(transport, methods.ListApprovals, self._list_approvals)
         register_method(transport, methods.CheckPublish, self._check_publish)
         register_method(transport, methods.ReadLedger, self._read_ledger)
+        register_method(transport, methods.GetLastCallId, self._get_last_call_id)
         register_method(transport, methods.SubmitCommand, self._submit_command)
         register_method(transport, methods.WaitForEvent, self._wait_for_event)
 
@@ -99,7 +101,17 @@ class StewardServer:
             for draw_id, draw in islice(draws, methods.LEDGER_PAGE_SIZE)
         ]
 
-    async def _submit_command(self, request: methods.SubmitCommand) -> int:
+    async def _get_last_call_id(self, _: methods.GetLastCallId) -> bytes:
+        return (await self._replica.read_machine()).state.last_call_id
+
+    async def _submit_command(self, request: methods.SubmitCommand) -> int | None:
+        if (await self._replica.read_machine()).calls.is_next_call(request.call):
+            await self._apply_call(request)
+        if outcome := self._replica.machine.calls.find_outcome(request.call):
+            raise ValueError(outcome)
+        return None if outcome is None else self._replica.machine.state.event_number
+
+    async def _apply_call(self, request: methods.SubmitCommand) -> None:
         if member := await self._key_replacement.find_new_member(request.command):
             await self._apply_command(ReplaceKeys(member), request.actor)
         if isinstance(command := request.command, PublishSnapshot):
@@ -110,10 +122,9 @@ class StewardServer:
             reporter = self._replica.wake_participant().reporter
             offer = reporter.offers.get(command.dataset) if reporter and reporter.offers else None
             command = select_pooled_roster(dataset, command, offer)
-        await self._apply_command(command, request.actor)
+        await self._apply_command(command, request.actor, request.call)
         self._store_sync.request_sync()
         self._drift_monitor.request_check()
-        return self._replica.machine.state.event_number
 
     async def _check_store(self, command: PublishSnapshot) -> None:
         """A publication can pause for longer than the replicas keep an unbound store."""
@@ -127,9 +138,11 @@ class StewardServer:
         if key not in list_store_keys(machine.state):
             await self._store_sync.renew_on_majority(key)
 
-    async def _apply_command(self, command: StewardCommand, actor: str) -> None:
+    async def _apply_command(
+        self, command: StewardCommand, actor: str, call: StewardCall | None = None
+    ) -> None:
         errors: asyncio.Queue[Exception | None] = asyncio.Queue(maxsize=1)
-        self._replica.wake_participant().submit(command, errors.put_nowait, actor)
+        self._replica.wake_participant().submit(command, errors.put_nowait, actor, call)
         error = await errors.get()
         if isinstance(error, LeadershipLost):
             raise NotLeader

@@ -197,6 +197,13 @@ class AdoptRules(Entry, frozen=True, tag=17):
     rules_version: int  # See `SiteState`.
 
 
+class StewardCall(Message, frozen=True):
+    """Identifies all copies of one command. See `calls`."""
+
+    call_id: bytes
+    previous_id: bytes  # `SiteState.last_call_id`, as the client read it before it sent the copy.
+
+
 class StewardAction(Entry, frozen=True, tag=2):
     ticket: tuple[int, int]  # The proposing leader's term and counter.
     command: StewardCommand
@@ -204,6 +211,7 @@ class StewardAction(Entry, frozen=True, tag=2):
     member: Member | None = (
         None  # The site's keys in the command's roster. Each replica needs them.
     )
+    call: StewardCall | None = None
 
 
 class RequestedDraw(Message, frozen=True):

@@ -1,5 +1,7 @@
 """A site's replicated state machine: decodes each committed entry and applies it."""
 
+from msgspec.structs import replace
+
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
@@ -9,6 +11,7 @@ from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
 from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditEvent, AuditTrail
+from stickystats.site.state.calls import StewardCalls
 from stickystats.site.state.drift import record_source_check
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import SiteState
@@ -29,6 +32,7 @@ class SiteMachine:
         self.state = SiteState() if encoded is None else decode_state(encoded, SiteState)
         self.audit = AuditTrail(self.state, records, keys.noise_key)
         self.ledger = Ledger(self.state, records, self.audit)
+        self.calls = StewardCalls(self.state, records)
         self.networks = UsedNetworks(records)
         self.proofs = Proofs(keys.noise_key)
         self.administration = Administration(
@@ -74,6 +78,9 @@ class SiteMachine:
                 self.ledger.commit(state.datasets[entry.dataset], entry)
             case commands.AbortAttempt():
                 self.ledger.abort(entry)
+            case commands.StewardAction(call=commands.StewardCall() as call):
+                if self.calls.is_next_call(call):
+                    self.calls.record_outcome(call, self.apply(replace(entry, call=None)) or "")
             case commands.StewardAction():
                 self.administration.require_keys(filter(None, [entry.member]))
                 try:
