@@ -17,4 +17,4 @@ covers unread responses of clients with a token.
 address can be evicted before their first request.
 
 Refusing new connections at the limit was rejected, since that is the lock-out. The metrics exporter is a
-separate process, and still has only its timeout.
+separate process, with its own limit and timeout (`tests/cluster/test_wsgi_server.py`).

@@ -7,6 +7,7 @@ connection that sends nothing blocks every later scrape.
 import socket
 import ssl
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 from socketserver import BaseServer, ThreadingMixIn
@@ -14,7 +15,8 @@ from typing import Any, NamedTuple
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 from wsgiref.types import WSGIApplication
 
-SOCKET_TIMEOUT_S = 30.0
+CONNECTION_TIMEOUT_S = 30.0
+MAX_CONNECTIONS = 128  # A further connection replaces the oldest.
 
 
 class ServerCredentials(NamedTuple):
@@ -35,12 +37,34 @@ class _Server(ThreadingMixIn, WSGIServer):
 
     def __init__(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
         self._context = context
+        # By accepted socket, oldest first: its deadline, and a duplicate, since TLS detaches it.
+        self._connections: dict[socket.socket, tuple[float, socket.socket]] = {}
         self.address_family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
         super().__init__((host, port), _RequestHandler)
 
+    def process_request(self, request: Any, client_address: Any) -> None:
+        if len(requests := list(self._connections)) >= MAX_CONNECTIONS:
+            self._end_connection(requests[0])
+        self._connections[request] = (time.monotonic() + CONNECTION_TIMEOUT_S, request.dup())
+        super().process_request(request, client_address)
+
+    def service_actions(self) -> None:
+        """Runs after each accept, and twice a second."""
+        for request, (deadline_s, _) in self._connections.copy().items():
+            if time.monotonic() >= deadline_s:
+                self._end_connection(request)
+
+    def shutdown_request(self, request: Any) -> None:
+        self._end_connection(request)
+        super().shutdown_request(request)
+
+    def _end_connection(self, request: socket.socket) -> None:
+        if connection := self._connections.pop(request, None):
+            with connection[1] as duplicate, suppress(OSError):
+                duplicate.shutdown(socket.SHUT_RDWR)
+
     def finish_request(self, request: Any, client_address: Any) -> None:
         """Runs on the connection's own thread."""
-        request.settimeout(SOCKET_TIMEOUT_S)
         with suppress(OSError):  # A refused handshake, a timeout or a reset.
             if self._context is not None:
                 request = self._context.wrap_socket(request, server_side=True)
