@@ -19,8 +19,8 @@ on any other ledger.
 The first version asked only for the datasets in the backup. A backup from the first minute has none, so the
 site now asks for every dataset that it joins later too.
 
-**What cannot be fixed.** The amount is gone, so the steward states it. A site whose disks were all replaced by
-old copies sees only a reboot, and a cheating coordinator can keep its id.
+**What cannot be fixed.** The amount is gone, so the steward states it. A cheating coordinator can keep its id.
+For old disks, see `bug-old-disks-look-like-a-reboot.md`.
 
 **Tests.** The last four of `tests/site/test_site_restore.py`, and the last of `tests/recovery/test_site_backups.py`.
 

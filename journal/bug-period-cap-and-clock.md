@@ -7,11 +7,7 @@ under a cap of 0.1. Separately, an idle site refused the first request of a new 
 the day from the last applied entry, and its refusal was final.
 
 **Fix.** The ledger keeps the latest 732 days that have spending, whatever the clock says, and the check uses
-the request's own time. Spending that is dated in the future used to count until that date had left the
-period. It now counts for one period from the day on which the clock came back. Moving it to that day would
-be simpler, but a clock that is wrongly behind would then move all spending out of the period. So it counts
-from its own date too.
+the request's own time. Spending that is dated in the future now ages by measured time: see
+`bug-clock-behind-escapes-period-cap.md`.
 
 **Tests.** `tests/site/test_spending.py`.
-
-**Cost.** What was spent under a clock ahead counts in a second period, when that date arrives.

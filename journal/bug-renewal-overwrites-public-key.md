@@ -9,3 +9,6 @@ parse for its own, and replaced the key too. `cluster restart` did not check the
 warning that names the remedy. A restart and a backup first load the API certificate.
 
 **Test.** `test_renewal_keeps_the_key_of_a_damaged_public_api_certificate` in `tests/recovery/test_certificates.py`.
+
+The same check took the group's own certificate for a public one once its authority was dropped, and never renewed it. It now
+compares the subject (`test_api_certificate_from_a_dropped_authority_is_renewed`).

@@ -15,9 +15,12 @@ snapshot is never current. Every change has its own audit event. Old `Resume` en
 Rejected: comparing times, since the clocks of two leaders differ; and asking whether the coordinator knows
 the current id, which is wrong when a steward returns to an earlier id.
 
-**What cannot be fixed.** A change that was made while the coordinator was down, and then lost with all of
-the site's disks, exists nowhere: both sides are byte for byte as if it had never been made. The command's
-warning and `site restore` now say that such a change must be repeated.
+**A change that the coordinator never logged** was first declared unfixable, since neither group's disks hold it. That
+overlooked a third party: the steward's machine. A command that gets no confirmation within a second now saves the site's
+event in the site's directory. Its signed position stops a rolled-back site, when a replica starts beside that file or the
+steward next runs a command. `site restore` merges its views by the same rules. The next confirmed command deletes the file.
+If that directory is lost too, the change exists nowhere, and both commands say that it must be repeated. See
+`test_restore_keeps_a_change_that_was_never_confirmed` in `tests/recovery/test_cold_start.py`.
 
 **Tests.** `test_restore_keeps_a_later_publication`, `test_restore_never_leaves_a_retired_snapshot_current`
 and `test_restore_keeps_the_stricter_of_each_setting_and_audits_it` in `tests/site/test_site_restore.py`. The

@@ -16,5 +16,7 @@ the values leave. The other sites resend theirs without a vote.
 **Cost.** One scan and one audit event per such release. The vote accepts the rosters that were pinned at the
 site's restore; the first version refused after any later roster change.
 
-**Still open.** A roster that was both approved and replaced in the site's lost time has no approval there. The
-repair reports its releases (`test_restored_site_computes_the_draws_of_a_lost_roster`, expected to fail).
+**A replaced roster.** A roster that was replaced in the site's lost time was not pinned after its restore, so its releases
+were not recovered. `site restore` now lists the roster of each restored release for the steward's confirmation, and saves it
+for those releases alone. Pinning it would also allow new releases on it. See
+`test_restored_site_computes_the_draws_of_a_lost_roster`.

@@ -18,6 +18,5 @@
 - **Tests.** `tests/coordinator/test_revocations.py`, `tests/recovery/test_tokens.py`.
 - **Cost.** After every override, an administrator confirms each token. Each revocation adds a log entry
   at every site.
-- **What cannot be fixed.** With old disks on every replica, a revoked credential works until the first
-  site that logged the revocation connects. Waiting for a site at each start would break the promise
-  that saved releases need none.
+- **Until the sites have reported,** a revoked credential worked at first. The coordinator now waits for them:
+  see `bug-old-disks-look-like-a-reboot.md`.

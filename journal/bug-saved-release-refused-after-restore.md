@@ -31,7 +31,10 @@ and no further: the coordinator could replay a total that the steward has since 
 | Return them during `site restore` | A site can be restored while the round still waits for another site. Its old yes is then counted later. |
 
 **What cannot be fixed.** If the rows are gone or withdrawn, the draws cannot be computed, and the other sites'
-values have left. The release is refused and they stay charged. A vote that is lost before the coordinator has
+values have left. A refund is unsafe too: the site's state is the same whether or not it had committed before the
+rollback, and in one case the coordinator has opened the values. So the release is refused and the sites stay charged.
+`site retire` and `site publish --retire-previous` now say so and ask first, and a test of that question replaces the
+expected failure. A vote that is lost before the coordinator has
 logged it is cast again, and may be no, but no site has charged by then.
 
 **Tests.** `tests/site/test_site_restore.py`, from `test_saved_release_waits_for_the_rows_of_a_restored_site`

@@ -15,5 +15,7 @@
   have reported yet. So the lists may differ, and a site accepts a version with its values reordered.
 - **Tests.** `tests/coordinator/test_schemas.py`.
 - **Cost.** 35 bytes per schema version in each prepare call and each site event.
-- **What remains.** If the operator gives a lost column another type, and a second steward approves that
-  before the repair, no schema has both. The dataset then gets 503 until one of the sites is dropped.
+- **Conflicting columns.** If the operator gave a lost column another type, and a second steward approved that before
+  the repair, no schema had both, and the dataset got 503. The leader now withholds a version with a new column from the
+  offers while a site has an unknown schema, or is absent and has not repaired since a restore. The repair then withdraws
+  the conflicting version. Letting a steward approve an incompatible schema would lose the releases on the old one.

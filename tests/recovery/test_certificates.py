@@ -4,6 +4,7 @@ from datetime import timedelta
 
 import pytest
 
+from stickystats.cluster.authority import add_authority, keep_newest_authority
 from stickystats.cluster.credentials import renew_certificates
 from stickystats.cluster.groups import read_authority, write_credentials
 from stickystats.cluster.network import init_network
@@ -169,3 +170,10 @@ def test_renewal_keeps_the_key_of_a_damaged_public_api_certificate(tmp_path, is_
     config.api_key_file.unlink()
     renew_certificates(directory)
     check_node_files(config)
+
+
+def test_api_certificate_from_a_dropped_authority_is_renewed(tmp_path):
+    init_network(tmp_path, replica_count=1, hosts=["127.0.0.2"])
+    add_authority(tmp_path)
+    keep_newest_authority(tmp_path)
+    assert "api" in [leaf.common_name for leaf in renew_certificates(tmp_path)]

@@ -1,3 +1,4 @@
+import shutil
 import subprocess
 import sys
 
@@ -146,3 +147,20 @@ def test_restore_of_a_site_says_that_a_backup_lacks_replaced_keys(create_network
     run_command("backup", "create", network.directory / "site-01", backup, *options)
     result = run_command("backup", "restore", backup, tmp_path / "restored", *options, "--yes")
     assert "newest site.keys" in result.stdout
+
+
+def test_machine_with_only_a_follower_starts_and_replaces_for_the_group(network, tmp_path):
+    leader, (follower, replaced) = network.get_leader("site-01"), network.get_followers("site-01")
+    directory, machine = network.directory / "site-01", tmp_path / "machine"
+    shutil.copytree(directory, machine, ignore=shutil.ignore_patterns("site-01-r*"))
+    network.stop_node(follower)
+    shutil.copytree(directory / follower, machine / follower)
+    try:
+        run_command("cluster", "up", machine, "--timeout", "30")
+        network.stop_node(replaced)
+        address = f"127.0.0.2:{allocate_ports(1)[0]}"
+        run_command("cluster", "replace", machine, "--node", replaced, "--address", address)
+    finally:
+        run_command("cluster", "down", machine)
+    [config] = [node.config for node in list_nodes(directory) if node.name == leader]
+    assert config.peers[replaced] == address

@@ -198,6 +198,7 @@ def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
     budgets = ages.get_settled_budgets(network)
     network.kill_node(*network.get_names("site-02"))
     roll_back_group(network, disks)
+    run_command("network", "confirm-sites", network.directory / "coordinator")
     release_id = wait_until(lambda: network.request_release([statistic], 0).json().get("id"))
     site_directory = network.directory / "site-01"
     result = run_command("cluster", "reconcile", site_directory, "--repair", check=False)

@@ -10,8 +10,6 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 import uvloop
-from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding
 
 from stickystats.cluster.groups import (
     create_missing_replica,
@@ -35,7 +33,7 @@ from stickystats.runtime.net.certificates import (
     get_fingerprint,
     get_not_before_s,
     get_serial,
-    is_issued_by,
+    has_subject,
     issue_certificate,
     list_fingerprints,
 )
@@ -140,7 +138,7 @@ def _issue_certificates(
         leaf
         for leaf in list_leaves(group_directory, holder)
         # An API certificate from a public authority is the operator's to renew.
-        if not leaf.hosts or _is_own_certificate(leaf, authority.certificate)
+        if not leaf.hosts or _is_own_certificate(leaf, group)
     ]
     superseded = _read_superseded(group_directory)
     for leaf in leaves:
@@ -238,12 +236,12 @@ def _read_superseded(group_directory: Path) -> _Superseded:
         return _Superseded()
 
 
-def _is_own_certificate(leaf: Leaf, authority: bytes) -> bool:
+def _is_own_certificate(leaf: Leaf, group: str) -> bool:
     """A key file from `write_credentials` has a copy of the certificate."""
     for path in (leaf.certificate_file, leaf.key_file):
         with suppress(ValueError):
-            certificate = x509.load_pem_x509_certificate(path.read_bytes())
-            return is_issued_by(certificate.public_bytes(Encoding.DER), authority)
+            # Not by its issuer, which may be an authority that the group has dropped.
+            return has_subject(path.read_bytes(), group, leaf.common_name)
         if not leaf.key_file.exists():
             return True
     logger.warning(

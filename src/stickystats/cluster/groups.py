@@ -180,10 +180,7 @@ def read_authority(directory: Path) -> Credentials:
 
 def list_usable_authorities(directory: Path) -> list[Credentials]:
     """Return each trusted authority whose key is in `directory`, newest first."""
-    try:
-        keys = (directory / AUTHORITY_KEY_NAME).read_bytes()
-    except OSError:  # `certificates replace-authority` is the remedy for an unreadable key.
-        return []
+    keys = (directory / AUTHORITY_KEY_NAME).read_bytes()
     return match_keys((directory / AUTHORITY_NAME).read_bytes(), keys)
 
 

@@ -147,7 +147,7 @@ async def _run_service(
             stop_service(False)
 
     loop.set_exception_handler(handle_exception)
-    service = _create_service(config, Lifecycle(overrides_quorum, request_restart))
+    service = _create_service(config, Lifecycle(overrides_quorum, request_restart, config_path))
     gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)
     for signal_number in (signal.SIGTERM, signal.SIGINT):

@@ -20,6 +20,7 @@ from stickystats.cluster.status import (
     StatusClient,
     describe_recovery,
     is_paused,
+    list_members,
     list_nodes,
 )
 
@@ -57,7 +58,8 @@ def start_cluster(
         selected = [item for item in nodes if item.host in local_hosts]
     if timeout_s is None:
         timeout_s = START_TIMEOUT_S + START_TIMEOUT_PER_NODE_S * len(selected)
-    return uvloop.run(_start_nodes(selected, nodes if is_whole_cluster else None, timeout_s))
+    members = list_members(directory) if is_whole_cluster else None
+    return uvloop.run(_start_nodes(selected, members, timeout_s))
 
 
 def wait_for_recovery(
@@ -70,7 +72,7 @@ def wait_for_recovery(
     nodes = list_nodes(directory)
     selected = {item.name: item.config.group for item in select_nodes(nodes, node, host)}
     groups = set(selected.values())
-    members = [item for item in nodes if item.config.group in groups]
+    members = [item for item in list_members(directory) if item.config.group in groups]
 
     async def poll_statuses() -> tuple[list[NodeStatus], set[str]]:
         deadline_s = time.monotonic() + RECOVERY_WAIT_S

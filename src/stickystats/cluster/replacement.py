@@ -4,13 +4,21 @@ import tomllib
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import tomli_w
+import uvloop
 from msgspec.structs import replace
 
 from stickystats.cluster.credentials import renew_certificates, revoke_superseded
 from stickystats.cluster.groups import create_missing_replica, create_witness_path
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
-from stickystats.cluster.status import Node, get_cluster_status, list_members, list_nodes
+from stickystats.cluster.status import (
+    Node,
+    StatusClient,
+    get_cluster_status,
+    list_members,
+    list_nodes,
+)
 from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
     NodeConfig,
@@ -21,6 +29,8 @@ from stickystats.runtime.config import (
     write_config,
 )
 from stickystats.runtime.files import write_private_file
+from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.operations import MOVE_PEER_METHOD
 
 
 class Addresses(NamedTuple):
@@ -35,6 +45,7 @@ class Replacement(NamedTuple):
     node: Node | None  # `None` if the directory holds only sites that connect to the replica.
     changed_files: list[Path]
     revocation_failures: dict[str, str]
+    config_failures: dict[str, str]  # By remote replica whose configuration has the old address.
 
 
 def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replacement:
@@ -49,7 +60,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
                 f"{directory} has no replica {name!r}; for a coordinator replica of another "
                 "organisation, pass its name and --site-address"
             )
-        return Replacement(None, _update_sites(nodes, name, addresses.site), {})
+        return Replacement(None, _update_sites(nodes, name, addresses.site), {}, {})
     group_directory = node.config_path.parents[1]
     updated = _move_config(node.config, addresses)
     for status in get_cluster_status(group_directory):
@@ -73,7 +84,25 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     renew_certificates(group_directory, name)
     failures = revoke_superseded(group_directory, name)
     failures.pop(name, None)
-    return Replacement(Node(node.config_path, updated), changed_files, failures)
+    config_failures = uvloop.run(
+        _update_remote_replicas(group_directory, name, updated.peers[name])
+    )
+    return Replacement(Node(node.config_path, updated), changed_files, failures, config_failures)
+
+
+async def _update_remote_replicas(group_directory: Path, name: str, address: str) -> dict[str, str]:
+    """Have each replica whose directory is on another machine save the new `address` of `name`."""
+    failures = {}
+    async with StatusClient() as client:
+        for node in list_members(group_directory):
+            try:
+                if not node.config_path.exists():
+                    await client.call(
+                        node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address))
+                    )
+            except RpcError as error:
+                failures[node.name] = str(error)
+    return failures
 
 
 def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:

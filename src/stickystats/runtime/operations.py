@@ -10,6 +10,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
@@ -17,7 +18,7 @@ import msgspec
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.times import format_date
 from stickystats.runtime.commitments import CommitmentServer
-from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.config import NodeConfig, load_node_config, write_config
 from stickystats.runtime.host import Host
 from stickystats.runtime.net.certificates import find_oldest_issuer, get_expiry, list_fingerprints
 from stickystats.runtime.net.rpc import RpcError
@@ -27,6 +28,7 @@ PROBLEM_CHECK_INTERVAL_S = 1.0
 FILE_CHECK_INTERVAL_S = 5.0
 EXPIRY_WARNING_DAYS = 30
 SECONDS_PER_DAY = 86_400
+MOVE_PEER_METHOD = "move_peer"
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ class Lifecycle:
 
     overrides_quorum: bool
     request_restart: Callable[[bool], None]
+    config_path: Path
 
 
 class OperationsServer:
@@ -95,6 +98,7 @@ class OperationsServer:
         transport.register_method("checkpoint", self._request_checkpoint)
         CommitmentServer(host, transport)
         transport.register_method("restart", self._restart)
+        transport.register_method(MOVE_PEER_METHOD, self._move_peer)
 
     async def log_problems(self) -> None:
         """Log each problem when it appears and when it ends, until cancelled."""
@@ -163,6 +167,20 @@ class OperationsServer:
 
     async def _request_checkpoint(self, _: bytes) -> bytes:
         self._host.request_checkpoint()
+        return await self._get_status(b"")
+
+    async def _move_peer(self, payload: bytes) -> bytes:
+        """Save a peer's new address for the next boot. `payload` has its name and that address."""
+        name, address = msgspec.msgpack.decode(payload, type=tuple[str, str])
+        try:
+            config = load_node_config(path := self._lifecycle.config_path)
+            if name not in config.peers:
+                raise ValueError(f"{config.name} has no peer {name!r}")
+            write_config(
+                path, msgspec.structs.replace(config, peers=config.peers | {name: address})
+            )
+        except (ValueError, OSError) as error:
+            raise RpcError(str(error)) from error
         return await self._get_status(b"")
 
     async def _restart(self, payload: bytes) -> bytes:

@@ -90,6 +90,11 @@ def match_keys(certificates: bytes, keys: bytes) -> list[Credentials]:
     return matches
 
 
+def has_subject(certificate: bytes, group: str, name: str) -> bool:
+    """Return whether a PEM `certificate` has the subject that `issue_certificate` gives it."""
+    return x509.load_pem_x509_certificate(certificate).subject == _create_name(group, name)
+
+
 def get_serial(certificate: bytes) -> int:
     """Return the serial number of a PEM `certificate`, by which it is revoked."""
     return x509.load_pem_x509_certificate(certificate).serial_number
