@@ -195,3 +195,18 @@ def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, 
     assert list(site.dataset.spending_by_day) == [40]
     [record] = list_audit_records(site, "release")
     assert (record["analyst"], record["purpose"]) == (ADMINISTRATOR, "study 7")
+
+
+def test_recovered_release_keeps_the_context_from_before_a_drop(coordinator):
+    with coordinator.roll_back_on_exit():
+        coordinator.submit(replace(create_admit_command(ADMINISTRATOR, [FIRST]), has_margin=True))
+        coordinator.settle_messages("site-c")
+        coordinator.submit(commands.ProposeRoster(DATASET, ("site-a", "site-b")))
+        coordinator.settle_messages("site-c")
+        for name in ("site-a", "site-b"):
+            coordinator.sites[name].submit(coordinator.list_approvals(name)[0].create_command(None))
+        coordinator.settle_messages("site-c")
+        network_id = coordinator.dataset.network_snapshot_id
+        assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 3)]
+    assert coordinator.recover_history() == []
+    assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 3)]

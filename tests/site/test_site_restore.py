@@ -483,3 +483,13 @@ def test_later_total_keeps_the_account_of_the_lost_time(coordinator, site, total
         run_network(coordinator)
         restore_backup(site, backup)
         restore_site(coordinator, site)
+
+
+def test_refund_does_not_return_what_the_steward_has_accounted_for(coordinator, site):
+    site.send_calls(create_prepare(2, [FIRST]))
+    site.application.machine.state.has_lost_time = site.dataset.has_unaccounted_time = True
+    site.submit(commands.AccountForLostTime(DATASET, "epsilon", "10"))
+    assert site.dataset.get_budget()["total"] == "0.1"
+    site.send_calls(Abort(DATASET, 2))
+    assert request_release(coordinator, SECOND) == "budget_exceeded"
+    assert coordinator.application.machine.state.datasets[DATASET].totals[SITE] == 0

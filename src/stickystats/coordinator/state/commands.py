@@ -263,6 +263,7 @@ class RecoveredRelease(Message, frozen=True):
     purpose: str = ""
     site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # Of each site's commit.
     restrictions: tuple[Restriction, ...] = ()
+    inherited_contexts: tuple[tuple[int, int], ...] = ()  # As in `Archive`.
 
 
 class RecoverReleases(Message, frozen=True, tag=45):

@@ -260,6 +260,10 @@ class CoordinatorMachine:
                 site_times_ms=select_later_dates(release.site_times_ms, time_ms),
                 restrictions=release.restrictions,
             )
+            for identifier in (
+                (network_id, request.release_id) if release.inherited_contexts else ()
+            ):
+                self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
             self.admission.save_recovered_release(request, release.document)
 
     def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:

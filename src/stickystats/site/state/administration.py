@@ -237,7 +237,7 @@ class Administration:
         _check_unit(dataset, command)
         total = parse_amount(command.total)
         self._check_total(dataset, total)
-        dataset.total = total
+        dataset.total, dataset.total_excess = total, 0
         dataset.lower_total(total - dataset.lost_spending)
         return f"{command.unit}={format_amount(dataset.total)}"
 

@@ -442,6 +442,10 @@ class Ledger:
             if draw.state == "reserved" and draw_id not in self._holder_counts:
                 cost += self._advance_draw(dataset, draw_id, draw, "refund")
                 self._records.put(DRAW_PREFIX + draw_id, encode(draw))
+        if cost and dataset.total_excess:
+            dataset.lower_total(dataset.total)
+            detail = f"{dataset.unit}={format_amount(dataset.total)}"
+            self._audit.append_steward_event("set_budget", draws[0][1].dataset, detail)
         return cost
 
     def _hold_draws(self, draw_ids: Iterable[bytes]) -> None:

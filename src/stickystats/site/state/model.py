@@ -105,6 +105,7 @@ class Dataset(msgspec.Struct):
     latest_day: int = 0  # The highest that either side's clock has read at a vote.
     measured_hours: int = 0  # The number of `RecordHour` entries.
     spending_times: dict[int, SpendingTime] = {}  # By key of `spending_by_day`; see `spending`.
+    total_excess: int = 0  # What `lower_total` could not subtract yet. Each refund goes to it.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -179,7 +180,9 @@ class Dataset(msgspec.Struct):
 
     def lower_total(self, total: int) -> None:
         """Lower the total towards `total`, but not below what is charged and reserved."""
+        total = min(total, self.total - self.total_excess)
         self.total = min(self.total, max(total, self.charged + self.reserved))
+        self.total_excess = self.total - total
 
     def get_budget(self) -> dict[str, str]:
         return {

@@ -103,7 +103,7 @@ class Restoration:
             raise ValueError(f"dataset {command.dataset!r} has no lost time to account for")
         if dataset.has_unaccounted_time:
             dataset.has_unaccounted_time = False
-            dataset.lower_total(dataset.total - spent)
+            dataset.lower_total(dataset.total - dataset.total_excess - spent)
             dataset.lost_spending += spent
             self._ledger.add_spending(dataset, spent)
             detail = f"spent {dataset.unit}={command.spent}, total {format_amount(dataset.total)}"
@@ -282,6 +282,7 @@ def _expect_repairs(dataset: Dataset) -> None:
 def _replay_legacy_view(dataset: Dataset, view: DatasetView) -> None:
     """Apply a `Resume` that version 0.5.0 or an earlier one logged, with its first result."""
     dataset.lower_total(parse_amount(view.total))
+    dataset.total_excess = 0
     dataset.policy = restore_policy(dataset.policy, view.policy)
     for name, remote in view.snapshots.items():
         local = dataset.snapshots.setdefault(
