@@ -32,7 +32,7 @@ from tests.compatibility.stored_rows import (
     get_archive_path,
     write_rows,
 )
-from tests.store.test_scan import check_kernels, create_axis, list_requests
+from tests.store.test_scan import check_kernels, create_axis, declare_spelling, list_requests
 from tests.support.ages import corrupt_store
 from tests.support.io_faults import run_with_io_fault
 from tests.support.loading import create_statistics
@@ -81,7 +81,9 @@ def test_migrated_store_has_the_same_rows(stores_directory, encoding):
     by_code = [histogram | {"where": f"has_code(codes, '{code}')"} for code in CODES]
     write_rows(source := stores_directory / "rows.parquet")
     with contextlib.closing(Oracle(SCHEMA_TEXT, source)) as oracle:
-        check_kernels(store, oracle, [*list_requests(), *by_code])
+        check_kernels(
+            store, oracle, [*list_requests(), *by_code], declare_spelling(store.manifest.schema)
+        )
 
 
 @pytest.mark.parametrize(

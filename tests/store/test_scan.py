@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from msgspec import structs
 
 from stickystats.query import work
 from stickystats.query.schema import parse_schema
@@ -84,8 +85,17 @@ def build_encoded_store(schema, source, encoding):
     return open_store(directory)
 
 
-def check_kernels(store, oracle, requests):
-    statistics = [strategies.canonicalize_statistic(x, store.manifest.schema) for x in requests]
+def declare_spelling(schema):
+    """Return `schema` with a pattern under which a code such as A700 is not ICD."""
+    columns = (
+        structs.replace(it, pattern="[^.]+") if it.type == "codes" else it for it in schema.columns
+    )
+    return structs.replace(schema, columns=tuple(columns))
+
+
+def check_kernels(store, oracle, requests, schema=None):
+    schema = schema or store.manifest.schema
+    statistics = [strategies.canonicalize_statistic(x, schema) for x in requests]
     expected = [oracle.evaluate_statistic(fields).ravel().tolist() for fields in requests]
     for row_work in (work._ROW_WORK, -(10**6)):  # The second makes every method decode rows.
         for kernel_name in _scan.get_kernel_names():
@@ -137,8 +147,7 @@ def site(request, tmp_path_factory):
     }
     source = tmp_path_factory.mktemp("site") / "rows.parquet"
     pq.write_table(pa.table(columns), source)
-    schema = parse_schema(SCHEMA_TEXT.replace('"codes"', '"codes", pattern = "[^.]+"'))
-    store = build_encoded_store(schema, source, request.param)
+    store = build_encoded_store(declare_spelling(parse_schema(SCHEMA_TEXT)), source, request.param)
     return store, Oracle(SCHEMA_TEXT, source)
 
 
