@@ -12,7 +12,8 @@ only if it was rare.
 have the sum, mean or count of their key's other rows, unless the query names it. `1 Total` is never a key.
 
 Refusing every label would refuse total cholesterol and total resections. A tolerance of 0.5% took the year 2024
-for the sum of 2020, so it is now the rounding error.
+for the sum of 2020, so it is now the rounding error. Counting a match in any column refused a wide table of
+laboratory results, so one column must match for half of the keys.
 
 **Test.** `test_sql_misreads.py` and `test_load_properties.py` in `tests/store`.
 

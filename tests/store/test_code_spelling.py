@@ -113,3 +113,12 @@ def test_float_that_may_have_lost_digits_is_no_code(tmp_path, code, float_type):
     for values in (array, pa.ListArray.from_arrays([0, 2], array)):
         with pytest.raises(LoadError, match="may have lost digits"):
             load_column(tmp_path, PLAIN, values)
+
+
+@pytest.mark.xfail(strict=True, reason="only its rows show that an older snapshot lacks the points")
+def test_filter_with_the_point_does_not_miss_an_older_snapshot_without_it(tmp_path):
+    (codes,) = load_column(tmp_path, PLAIN, ["E119"], rebinding_markers="none")
+    with suppress(InvalidRequest):
+        assert "E119" in set(codes) & set(
+            build_code_test(Column("x", "codes"), ["E11.9"]).when_true.codes
+        )

@@ -1,6 +1,7 @@
 """Queries over several files, and uses of text that give wrong rows unless they are refused."""
 
 import datetime
+import random
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -211,6 +212,8 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("v IN ('Female', 'female')", ["Female", "male"]),
         ("v = 'positive'", ["positive", "7.0"]),
         ("v COLLATE nocase = 'FEMALE'", ["Female", "MALE"]),
+        ("v IN ('2093-3', '718-7')", ["2093-3", "17856-6"]),
+        ("v LIKE '%hba1c%'", ["seen in May 2023 for hba1c", "well"]),
         ("v IN (FROM unnest(['7', '9']))", ["7", "8"]),
         ("v LIKE '2024-06%' OR v LIKE '1999-01%'", ["2024-06-01", "2023-06-01"]),
         ("v LIKE '%/2024'", ["15/03/2024", "15/03/2023"]),
@@ -332,6 +335,16 @@ def test_total_that_sums_nothing_is_an_event(load_query, rows):
     assert load_query("SELECT id, count(*) AS x FROM t GROUP BY id", files) == [30]
 
 
+def test_flags_that_equal_a_sum_by_chance_make_no_subtotal(load_query):
+    generator, names = random.Random(1), ["HDL", "LDL", "Total"]
+    rows = (
+        f"{index // 3},{names[index % 3]},{','.join(generator.choices('01', k=4))}"
+        for index in range(300)
+    )
+    files = {"t.csv": "\n".join(["id,name,a,b,c,d", *rows])}
+    assert load_query("SELECT id, count(*) AS x FROM t GROUP BY id", files) == [30] * 100
+
+
 @pytest.mark.parametrize("other_key", ["NB", "ALICE", "7"])
 def test_token_does_not_erase_an_alphabetic_key(load_query, other_key):
     sql = "SELECT 1 AS id, count(*) AS x FROM person JOIN t USING (id)"
@@ -384,6 +397,10 @@ def test_timestamp_is_compared_only_with_the_start_of_a_period(load_query, bound
         "concat_ws(' ', day, clock)",
         "day || ' ' || clock >= '2024-01-01 08:30'",
         "(day, clock)",
+        "(day, drug)",
+        "day || 'T' || clock || ':00'",
+        "day || ' ' || coalesce(clock, '00:00')",
+        "(day || ' ' || clock)::TIMESTAMP",
         "drug",
     ],
 )

@@ -6,7 +6,6 @@ Only a valid value that is no `--null` token is evidence, and every row of the f
 import contextlib
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from functools import lru_cache
 
 import msgspec
 import pyarrow as pa
@@ -24,7 +23,7 @@ from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, Lo
 INFERRED_TYPES = ("integer", "decimal", "date")
 # Three decimal places without trailing zeros prove the separator in a tenth of the rows.
 MIN_PROOF_SHARE = 0.05
-MAX_CACHED_TEXTS = 4096
+MAX_PARSED_PROOFS = 1000  # Further numbers with a proven separator are counted without parsing.
 
 
 class Evidence:
@@ -38,7 +37,7 @@ class Evidence:
         self.has_ambiguous_value = False
         self._column = column
         self._parser = ValueParser(column, conventions)
-        self._find_required_separator = lru_cache(MAX_CACHED_TEXTS)(self._parse_separator)
+        self._proof_count = 0
         self._has_comma = False
         self._orders_by_date: dict[str, set[DateOrder]] = {}
 
@@ -80,16 +79,17 @@ class Evidence:
 
     def _add_number(self, text: str, count: int) -> None:
         self._has_comma |= "," in text
+        rest = text.strip("-0123456789")
         if spelling.is_ambiguous_number(text):
             self.has_ambiguous_value = True
             self._ambiguous_count += count
-        elif separator := self._find_required_separator(text):
-            self.separators[separator] += count
-
-    def _parse_separator(self, text: str) -> DecimalSeparator | None:
-        readings = spelling.parse_number(text)
-        is_proof = len(readings) == 1 and self._parser.parse_units(text) is not None
-        return next(iter(readings)) if is_proof else None
+        elif self._proof_count >= MAX_PARSED_PROOFS and rest in self.separators:
+            self.separators["," if rest == "," else "."] += count
+        else:
+            readings = spelling.parse_number(text)
+            if len(readings) == 1 and self._parser.parse_units(text) is not None:
+                self.separators.update(dict.fromkeys(readings, count))
+                self._proof_count += 1
 
     def _add_date(self, text: str) -> None:
         date_text = spelling.remove_time(text)

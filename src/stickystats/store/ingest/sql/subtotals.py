@@ -4,7 +4,7 @@
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from decimal import Decimal
 
@@ -20,7 +20,7 @@ from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.options import DecimalSeparator, LoadError
 
 MAX_EXAMINED_KEYS = 100
-MIN_SUBTOTAL_SHARE = 0.25  # Of those keys. A real value equals a sum for a few, by chance.
+MIN_SUBTOTAL_SHARE = 0.5  # Of those keys. A real value equals a sum for a few, by chance.
 
 _LABEL = re.compile(TOTAL_LABEL + r"|^(sum|all|overall|average|(sub-?)?total (for|of) .*):?$")
 
@@ -79,10 +79,16 @@ def _find_subtotal_label(
     ).fetchall():
         rows_by_key[key].append((text, row))
     for label in labels:
-        results = [
-            it is None or _has_subtotal(rows_by_key[it], label) for it in keys_by_label[label]
-        ]
-        if sum(results) >= MIN_SUBTOTAL_SHARE * len(results):
+        # A label without a key belongs to no patient, and has the index -1.
+        index_counts = Counter(
+            index
+            for it in keys_by_label[label]
+            for index in ([-1] if it is None else _find_subtotals(rows_by_key[it], label))
+        )
+        key_count = sum(
+            it is None or _has_number(rows_by_key[it], label) for it in keys_by_label[label]
+        )
+        if any(count >= MIN_SUBTOTAL_SHARE * key_count for count in index_counts.values()):
             return label
     return None
 
@@ -92,38 +98,50 @@ def _is_named(label: str, constant: str) -> bool:
     return text == fold_case(label) or ("%" in constant and "total" in text in fold_case(label))
 
 
-def _has_subtotal(rows: list[tuple[str | None, _Row]], label: str) -> bool:
+def _has_number(rows: list[tuple[str | None, _Row]], label: str) -> bool:
+    """A total of zero shows nothing either way."""
+    fields = next(row for text, row in rows if text == label)
+    return any(
+        _read_number(it, separator) for it in fields for separator in spelling.DECIMAL_SEPARATORS
+    )
+
+
+def _find_subtotals(rows: list[tuple[str | None, _Row]], label: str) -> set[int]:
     """A subtotal covers all events of its key, or those since the previous subtotal."""
     events = [row for text, row in rows if not _LABEL.match(text or "")]
     block: list[_Row] = []
     for text, row in rows:
         if text == label:
-            return _is_aggregate(row, events) or _is_aggregate(row, block)
+            return {
+                index
+                for others in (events, block or events)
+                for separator in spelling.DECIMAL_SEPARATORS
+                for index in _find_aggregates(row, others, separator)
+            }
         block.append(row)
         if _LABEL.match(text or ""):
             block = []
-    return False
+    return set()
 
 
-def _is_aggregate(row: _Row, events: list[_Row]) -> bool:
-    """Return whether a number in `row` is the sum, the mean or the count of `events`."""
-    for separator in spelling.DECIMAL_SEPARATORS:
-        totals = [_read_number(text, separator) for text in row]
-        matches = []
-        for index, total in enumerate(totals):
-            if total:
-                read = (_read_number(event[index], separator) for event in events)
-                numbers = [it for it in read if it is not None]
-                candidates = [sum(numbers, Decimal()), Decimal(len(events))]
-                candidates += [candidates[0] / len(numbers)] if len(set(numbers)) > 1 else []
-                # Each of the numbers may have been rounded to the total's last decimal place.
-                unit = Decimal(1).scaleb(max(-6, int(total.normalize().as_tuple().exponent)))
-                tolerance = (unit * (len(events) + 1) if unit < 1 else 1) / Decimal(2)
-                matches.append(any(abs(total - it) <= tolerance for it in candidates if events))
-        # Any constant, such as a year, equals the sum of one event.
-        if (any(matches) if len(events) > 1 else all(matches)) and matches:
-            return True
-    return False
+def _find_aggregates(row: _Row, events: list[_Row], separator: DecimalSeparator) -> list[int]:
+    """Return the indexes of the fields of `row` that are the sum, mean or count of `events`."""
+    is_match_by_index = {}
+    for index, text in enumerate(row if events else ()):
+        if total := _read_number(text, separator):
+            read = (_read_number(event[index], separator) for event in events)
+            numbers = [it for it in read if it is not None]
+            candidates = [sum(numbers, Decimal()), Decimal(len(events))]
+            candidates += [candidates[0] / len(numbers)] if len(set(numbers)) > 1 else []
+            # The total may have been rounded to its last decimal place, and so may each number.
+            place_count = min(6, -int(total.normalize().as_tuple().exponent))
+            is_count = place_count <= 0 and abs(total) < 100 * len(events)
+            unit = Decimal(0) if is_count else Decimal(1).scaleb(-max(0, place_count))
+            tolerance = unit * len(events) / 2
+            is_match_by_index[index] = any(abs(total - it) <= tolerance for it in candidates)
+    if len(events) == 1 and not all(is_match_by_index.values()):
+        return []  # Any constant, such as a year, equals the sum of one event.
+    return [index for index, is_match in is_match_by_index.items() if is_match]
 
 
 def _read_number(text: str | None, separator: DecimalSeparator) -> Decimal | None:

@@ -27,7 +27,7 @@ from stickystats.store.ingest.sql.text_formats import (
     get_shape,
     has_dates,
 )
-from stickystats.store.ingest.sql.text_order import is_order_safe
+from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_order_safe
 from stickystats.store.ingest.sql.text_uses import TextUse
 from stickystats.store.options import DecimalSeparator, LoadError
 
@@ -105,7 +105,10 @@ class TextChecker:
         target_type = get_element_type(use.target_type or {})
         type_name, scale = target_type["id"], (target_type.get("type_info") or {}).get("scale", 0)
         if is_computed(use.origins) and any(map(spelling.has_digit, texts)):
-            return f"converts text that it computes from it to {type_name}"
+            timestamps = concatenate_timestamps(self._facts, use, columns)
+            if timestamps is None:
+                return f"converts text that it computes from it to {type_name}"
+            texts = timestamps
         for text in sorted(texts):
             number, readings = _PLAIN_NUMBER.fullmatch(text), spelling.parse_number(text)
             if type_name.startswith(("DATE", "TIMESTAMP")):

@@ -31,13 +31,19 @@ def choose_parse_function(texts: Collection[str]) -> str | None:
 
 
 def has_dates(texts: Collection[str]) -> bool:
-    """Return whether `texts` has dates, months or times. A lone 20240131 may be an id."""
+    """Return whether `texts` has dates, or mostly months, times or numbers such as 20240131."""
     numbered = list(filter(spelling.has_digit, texts))
-    return (
-        choose_parse_function(numbered) in ("parse_date", "strptime")
-        or any(ISO_TIME.fullmatch(it) or YEAR_AND_PERIOD.fullmatch(it) for it in numbered)
-        or (bool(numbered) and all(it[0] in "12" and spelling.parse_date(it) for it in numbered))
-    )
+    if choose_parse_function(numbered) == "parse_date":
+        return True
+    return 2 * sum(map(_may_be_date, numbered)) > len(numbered)
+
+
+def _may_be_date(text: str) -> bool:
+    if text.isdigit():
+        return text.startswith(("19", "20")) and bool(spelling.parse_date(text))
+    is_prose = len(re.findall(r"[^\W\d]+", text)) > 3
+    is_calendar = CALENDAR_TEXT.search(text) and not is_prose
+    return bool(is_calendar or ISO_TIME.fullmatch(text) or YEAR_AND_PERIOD.fullmatch(text))
 
 
 def get_shape(text: str) -> str:

@@ -1,10 +1,11 @@
 """The cases in which text is ordered as its values are. Any other ordering is refused."""
 
 import re
+from collections import defaultdict
 
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.sql.facts import InputFacts
-from stickystats.store.ingest.sql.origins import Computed, InputColumn, is_computed
+from stickystats.store.ingest.sql.origins import Computed, InputColumn, Origins, is_computed
 from stickystats.store.ingest.sql.text_formats import (
     CALENDAR_TEXT,
     ISO_DATE,
@@ -16,6 +17,7 @@ from stickystats.store.ingest.sql.text_uses import TextUse
 
 _ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
 _ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
+_TIMESTAMP_PART = re.compile(r"[ TZ]|(00)?(:00)+Z?")
 _CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
 # Returns a row unless every text with a digit is a hash, or is a name or code such as `5-FU` or
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
@@ -52,8 +54,15 @@ def is_order_safe(
         # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9, V10 is no code.
         letters = "".join(it[0] for it in use.literals & constants)
         return not (letters and facts.has_match(columns, "regexp_full_match", rf"[{letters}]\d"))
+    if not use.is_comparison and (groups := _group_parts(facts, use, columns)):
+        return all(
+            is_order_safe(
+                facts, TextUse("order", Origins(group)), group, _get_examples(facts, group)
+            )
+            for group in groups
+        )
     if is_computed(use.origins):
-        timestamps = _concatenate_timestamps(facts, use, columns)
+        timestamps = concatenate_timestamps(facts, use, columns)
         if timestamps is None:
             return not any(map(spelling.has_digit, texts))
         texts = timestamps
@@ -72,11 +81,31 @@ def is_order_safe(
     )
 
 
-def _concatenate_timestamps(
+def _get_examples(facts: InputFacts, columns: list[InputColumn]) -> set[str]:
+    """Leave out the separator of `day || ' '` and of `'T' || clock`."""
+    texts = (text for column in columns for text in facts.get_examples(column))
+    return {re.sub(r"^[ T](?=\d\d:)|(?<=-\d\d)[ T]$", "", text) for text in texts}
+
+
+def _group_parts(
+    facts: InputFacts, use: TextUse, columns: list[InputColumn]
+) -> list[list[InputColumn]]:
+    """Split the columns of `day || clock` or `(day, visit)` into dates, times and the others."""
+    others = use.origins - {Computed.CONCATENATION, Computed.SORTED, *columns}
+    if not all(isinstance(it, str) and _TIMESTAMP_PART.fullmatch(it) for it in others):
+        return []
+    groups = defaultdict(list)
+    for column in columns:
+        texts = _get_examples(facts, [column])
+        groups[tuple(all(map(it.fullmatch, texts)) for it in (ISO_DATE, ISO_TIME))].append(column)
+    return list(groups.values()) if len(groups) > 1 else []
+
+
+def concatenate_timestamps(
     facts: InputFacts, use: TextUse, columns: list[InputColumn]
 ) -> set[str] | None:
     """Return examples of `day || ' ' || clock`, or None for any other computed text."""
-    others = use.origins - {Computed.CONCATENATION, Computed.SORTED, *columns, *use.literals}
+    others = use.origins - {Computed.CONCATENATION, *columns, *use.literals}
     if not others <= {" ", "T"}:
         return None
     texts = {text for column in columns for text in facts.get_examples(column)}
@@ -95,11 +124,9 @@ def _has_one_sortable_format(
     texts = texts | constants
     if len(columns) == 1 and not constants:
         texts = {re.sub(r"(:\d\d)\.\d+$", r"\1", text) for text in texts}
-    times = set() if constants else set(filter(ISO_TIME.fullmatch, texts))  # Of `(day, clock)`.
-    if any(len(set(map(get_shape, group))) > 1 for group in (times, texts - times)):
+    if len(set(map(get_shape, texts))) > 1:
         return False
     if all(it.steps for it in columns) and all(map(_ISO_MONTH.fullmatch, texts)):
         texts = {text for it in columns for text in facts.get_examples(it.remove_steps())}
     formats = (ISO_DATE, ISO_TIME, YEAR_AND_PERIOD)
-    texts = {re.sub(r"^(\d{4}-\d\d-\d\d)(?=\d)", r"\1 ", it) for it in texts}  # `day || clock`.
     return all(any(it.fullmatch(text) for it in formats) for text in texts)
