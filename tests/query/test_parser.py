@@ -72,7 +72,7 @@ def build_alternation(depth):
         ("age = '65'", "a number without quotes"),
         ("smoker = 1", "TRUE or FALSE"),
         ("last_visit > 2024", "a date such as"),
-        ("last_visit > '2024-02-30'", "day is out of range"),
+        ("last_visit > '2024-02-30'", "invalid date '2024-02-30': day "),
         ("last_visit > '20240201'", "YYYY-MM-DD"),
         ("1 = 'a'", "a number cannot be compared with a string"),
         ("diagnoses = 'E11'", "use has_code(diagnoses"),

@@ -82,7 +82,7 @@ def test_invalid_definition_is_refused(definition, message):
     "definition",
     [
         b" " * (limits.MAX_DEFINITION_BYTES + 1),
-        b'{"where":' + b'{"and":[' * 100_000,
+        encode_definition(where="x").replace(b'"x"', b'{"and":[' * 100_000 + b"]}" * 100_000),
         encode_definition(where=json.loads('{"or":[' * 60 + "{}" + "]}" * 60)),
         encode_definition(where={"and": [ADULT] * limits.MAX_PREDICATE_NODES}),
         encode_definition(where=CODES | {"codes": [f"{i:04}" for i in range(2001)]}),
