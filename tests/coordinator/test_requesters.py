@@ -69,6 +69,12 @@ def test_personal_refusal_of_an_earlier_version_is_redacted(refusal):
     assert "37" not in select_refusal(RefusedRelease(refusal), "bob", False).detail
 
 
+def test_redacted_refusal_does_not_keep_the_code_of_another_sites_cause():
+    detail = "site-a: the steward has blocked analyst eve; site-b: snapshot s0 is retired"
+    release = RefusedRelease(Refusal("snapshot_retired", detail, ("site-a", "site-b")))
+    assert select_refusal(release, "bob", False).code == "site_policy"
+
+
 def test_blocked_analyst_cannot_join_a_reserved_request(log):
     log.admit_names(["count"], "ada")
     log.update_policy("site-a", blocked_analysts=("bob",))

@@ -1,6 +1,7 @@
 """A boot, log writes and a checkpoint on real files, with each system call failing in turn."""
 
 import itertools
+import os
 import shutil
 import signal
 from contextlib import ExitStack
@@ -130,3 +131,17 @@ def test_no_failed_call_loses_a_committed_command(server, tmp_path, start, has_p
         assert server.run_child(partial(check_commands, directory, count)) == 0, context
     assert status == 0
     assert all(any(kind in call for call in calls) for kind in ("read", "write", "sync"))
+
+
+def check_log_is_empty(directory):
+    raft = boot_replica(directory, has_peers=True).raft
+    assert raft.required_index and not raft.log.last_index
+
+
+def test_old_files_do_not_replace_a_later_log_that_was_set_aside(server, tmp_path):
+    prepare_disk(server, directory := tmp_path / "replica", "set aside")
+    assert server.run_child(partial(commit_commands, directory, len(COMMANDS))) == 0
+    for path in (directory / "data").glob("records.sqlite*"):
+        os.truncate(path, 0)
+    for _ in range(3):
+        assert server.run_child(partial(check_log_is_empty, directory)) == 0

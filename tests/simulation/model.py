@@ -286,7 +286,8 @@ class Model:
             site.possible_payers[draw].add(attempt.call.analyst)
 
     def record_conflict(self, site, number):
-        self.record_commit_call(site, self.attempts[number])
+        self.record_commit_call(site, attempt := self.attempts[number])
+        self.sites[site].unpublished_draws |= attempt.get_draws(site)
         self._counters["conflicting calls"] += 1
         self.conflicted_numbers.add(number)
 

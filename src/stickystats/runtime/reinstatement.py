@@ -46,7 +46,8 @@ def reinstate_files(directory: Path) -> None:
             shutil.rmtree(log_directory)
         (verified / LOG_DIRECTORY_NAME).rename(log_directory)
     if (verified / DATABASE_NAME).exists():
-        for name in DATABASE_NAMES:
+        # A kill while the empty database was created leaves a journal that would empty this one.
+        for name in (f"{DATABASE_NAME}-journal", *DATABASE_NAMES):
             (directory / name).unlink(missing_ok=True)
         sync_path(directory)  # Otherwise a power loss could return the empty database's WAL.
         (verified / DATABASE_NAME).rename(directory / DATABASE_NAME)
@@ -134,7 +135,7 @@ def _list_candidates(directory: Path) -> dict[str, Path]:
             if paths.keys() - DATABASE_NAMES:
                 newest = paths
             paths = {}
-    return newest
+    return {} if paths else newest  # A later log was set aside without its database.
 
 
 def _is_emptied(path: Path, name: str) -> bool:
