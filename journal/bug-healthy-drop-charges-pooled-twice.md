@@ -12,7 +12,9 @@ pooled attempts that the drop supersedes, so no site commits them. It waits for 
 
 **What the first fix missed.** A roster can also be completed by another entry, such as a repeated proposal that every
 steward had approved. `apply` now only marks that roster, and the leader activates it after the same wait. The first fix
-also waited only for sites that were up, but a new leader has heard from none. That condition is gone.
+also waited only for sites that were up, but a new leader has heard from none. That condition is gone. Another tester
+(a model) showed both on running clusters: 997 charged for 989 releases after a repeated proposal, and 836 for 826 after
+a restart of the coordinator.
 
 **Tests.** `tests/simulation/test_healthy_drop.py` and `tests/coordinator/test_pooled_drain.py`.
 
