@@ -1,8 +1,6 @@
 """Old copies of every disk of a group, which look like a reboot."""
 
 import shutil
-from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 
@@ -70,28 +68,28 @@ def test_reboot_of_every_machine_needs_no_command(network):
     assert request_count(network).status == 200
 
 
-def test_rebooted_coordinator_accepts_no_token_before_its_sites_report(network):
-    coordinator = network.directory / "coordinator"
+def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
+    coordinator, statistic = network.directory / "coordinator", ages.create_new_count()
+    document = network.request_release([statistic]).body
     with network.create_client() as client:
         revoked_token = client.create_analyst("ada").token
     roll_back_disks = copy_disks(network, "coordinator")
     with network.create_client() as client:
         client.replace_token("ada")
     assert request_count(network).status == 200
-    processes.stop_cluster(network.directory)
+    processes.stop_cluster(network.directory / "site-02")
     roll_back_disks()
-    for group in ("coordinator", "site-01"):
-        processes.start_cluster(network.directory / group)
-        url = f"http://{network.nodes['coordinator-r1'].config.api_address}/v1/me"
-        request = Request(url, headers={"Authorization": f"Bearer {revoked_token}"})
-        with pytest.raises(HTTPError, match="503"):
-            build_opener(ProxyHandler({})).open(request)
-    wait_until(
-        lambda: "waiting for site-02" in run_command("cluster", "status", coordinator).stdout
-    )
-    run_command("network", "confirm-sites", coordinator)
-    assert network.call_api("GET", "/v1/me").status == 200
+    processes.start_cluster(coordinator)
+    assert network.request_release([statistic]).body == document
+    new_release = {"dataset": "people", "statistics": [ages.create_new_count()]}
+    for path, body in [("/v1/releases?wait=0", new_release), ("/v1/analysts", {"name": "eve"})]:
+        response = network.call_api("POST", path, body, node="coordinator-r1")
+        assert response.status == 503 and b"confirm-sites" in response.body
+    status_command = ("cluster", "status", coordinator)
+    wait_until(lambda: "waiting for site-02" in run_command(*status_command).stdout)
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
+    run_command("network", "confirm-sites", coordinator)
+    assert network.call_api("POST", "/v1/releases?wait=0", new_release).status == 202
 
 
 @pytest.mark.parametrize("is_steward_remote", [False, True])

@@ -1,7 +1,7 @@
 """The network's operator: changes of the first dataset's roster and schema."""
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.coordinator.state.commands import ConfirmSites, ExtendSchema, ProposeRoster
+from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
 from stickystats.query.schema import encode_schema
 from tests.simulation.fixtures import SCHEMAS
 from tests.simulation.scheduler import require, wait_until
@@ -44,11 +44,7 @@ class Operator:
                 world.counters[f"roster change: {change}"] += 1
 
     def _get_pending_command(self, machine):
-        name, cold_start = self._dataset.name, machine.state.cold_start
-        if cold_start and all(
-            self._world.sites[it].is_offline for it in cold_start.unchecked_sites
-        ):
-            return ConfirmSites(())
+        name = self._dataset.name
         dataset = machine.state.datasets[name]
         if len(dataset.schemas) < self._schema_count:
             return ExtendSchema(encode_schema(SCHEMAS[name][1]))

@@ -250,7 +250,7 @@ class Steward:
         if self._get_pending_commands() != [] or self._get_missing_position():
             return False
         site = self._group.get_leader().application
-        if self._has_unaccounted_time() or site.machine.state.is_cold_start_unchecked:
+        if self._has_unaccounted_time():
             return False
         position = site.reporter.acknowledgement.position
         logged = self._world.get_coordinator_state().sites[self._group.name]

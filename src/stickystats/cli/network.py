@@ -162,10 +162,10 @@ def confirm_sites(
 ) -> None:
     """Let the sites connect again, if an interrupted quorum override has left them suspended.
 
-    After a reboot of the coordinator, also accept tokens without waiting for the absent sites.
+    After a reboot of the coordinator, also accept changes without waiting for the absent sites.
     """
     OperatorClient(directory, timeout_s).confirm_sites(removed_sites or ())
-    print("Every site that is not removed can connect, and no token waits for an absent site.")
+    print("Every site that is not removed can connect, and nothing waits for a site's report.")
 
 
 @app.command("status")

@@ -73,6 +73,8 @@ class Authenticator:
         caller = await self.authenticate_caller(request)
         if not caller.is_administrator:
             raise Problem("forbidden", f"analyst {caller.name!r} is not an administrator")
+        if not request.route.startswith("GET "):
+            self._backend.require_site_reports()
         return caller
 
     async def _identify_token(self, token_hash: bytes) -> Caller:

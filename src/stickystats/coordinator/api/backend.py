@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from collections.abc import Collection
 from typing import Any
 
 from stickystats.coordinator.api.limits import RateLimiter
@@ -18,6 +19,7 @@ from stickystats.runtime.host import Host
 QUORUM_TIMEOUT_S = 3.0
 SUBMISSION_TIMEOUT_S = 5.0
 RECOVERY_TIMEOUT_S = 0.5
+COLD_START_TIMEOUT_S = 3.0
 RECOVERY_POLL_INTERVAL_S = 0.02
 MAX_OUTSTANDING_BARRIERS = 4096
 MAX_LONG_POLLS = 20_000
@@ -45,6 +47,7 @@ class Backend:
         self.loop = asyncio.get_running_loop()
         self._next_readers: list[asyncio.Future[bool]] = []
         self._outstanding_barrier_count = 0
+        self._cold_start_id, self._cold_start_deadline_s = b"", 0.0
         self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
         self._long_polls: set[asyncio.Future[bool]] = set()
         self._long_poll_counts: Counter[str | None] = Counter()  # By analyst.
@@ -74,13 +77,21 @@ class Backend:
             raise Problem("unavailable", f"{self.name} cannot reach a quorum of coordinators")
 
     async def wait_for_revocations(self) -> None:
-        """As `wait_for_read_barrier`, and also for the revocations that old disks may have lost."""
+        """As `wait_for_read_barrier`. Once per cold start, also wait for the sites that are up."""
         await self.wait_for_read_barrier()
-        deadline_s = self.loop.time() + RECOVERY_TIMEOUT_S
-        while self.machine.state.cold_start is not None:
-            if self.loop.time() >= deadline_s:
-                raise Problem("unavailable", COLD_START_MESSAGE)
+        while (cold_start := self.machine.state.cold_start) is not None:
+            if cold_start.cold_start_id != self._cold_start_id:
+                self._cold_start_id = cold_start.cold_start_id
+                self._cold_start_deadline_s = self.loop.time() + COLD_START_TIMEOUT_S
+            if self.loop.time() >= self._cold_start_deadline_s:
+                return
             await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+
+    def require_site_reports(self, sites: Collection[str] | None = None) -> None:
+        """Raise `Problem` if one of `sites`, or of all, has not reported since a cold start."""
+        cold_start = self.machine.state.cold_start
+        if cold_start and (sites is None or not set(sites).isdisjoint(cold_start.unchecked_sites)):
+            raise Problem("unavailable", COLD_START_MESSAGE)
 
     async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:
         """Replicate `command`, and return its outcome once it is applied on this replica."""

@@ -163,10 +163,10 @@ class Coordinator:
         entry = commands.decode_entry(command)
         offer_version = self.machine.state.offer_version
         last_revocation = self.machine.state.revocation_ids[-1:]
-        cold_start_id = get_cold_start_id(self.machine.state)
+        rollback_id = self.machine.state.rollback_id
         self.machine.apply(entry)
-        if get_cold_start_id(self.machine.state) != cold_start_id and self.driver is not None:
-            # A site that has rebooted too ignores every call until it learns this.
+        if self.machine.state.rollback_id != rollback_id and self.driver is not None:
+            # A site that has rebooted too must learn this before its next vote.
             self._acknowledge_all_sites()
         if self.machine.state.revocation_ids[-1:] != last_revocation and self.driver is not None:
             # Until a site has logged it, a rollback here would undo the revocation.

@@ -46,6 +46,7 @@ class MembershipServer:
             return encode(JoinResponse(f"invalid join request: {error}"))
         try:
             await self._backend.wait_for_revocations()
+            self._backend.require_site_reports()
             outcome = await self._backend.submit_command(
                 RedeemInvitation(
                     certificate_hash, request.member, request.authority, request.previous_members

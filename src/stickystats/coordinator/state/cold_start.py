@@ -1,7 +1,8 @@
 """Checks the coordinator against its sites after most of its replicas have rebooted.
 
-Their disks may be old copies, which lack revocations and charges. So no token or invitation is
-accepted until each site has reported what it knows, or until the operator's `ConfirmSites`.
+Their disks may be old copies, which lack revocations and charges. Until each site has reported
+what it knows, or the operator's `ConfirmSites`, no administrator's write or invitation is accepted.
+A new release needs only the reports of its own sites, and a read waits only briefly.
 """
 
 import math
@@ -13,8 +14,9 @@ from stickystats.coordinator.state.rollback import assign_rollback_id
 from stickystats.protocol.roster import Roster
 
 COLD_START_MESSAGE = (
-    "the coordinator has rebooted, and accepts no token or invitation until its sites have "
-    "confirmed that it lost no revocation, or the operator runs `stickystats network confirm-sites`"
+    "the coordinator has rebooted, so administrators' changes, invitations and new releases wait "
+    "until sites have confirmed that it lost no revocation, or the operator runs "
+    "`stickystats network confirm-sites`"
 )
 
 

@@ -331,7 +331,7 @@ class CoordinatorState(msgspec.Struct):
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
     last_unrecorded_attempt: int = 0
-    cold_start: ColdStart | None = None  # No token or invitation is accepted while it is set.
+    cold_start: ColdStart | None = None
 
     def may_have_sent_commit(self, request: Request) -> bool:
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""

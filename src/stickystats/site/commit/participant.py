@@ -266,7 +266,9 @@ class Participant:
         call = forwarded.call
         if self._responder is None or not self.machine.state.key_check_value:
             return
-        is_checked = not self.machine.state.is_cold_start_unchecked
+        # After a cold start, the `CheckCoordinator` of an acknowledgement must precede any vote.
+        is_acknowledged = self.reporter is not None and self.reporter.acknowledgement is not None
+        is_checked = is_acknowledged or not self.machine.state.is_cold_start_unchecked
         if self.check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
