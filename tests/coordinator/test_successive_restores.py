@@ -209,4 +209,4 @@ def test_recovered_release_keeps_the_context_from_before_a_drop(coordinator):
         network_id = coordinator.dataset.network_snapshot_id
         assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 3)]
     assert coordinator.recover_history() == []
-    assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 3)]
+    assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 2), (1, 3)]

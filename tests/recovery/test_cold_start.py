@@ -108,3 +108,16 @@ def test_restore_keeps_a_change_that_was_never_confirmed(network, tmp_path, is_s
     assert "is_paused from False to True" in run_command("site", "restore", site, "--yes").stdout
     assert request_count(network).json()["code"] == "site_policy"
     assert not list(site.glob("*.unconfirmed-v1"))
+
+
+def test_rolled_back_ledger_never_replaces_a_backup(network, tmp_path):
+    site, path = network.directory / "site-01", tmp_path / "backup"
+    roll_back_disks = copy_disks(network, "site-01")
+    assert request_count(network).status == 200
+    create_backup(site, path, PASSPHRASE)
+    roll_back_disks()
+    processes.start_cluster(site)
+    wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+    with pytest.raises(processes.ClusterError, match="may not replace an earlier backup"):
+        create_backup(site, path, PASSPHRASE)
+    create_backup(site, tmp_path / "other", PASSPHRASE)

@@ -116,7 +116,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             )
             evict_cached_pages(written_path, syncs_first=True)
             _extract_files(written_path, passphrase, restored)
-            _verify_files(restored, required_index)
+            _verify_files(restored, required_index, path.exists())
             _renew_replicas(restored, description)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
@@ -285,7 +285,7 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
         source.backup(target)
 
 
-def _verify_files(directory: Path, required_index: int) -> None:
+def _verify_files(directory: Path, required_index: int, replaces_backup: bool) -> None:
     """Raise unless replicas could start from the extracted backup, with entry `required_index`."""
     read_authority(directory)
     with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
@@ -296,7 +296,13 @@ def _verify_files(directory: Path, required_index: int) -> None:
         for _, config in list_nodes(directory):
             check_node_files(config)
             if config.role == "site":
-                SiteMachine(config.group, load_keys(config), Overlay(database), checkpoint.state)
+                keys, records = load_keys(config), Overlay(database)
+                machine = SiteMachine(config.group, keys, records, checkpoint.state)
+                if replaces_backup and not machine.is_serving:
+                    raise ValueError(
+                        "the ledger was rolled back, so it may not replace an earlier backup; "
+                        "run `site restore` first, or name a new file"
+                    )
 
 
 def _extract_files(path: Path, passphrase: str, directory: Path) -> None:

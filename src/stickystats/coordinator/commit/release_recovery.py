@@ -34,6 +34,7 @@ from stickystats.query.statistic_codec import decode_without_filter
 WINDOW_RELEASE_COUNT = 4096
 WINDOW_BYTES = 8 << 20
 MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
+MAX_POSSIBLE_CONTEXTS = 4  # Each costs a request one more canonicalization.
 REPEAT_TIMEOUT_MS = 300_000.0
 MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
 
@@ -48,7 +49,6 @@ class _LostRelease:
     value_count: int  # Of all sites.
     commits: dict[str, recovery.AttemptEvent]  # By site.
     purpose: str
-    inherited_contexts: tuple[tuple[int, int], ...]
 
     def list_restrictions(self) -> tuple[Restriction, ...]:
         return create_restrictions(
@@ -71,18 +71,17 @@ class ReleaseRecovery:
         self._machine = run.machine
         self._network_ids = network_ids
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
-        self._votes: dict[bytes, int] = {}  # The sequence of an uncommitted vote, by release id.
-        self._committed_ids: set[bytes] = set()  # Of the lost releases.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
 
     def recover_releases(self) -> Task[None]:
+        votes: dict[bytes, int] = {}  # The sequence of the latest one, by release id.
         window: list[_LostRelease] = []
         start: int | None = 0
         while start is not None:
             query = recovery.ListCommits(start)
             page = yield from self._run.query_site(self._site, query, recovery.CommitPage)
-            window += yield from self._read_requests(self._select_lost_commits(page, self._votes))
+            window += yield from self._read_requests(self._select_lost_commits(page, votes))
             start = page.next_sequence
             size_bytes = sum(len(item) for lost in window for item in lost.release.definitions)
             if start is None or len(window) >= WINDOW_RELEASE_COUNT or size_bytes >= WINDOW_BYTES:
@@ -105,7 +104,6 @@ class ReleaseRecovery:
                 votes[event.release_id] = event.sequence
             elif vote_sequence is not None and self._is_commit_lost(event):
                 commits[vote_sequence] = event
-                self._committed_ids.add(event.release_id)
             elif vote_sequence is not None and self._is_open(event):
                 self._open_commits[vote_sequence] = event
         while len(votes) > MAX_OPEN_VOTES:
@@ -198,25 +196,7 @@ class ReleaseRecovery:
             word_count * len(network.record.sites),
             {self._site: commit},
             request.purpose,
-            ()
-            if read_mechanism(definitions[0])
-            else self._find_contexts(network, network_ids, statistic_ids),
         )
-
-    def _find_contexts(
-        self, network: Network, network_ids: list[bytes], statistic_ids: list[bytes]
-    ) -> tuple[tuple[int, int], ...]:
-        """Return the contexts in which the site voted on the same statistics before a drop."""
-        archive, contexts = self._machine.archive, set()
-        for network_id in network_ids:
-            release_id = get_release_id(network_id, statistic_ids)
-            if (
-                (release_id in self._votes or release_id in self._committed_ids)
-                and (earlier := archive.find_network(network_id))
-                and set(earlier.record.sites) > set(network.record.sites)
-            ):
-                contexts.add(earlier.record.context)
-        return tuple(sorted(contexts))
 
     def _recover_window(self, window: list[_LostRelease]) -> Task[None]:
         groups: dict[bytes, dict[bytes, _LostRelease]] = defaultdict(dict)  # By roster and id.
@@ -303,6 +283,19 @@ class ReleaseRecovery:
                 self._failure_counts[cause] += 1
             batch = [lost for index, lost in enumerate(batch) if index not in failed_sites]
 
+    def _list_possible_contexts(self, lost: _LostRelease) -> tuple[tuple[int, int], ...]:
+        """Return the contexts in which a margin may have got its cost, the release's own first.
+
+        It may have been pending at a drop, and no site hears of a request while another is down.
+        """
+        record = lost.network.record
+        version, site_count = record.context
+        max_count = len(self._machine.state.datasets[record.dataset].totals)
+        if max_count <= site_count or read_mechanism(lost.release.definitions[0]):
+            return ()
+        counts = [*range(site_count, max_count)[:MAX_POSSIBLE_CONTEXTS], max_count]
+        return tuple((version, count) for count in counts)
+
     def _save_batch(self, batch: list[_LostRelease], replies: list[bytes]) -> Task[None]:
         jobs = [create_assembly_job(self._machine.archive, lost.release) for lost in batch]
         documents = yield from self._run.assemble_documents(jobs, replies)
@@ -316,7 +309,7 @@ class ReleaseRecovery:
                 lost.purpose,
                 {site: commit.time_ms for site, commit in lost.commits.items()},
                 lost.list_restrictions(),
-                inherited_contexts=lost.inherited_contexts,
+                inherited_contexts=self._list_possible_contexts(lost),
             )
             for lost, document in zip(batch, documents, strict=True)
             if document
