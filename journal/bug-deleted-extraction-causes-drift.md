@@ -10,6 +10,12 @@ gave `data_drift` if the archive also had a `_SUCCESS` marker or a README.
 **Fix.** In an archive that has a published member, a missing member is judged as a file would be:
 markers, hidden files, documents and notes hold no rows.
 
-**Test.** `test_archive_without_its_extracted_files` in `tests/store/test_absent_sources.py`.
+A second tester (a model) saw the opposite: after the deletion, a new archive with other rows under
+the same member name was no drift. A deleted member must now have the published digest.
 
-**Cost.** None measured.
+**Test.** `test_archive_without_its_extracted_files` and
+`test_archive_with_other_rows_under_a_deleted_name_is_drift` in `tests/store/test_absent_sources.py`.
+
+**Cost.** After the deletion, each replica decompresses the members once per start, and releases
+wait for that. An archive that is encrypted, or neither stored nor deflated, is then drift until it
+is deleted too.

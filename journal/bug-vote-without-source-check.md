@@ -40,6 +40,11 @@ drift refuses them, so their votes depend on it.
 With one holder, new releases wait for as long as it is down. A check of 80 MiB on tmpfs takes 127
 ms, against under 1 ms on ext4 (means of ten, on a busy machine).
 
+A longer run of that test on a busy machine made 24 changes per holder count, each during a pause,
+partition or kill of a random replica. None of the 4,232 requests during a change was served. After
+the only holder returned, the first new answer took 0.1 to 0.35 s (11 faults). With a holder left,
+releases resumed 0.1 to 0.7 s after the fault began (21 faults).
+
 ## Rejected, and what remains
 
 Postponing the vote instead of holding it would rescan every 250 ms. Held prepares could fill the

@@ -44,6 +44,17 @@ def test_archive_without_its_extracted_files(tmp_path, name, content, is_drift):
     assert (SourceState.CHANGED in monitor.read_report().states) == is_drift
 
 
+@pytest.mark.parametrize("row", ["1,true", "2,true", "10,true"])
+def test_archive_with_other_rows_under_a_deleted_name_is_drift(tmp_path, row):
+    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
+    (tmp_path / "a.csv").unlink()
+    (tmp_path / "README.txt").write_text("Edited since the extraction.")
+    with zipfile.ZipFile(tmp_path / "delivery.zip", "w") as archive:
+        archive.writestr("a.csv", f"id,x\n{row}")
+        archive.writestr("README.txt", "Export")
+    assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
+
+
 @pytest.mark.parametrize(
     ("old_volumes", "volumes", "expected"),
     [

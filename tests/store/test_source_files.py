@@ -1,5 +1,7 @@
+import cProfile
 import mmap
 import os
+import shutil
 import tempfile
 from pathlib import Path
 from unittest.mock import Mock
@@ -208,3 +210,22 @@ def test_deleted_target_of_a_linked_subdirectory_is_no_change(tmp_path, target):
     assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.NO_NEW_FILE]
     (tmp_path / "export/new").symlink_to(tmp_path / "unmounted")
     assert list(monitor.read_report().states) == [SourceState.ABSENT, SourceState.UNREADABLE]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_work_of_a_check_is_linear_in_the_directory_count(tmp_path, is_deleted):
+    def count_calls(directory_count):
+        root = tmp_path / str(directory_count)
+        for name in map(str, range(directory_count)):
+            for parent in ("export", "parts"):
+                (root / parent / name).mkdir(parents=True)
+            (root / "parts" / name / "rows.csv").write_text("a\n")
+            (root / "export" / name / "link").symlink_to(root / "parts" / name)
+        monitor = SourceMonitor(describe_sources((root / "export").iterdir()))
+        if is_deleted:
+            shutil.rmtree(root / "parts")
+        with cProfile.Profile() as profile:
+            assert not monitor.read_report().error
+        return sum(entry.callcount for entry in profile.getstats())
+
+    assert count_calls(100) < 15 * count_calls(10)

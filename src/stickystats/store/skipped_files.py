@@ -1,11 +1,12 @@
 """Which files of a source directory a load may skip. Any other unread file stops the load."""
 
+import hashlib
 import os
 import re
 import stat
 import zipfile
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 BACKUP_SUFFIXES = (".bak", ".old", ".orig", "~")
@@ -29,12 +30,20 @@ _NON_DATA_NAME = re.compile(
 _DESCRIPTION_SUFFIX = re.compile(
     r"[-_. ](readme|manifest|metadata|schema|info|log)\.(txt|json|xml)$"
 )
+_READABLE_COMPRESSIONS = (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED)
+_READ_SIZE_BYTES = 1 << 18
+# Whether an archive's member has a published digest, by that digest and the member's size and CRC.
+_member_matches: dict[tuple[bytes, int, int], bool] = {}
 
 
 class SkipRules:
     """Classifies the files that are not among `data_files`."""
 
-    def __init__(self, data_files: Iterable[Path]) -> None:
+    def __init__(
+        self, data_files: Iterable[Path], digests: Mapping[Path, bytes] | None = None
+    ) -> None:
+        """`digests` has the SHA-256 of each published file, which may since have been deleted."""
+        self._digests = digests or {}
         self._data_files = set(data_files)
         self._stems = set(map(remove_format_suffixes, self._data_files))
         self._series_names = set(map(_get_series_name, self._stems))
@@ -72,9 +81,7 @@ class SkipRules:
                 members = {path.parent / it.filename: it for it in archive.infolist()}
                 is_loaded = not self._data_files.isdisjoint(members)
                 return all(
-                    file.stat().st_size == member.file_size
-                    if file.is_file()
-                    else file in self._data_files
+                    self._is_extracted_member(archive, member, file)
                     or (is_loaded and self._is_skipped_member(archive, member, file))
                     for file, member in members.items()
                     if not member.is_dir()
@@ -82,9 +89,26 @@ class SkipRules:
         except (zipfile.BadZipFile, RuntimeError, EOFError, zlib.error):
             return False  # It is damaged or encrypted.
 
+    def _is_extracted_member(
+        self, archive: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path
+    ) -> bool:
+        if path.is_file():
+            return path.stat().st_size == member.file_size
+        if path not in self._digests or member.compress_type not in _READABLE_COMPRESSIONS:
+            return False
+        if (key := (self._digests[path], member.file_size, member.CRC)) not in _member_matches:
+            with archive.open(member) as file:
+                digest = hashlib.sha256()
+                while content := file.read(_READ_SIZE_BYTES):
+                    digest.update(content)
+            _member_matches[key] = digest.digest() == self._digests[path]
+        return _member_matches[key]
+
     def _is_skipped_member(
         self, archive: zipfile.ZipFile, member: zipfile.ZipInfo, path: Path
     ) -> bool:
+        if path in self._data_files:
+            return False
         names = set(Path(member.filename).parts) - {".."}
         if any(map(is_hidden_name, names)) or self._has_skipped_name(path):
             return True
@@ -92,7 +116,7 @@ class SkipRules:
             path.suffix.lower() in ("", ".txt")
             and _get_series_name(remove_format_suffixes(path)) not in self._series_names
             and member.file_size <= MAX_NOTE_BYTES
-            and member.compress_type in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED)
+            and member.compress_type in _READABLE_COMPRESSIONS
             and _is_note(archive.read(member))
         )
 

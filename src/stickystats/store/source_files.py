@@ -5,6 +5,7 @@ import hashlib
 import os
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -140,9 +141,12 @@ class FileMonitor:
 class DirectoryMonitor:
     """Looks for a new data file, and lists a directory again only when `stat` shows a change."""
 
-    def __init__(self, record: SourceFile, known_paths: set[Path]) -> None:
+    def __init__(
+        self, record: SourceFile, known_digests: set[Path], own_digests: dict[Path, bytes]
+    ) -> None:
         self._record = record
-        self._known_paths = known_paths
+        self._known_digests = known_digests
+        self._own_digests = own_digests
         self._signatures: list[tuple[Path, StatSignature]] = []  # From a listing with no new file.
         self.new_file: Path | None = None  # From the latest listing.
 
@@ -156,7 +160,7 @@ class DirectoryMonitor:
                 return False
         self._signatures, signatures = [], self._read_signatures()
         self.new_file = None
-        if new_file := find_new_file(self._record, self._known_paths):
+        if new_file := find_new_file(self._record, self._known_digests, self._own_digests):
             self.new_file = new_file
             return True
         self._signatures = signatures
@@ -171,7 +175,7 @@ class DirectoryMonitor:
         with suppress(OSError):
             if self._record.listing == "pattern" or not os.major(os.stat(self._record.path).st_dev):
                 return []
-            paths = list_other_entries(Path(self._record.path), self._known_paths)
+            paths = list_other_entries(Path(self._record.path), self._known_digests)
             statuses = {path: path.stat() for path in paths}
             if all(
                 # Only a block device has a major number. Other file systems, such as a mounted
@@ -206,8 +210,14 @@ class SourceMonitor:
                     Path(file.path), file.size_bytes, file.digest, signature, on_hash
                 )
         paths = {monitor.path for monitor in self._monitors.values()}
+        digests_by_directory: dict[str, dict[Path, bytes]] = defaultdict(dict)
+        for monitor in self._monitors.values():
+            for parent in monitor.path.parents:
+                digests_by_directory[str(parent)][monitor.path] = monitor.digest
         self._directories = {
-            file: DirectoryMonitor(file, paths) for file in files if file.is_directory
+            file: DirectoryMonitor(file, paths, digests_by_directory[file.path])
+            for file in files
+            if file.is_directory
         }
         self._next_audit_s: float | None = None
         self._report = SourceReport("", b"")

@@ -12,7 +12,7 @@ import os
 import re
 import stat
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
@@ -136,9 +136,14 @@ def _get_mode(path: Path) -> int:
         return 0
 
 
-def find_new_file(record: SourceFile, known_paths: Collection[Path]) -> Path | None:
+def find_new_file(
+    record: SourceFile,
+    known_paths: Collection[Path],
+    own_digests: Mapping[Path, bytes] | None = None,
+) -> Path | None:
     """Return a file outside `known_paths` that a load would now read or refuse.
 
+    `own_digests` has the digest of each of `known_paths` that is below `record.path`.
     An unreadable entry hides no other entry. If there is no new file, its OSError is raised.
     """
     is_data_file = _has_data_suffix if record.listing == "suffix" else _is_data_file
@@ -151,7 +156,8 @@ def find_new_file(record: SourceFile, known_paths: Collection[Path]) -> Path | N
     else:
         directories = _walk_directories(Path(record.path), errors.append)
         paths = [path for _, files in directories for path in files]
-    rules = SkipRules(path for path in known_paths if path.is_relative_to(record.path))
+    own_paths = known_paths if own_digests is None else own_digests
+    rules, dangling_links = SkipRules(own_paths, own_digests), {}
     for path in paths:
         try:
             if path not in known_paths and (
@@ -160,18 +166,27 @@ def find_new_file(record: SourceFile, known_paths: Collection[Path]) -> Path | N
                 or (record.listing == "complete" and rules.may_hold_rows(path))
             ):
                 return path
+        except FileNotFoundError as error:
+            dangling_links[path] = error
         except OSError as error:
-            if not (isinstance(error, FileNotFoundError) and _is_source_link(path, known_paths)):
-                errors.append(error)
+            errors.append(error)
+    # If a dangling link led to a source file, that file's own check covers it.
+    for source_paths in (own_paths, known_paths):
+        for link in _list_source_links(dangling_links, source_paths):
+            del dangling_links[link]
+    errors += dangling_links.values()
     if errors:
         raise errors[0]
     return None
 
 
-def _is_source_link(link: Path, known_paths: Collection[Path]) -> bool:
-    """Return whether the dangling `link` led to a source file, whose own check covers it."""
-    target = os.path.realpath(link)
-    return any(Path(os.path.realpath(path)).is_relative_to(target) for path in known_paths)
+def _list_source_links(links: Collection[Path], source_paths: Collection[Path]) -> list[Path]:
+    """Return the `links` whose target is one of `source_paths`, or a directory above one."""
+    if not links:
+        return []
+    real_paths = [Path(os.path.realpath(path)) for path in source_paths]
+    targets = {target for path in real_paths for target in (path, *path.parents)}
+    return [link for link in links if Path(os.path.realpath(link)) in targets]
 
 
 def list_other_entries(directory: Path, known_paths: Collection[Path]) -> list[Path]:
