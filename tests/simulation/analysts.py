@@ -378,11 +378,17 @@ class Analysts:
         )
 
     def _is_ending_lost(self, submission):
-        """Return whether an entry that the coordinator lost had refused or superseded it."""
+        """Return whether an entry that the coordinator lost had refused or superseded it.
+
+        A later leader cannot tell that from a new attempt with a number below a lost one.
+        """
         model = self._model
         attempts = filter(None, map(model.attempts.get, model.lost_closed_numbers))
         published = [attempt for attempt, *_ in model.lost_releases.values()]
-        ended = (item for item in attempts if item not in published)
+        ended = [item for item in attempts if item not in published]
+        old_numbers = {n for n, x in model.attempts.items() if x.started_ms < model.rollback_ms}
+        new_numbers = model.attempts.keys() - old_numbers
+        ended += [model.attempts[n] for n in new_numbers if n < max(old_numbers, default=0)]
         return submission.command.definitions in map(get_requested_definitions, ended)
 
     def _may_restore_refuse(self, site_name, refusal, submission):
@@ -409,6 +415,10 @@ class Analysts:
                     for query in submission.queries
                 )
             case "data_drift":
+                if any(change.may_be_lost for change in site.snapshot.changes) and (
+                    True in site.list_merged_values(site.is_drifted, start_ms)
+                ):
+                    return True  # The backup's snapshot had drifted, and is current again.
                 return SOURCES_LOST_REFUSAL.detail in refusal.detail and site.may_lack_sources(
                     start_ms
                 )
@@ -432,11 +442,22 @@ class Analysts:
 
     def _is_over_budget(self, site, submission):
         totals = self._model.list_reported_values(site, site.total, submission.started_ms)
-        has_lost_charges = self._model.rollback_count and site.sent_draws - site.recorded_draws
-        if len(totals) == 1 and not has_lost_charges:
+        if len(totals) == 1 and not self._has_lost_draws(site):
             return self._exceeds_total(site, submission, totals[0])
-        # What was admitted under another total, or too few charges, does not wait for reservations.
+        # With an outdated total or account, admission does not wait for reservations.
         return self._exceeds_total(site, submission, min(totals), site.voted_draws)
+
+    def _has_lost_draws(self, site):
+        """Return whether the coordinator has lost a charge or a reservation of `site`."""
+        model = self._model
+        name = next(key for key, item in model.sites.items() if item is site)
+        return model.rollback_count and any(
+            attempt.started_ms < model.rollback_ms
+            and name in attempt.snapshots
+            and attempt.get_draws(name) - site.recorded_draws
+            and (number in model.lost_closed_numbers or number not in model.closed_numbers)
+            for number, attempt in model.attempts.items()
+        )
 
     def _exceeds_total(self, site, submission, total, reserved_draws=frozenset()):
         charged = site.sent_draws | site.recorded_draws | reserved_draws

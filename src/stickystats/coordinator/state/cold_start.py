@@ -41,6 +41,8 @@ def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     cold_start = state.cold_start
     assert cold_start is not None
     cold_start.unchecked_sites.remove(entry.site)
+    if entry.last_attempt in cold_start.incarnation_bases:
+        return
     # This log has allocated none of these numbers.
     if cold_start.last_attempt < entry.last_attempt < (cold_start.first_new_attempt or math.inf):
         assign_rollback_id(state, entry.cold_start_id)

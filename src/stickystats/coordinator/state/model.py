@@ -304,6 +304,7 @@ class ColdStart(msgspec.Struct):
     last_attempt: int
     unchecked_sites: list[str]
     first_new_attempt: int = 0  # The first number that was allocated since, if any.
+    incarnation_bases: list[int] = []  # Each `last_attempt` before then. Sites can report these.
 
 
 class CoordinatorState(msgspec.Struct):

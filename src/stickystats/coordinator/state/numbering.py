@@ -32,6 +32,8 @@ def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
         state.last_unrecorded_attempt = state.last_attempt
     incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
     state.last_attempt = (incarnation + entry.step) << COUNTER_BITS
+    if state.cold_start is not None and not state.cold_start.first_new_attempt:
+        state.cold_start.incarnation_bases.append(state.last_attempt)
     state.incarnation_term = max(state.incarnation_term, entry.term)
     state.rules_version = max(state.rules_version, entry.rules_version)
 
