@@ -50,6 +50,8 @@ class Scenario:
         self.releases = []  # Request and response.
         self.invitations = []
         self.tokens = {}  # Whether each is valid.
+        self.limit_commands = []  # Those of the restored site's steward.
+        self.revoked_directories = []  # Each has a revoked `admin` certificate of that site.
         self._name_count = 0
 
     def list_steps(self):
@@ -105,6 +107,23 @@ class Scenario:
             set_max_colluding(
                 self.network.directory / site, DATASET, self.random.randrange(len(self.members))
             )
+
+    def tighten_limits(self):
+        target = (self.network.directory / RESTORED_SITE, "--dataset", DATASET)
+        self.limit_commands = [
+            ("site", "policy", *target, "--block", "mallory"),
+            ("site", "budget", *target, "--set", "rho=900000"),
+        ]
+        for command in self.limit_commands:
+            run_command(*command)
+
+    def revoke_certificate(self):
+        directory, copy = self.network.directory / RESTORED_SITE, self._create_name("leaked-")
+        ignore = shutil.ignore_patterns("*-r1")
+        self.revoked_directories.append(
+            shutil.copytree(directory, self.network.directory.parent / copy, ignore=ignore)
+        )
+        run_command("certificates", "revoke", directory, "admin")
 
     def request_releases(self):
         """Request a count whose noise is below one row, with each kind of output."""
@@ -172,6 +191,8 @@ class Scenario:
         charged = Decimal(self.network.get_budget(RESTORED_SITE)["charged"])
         spent = Decimal(budgets[RESTORED_SITE]["charged"]) - charged
         run_command("site", "account", directory, "--dataset", DATASET, "--spent", f"rho={spent:f}")
+        for command in self.limit_commands:
+            run_command(*command)
         self._publish_rows(RESTORED_SITE, retire_previous=True)
         self._set_roster(SITES)
         arguments = ("cluster", "reconcile", self.network.directory)
@@ -187,6 +208,14 @@ class Scenario:
         assert list_remaining_amounts(self.get_budgets()) == list_remaining_amounts(budgets)
         for token, is_valid in self.tokens.items():
             assert self._call_with_token(token) == (200 if is_valid else 401)
+        options = ("--dataset", DATASET, "--json")
+        policy = run_command("site", "policy", self.network.directory / RESTORED_SITE, *options)
+        assert "mallory" in policy.stdout
+        for directory in self.revoked_directories:
+            result = run_command(
+                "site", "policy", directory, *options, "--timeout", "2", check=False
+            )
+            assert result.returncode == 1
         self.request_releases()
         assert self.releases[-1][1].json()["roster"] == self.roster_id
         run_command("cluster", "reconcile", self.network.directory)
@@ -256,12 +285,16 @@ def test_restore_keeps_every_promise(tmp_path, target, seed, backup_index):
             backup_indexes["coordinator"] = random_index if backup_index is None else backup_index
         if target != "coordinator":
             backup_indexes[RESTORED_SITE] = scenario.random.randrange(1, len(steps))
+        extra_steps = [scenario.tighten_limits, scenario.revoke_certificate]
+        extra_indexes = Random(seed).sample(range(2, len(steps)), len(extra_steps))
         print("backups:", backup_indexes, "steps:", [step.__name__ for step in steps])
         for index, step in enumerate(steps):
             for group in (group for group in backup_indexes if backup_indexes[group] == index):
                 scenario.create_backup(group)
                 saved_count = len(scenario.releases)
             step()
+            if index in extra_indexes:
+                extra_steps[extra_indexes.index(index)]()
             scenario.request_releases()
         budgets = scenario.get_budgets()
         for group in backup_indexes:
