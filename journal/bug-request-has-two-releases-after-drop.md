@@ -10,6 +10,7 @@ a repeat. Other paths ignored that preference, so a repeat got another document,
 |---|---|
 | A refused release stayed inherited. A request with that explicit cost admitted it again, and it then replaced the margin's saved answer. | A refusal clears its contexts. |
 | A waiting request was resolved again, although an equal attempt had moved to the same snapshot: 4 of 3,520 requests. | It joins that release. |
+| A repeat was canonicalized before the sweep had moved its original, and applied after the sweep's end: 2 to 15 of 32 requests. | An `Admit` states how many inherited releases the API had seen, and is stale if there are more. |
 | Version 0.5.0 did not log whether a request has a margin, so its release was not inherited. | A request with no stored body is always inherited. For a pooled one, the archive keeps the site count and t of its price. |
 | During a sweep, a new request was admitted under an older schema, before the equal attempt had moved. | It waits for the sweep, as a margin does. |
 | A waiting margin got a lower cost, although a site had drawn the old one for another snapshot's release. That site paid for both, and a second drop put both on one snapshot. | It keeps its cost if a site has that draw. |

@@ -10,7 +10,13 @@ from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
 from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_waiting_count
 from tests.simulation.fixtures import DATASET
-from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
+from tests.support.coordinator_log import (
+    SITES,
+    SPARE_SITE,
+    CoordinatorLog,
+    build_admit_command,
+    create_schema,
+)
 
 
 class UpgradedLog(CoordinatorLog):
@@ -47,6 +53,19 @@ def test_waiting_margin_joins_the_equal_attempt_that_keeps_its_votes():
     log.change_roster(SITES[:2])
     log.finish_roster_change()
     assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)
+
+
+def test_repeat_that_was_canonicalized_during_the_sweep_is_stale_after_it():
+    log = CoordinatorLog()
+    for age in range(SWEEP_STEP_REQUESTS):
+        log.admit_count({"where": f"age = {age}", "rho": 1})
+    old_id = log.admit_count(MARGIN).release_id
+    log.change_roster(SITES[:2])
+    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
+    command = build_admit_command(log, body, key="key")
+    log.finish_roster_change()
+    assert log.submit_command(command).refusal.code == STALE_SCHEMA
+    assert log.admit_count(MARGIN, key="key").release_id == log.get_final_release(old_id).release_id
 
 
 def test_request_under_an_older_schema_waits_for_the_sweep():

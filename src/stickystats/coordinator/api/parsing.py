@@ -108,6 +108,7 @@ class BodyParser:
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
+        inherited_release_count = dataset.inherited_release_count
         target = Admit(caller.name, name, target_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
@@ -154,6 +155,7 @@ class BodyParser:
             source=canonical.source,
             has_margin=canonical.has_margin,
             restricted_ids=await self._restrict_definitions(caller, parsed, network_id),
+            inherited_release_count=inherited_release_count,
         )
         return command, parsed
 

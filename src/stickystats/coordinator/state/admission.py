@@ -146,7 +146,7 @@ class Admission:
             self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)
-        if self.is_stale(command, network_id):
+        if self.is_stale(command, network_id) or self._may_miss_inherited_release(command):
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
         new_key = check_idempotency_key(self._archive, command)
         request = self.create_request(command, network_id)
@@ -321,6 +321,17 @@ class Admission:
             request.senders[digest] |= Senders(key_groups=(key_group,))
         return request.senders[digest].key_groups[0]
 
+    def _has_other_forms(self, command: Admit) -> bool:
+        """Return whether an equal request can have kept other definitions through a drop."""
+        schema_count = len(self._state.datasets[command.dataset].schemas)
+        return command.has_margin or command.schema_version < schema_count
+
+    def _may_miss_inherited_release(self, command: Admit) -> bool:
+        count = self._state.datasets[command.dataset].inherited_release_count
+        return command.inherited_release_count not in (None, count) and self._has_other_forms(
+            command
+        )
+
     def _has_stale_mechanism(self, command: Admit, network_id: bytes) -> bool:
         """A release that was admitted before a steward's change keeps its `max_colluding`."""
         mechanism = read_mechanism(command.definitions[0])
@@ -397,8 +408,7 @@ class Admission:
     def _open_request(self, request: Request, command: Admit) -> None:
         self._registry.check_roster_is_active(request.network_snapshot_id)
         dataset = self._state.datasets[request.dataset]
-        has_other_forms = request.has_margin or command.schema_version < len(dataset.schemas)
-        if has_other_forms and dataset.supersession_sweep:
+        if self._has_other_forms(command) and dataset.supersession_sweep:
             # It may repeat a request that the sweep has yet to move here, in its earlier form.
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))

@@ -49,6 +49,7 @@ class Admit(Message, frozen=True, tag=1):
     source: bytes = b""
     has_margin: bool = False
     restricted_ids: IdsBySchema = msgspec.field(default_factory=dict)
+    inherited_release_count: int | None = None  # The dataset's, before the API searched them.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):

@@ -112,6 +112,7 @@ class Dataset(msgspec.Struct):
     withdrawn_schema_versions: list[int] = []
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
     is_draining: bool = False  # The proposed roster waits only for an `ActivateRosters`.
+    inherited_release_count: int = 0  # Of those that kept a form which their network would change.
 
     @property
     def accounts(self) -> dict[str, Account]:

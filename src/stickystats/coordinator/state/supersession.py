@@ -219,10 +219,12 @@ class Supersession:
         may_have_margin = old.has_margin or not old.sources
         if mechanism := read_mechanism(old.definitions[0]):
             if may_have_margin and self._state.rules_version:
+                self._state.datasets[old.dataset].inherited_release_count += 1
                 pricings = archive.list_inherited_pricings(old.release_id)
                 for identifier in (network_id, request.release_id):
                     archive.add_inherited_pricings(identifier, pricings or [mechanism.pricing])
         elif contexts := self._list_other_contexts(old, network_id, may_have_margin):
+            self._state.datasets[old.dataset].inherited_release_count += 1
             record = archive.get_network(old.network_snapshot_id).record
             request.inherited_schema_version = old.inherited_schema_version or record.schema_version
             for identifier in (network_id, request.release_id):
