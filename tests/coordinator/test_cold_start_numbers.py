@@ -14,5 +14,5 @@ def test_number_that_this_log_has_sent_is_no_sign_of_a_rollback(lost_attempt_cou
     start_incarnation(state, StartIncarnation(1, 0, 5))
     last_attempt = create_sparse_floor(state).number - 1 + lost_attempt_count
     start_incarnation(state, StartIncarnation(2, 0, 5))
-    check_site(state, CheckSite(site="site-a", cold_start_id=b"id", last_attempt=last_attempt))
+    check_site(state, CheckSite(b"id", "site-a", last_attempt, ()))
     assert bool(state.rollback_id) == bool(lost_attempt_count)
