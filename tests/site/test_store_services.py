@@ -1,6 +1,7 @@
 """Fetches, uploads, repairs and source checks of one replica, in this process."""
 
 import asyncio
+import errno
 import gc
 import threading
 from pathlib import Path
@@ -62,6 +63,27 @@ def test_store_that_a_peer_is_still_verifying_is_not_lost(replica):
         repair_store(copies, operations, {"r2": "verifying"})
     assert copies.get_states() == {KEY: "copying"}
     operations.start_fetch.assert_not_called()
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+@pytest.mark.parametrize(("number", "expected"), [(errno.EIO, "copying"), (errno.ENOENT, "lost")])
+def test_unreadable_store_is_lost_only_after_a_timeout(
+    replica, tmp_path, monkeypatch, is_local, number, expected
+):
+    copies = StoreCopies(replica, ["r2"], operations := Mock(), clock := Mock())
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(number, "injected")))
+
+    async def repair_twice(sync):
+        for clock.return_value, state in ((0, expected), (10**6, "lost")):
+            copies.verify_stores()
+            is_intact = is_local and await sync._verify_store(KEY, False)
+            operations.start_verification.call_args.args[-1](is_intact)
+            listing = {} if is_local else sync._list_local_files(methods.ListStoreFiles(KEY, False))
+            operations.start_listing.call_args.args[-1](listing)
+            assert copies.get_states() == {KEY: state}
+
+    replica.wait_for_read_index = lambda: asyncio.sleep(0)
+    run_store_sync(replica, StoreDirectory(tmp_path), {}, repair_twice)
 
 
 def test_verification_that_outlasts_a_call_answers_the_next_one(replica, monkeypatch):

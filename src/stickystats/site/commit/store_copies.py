@@ -74,8 +74,9 @@ class StoreOperations(Protocol):
     """Each method calls its callback later, exactly once unless the snapshot is retired."""
 
     def start_verification(
-        self, key: StoreKey, is_full_read: bool, callback: Callable[[bool], None]
-    ) -> None: ...
+        self, key: StoreKey, is_full_read: bool, callback: Callable[[bool | None], None]
+    ) -> None:
+        """The result is whether the store is intact, or `None` after a read error."""
 
     def start_listing(
         self,
@@ -113,6 +114,7 @@ class _Repair:
     """One round over the peers. It fetches from them in the order of their answers."""
 
     copy: _Copy
+    is_unreadable: bool  # The local copy may be intact, like that of an unreachable peer.
     listings: dict[str, Listing] = field(default_factory=dict)
     tried_peers: set[str] = field(default_factory=set)
     is_finished: bool = False
@@ -200,7 +202,7 @@ class StoreCopies:
             self._operations.start_verification(copy.key, is_full_read, callback)
 
     def _finish_verification(
-        self, copy: _Copy, install_count: int, is_full_read: bool, is_intact: bool
+        self, copy: _Copy, install_count: int, is_full_read: bool, is_intact: bool | None
     ) -> None:
         if is_intact or install_count != copy.install_count:
             copy.state, copy.is_busy = "intact", False
@@ -211,7 +213,7 @@ class StoreCopies:
             return
         if copy.state in ("checking", "intact"):
             copy.state, copy.missing_since_ms = "copying", self._get_monotonic_ms()
-        repair = _Repair(copy)
+        repair = _Repair(copy, is_intact is None)
         copy.holders.clear()
         for peer in self._peers:
             # After a damaged fetch the peers read their whole stores, since a peer that is
@@ -250,7 +252,8 @@ class StoreCopies:
             return
         is_waiting = self.get_stalled_duration_ms(copy.key) < UNREACHABLE_PEER_TIMEOUT_MS
         listings = repair.listings.values()
-        if repair.tried_peers or "verifying" in listings or (is_waiting and None in listings):
+        is_waiting &= repair.is_unreadable or None in listings
+        if repair.tried_peers or "verifying" in listings or is_waiting:
             return self._finish_repair(repair, "pending")
         copy.state = "lost"
         self._finish_repair(repair, "lost")

@@ -5,6 +5,7 @@ store in memory so that a failover does not wait for it.
 """
 
 import asyncio
+import errno
 import logging
 import time
 from collections.abc import Callable, Collection, Coroutine, Mapping
@@ -125,7 +126,7 @@ class StoreSync:
         return await outcomes.get()
 
     def start_verification(
-        self, key: StoreKey, is_full_read: bool, callback: Callable[[bool], None]
+        self, key: StoreKey, is_full_read: bool, callback: Callable[[bool | None], None]
     ) -> None:
         self._start_operation(key, lambda: self._verify_store(key, is_full_read), callback)
 
@@ -168,7 +169,7 @@ class StoreSync:
             await self._verification_event.wait()
             self._verification_event.clear()
 
-    async def _verify_store(self, key: StoreKey, is_full_read: bool) -> bool:
+    async def _verify_store(self, key: StoreKey, is_full_read: bool) -> bool | None:
         async with nullcontext() if is_full_read else self._background_lock:
             try:
                 is_current = self.copies.is_current(key)
@@ -176,7 +177,7 @@ class StoreSync:
             except OSError as error:
                 if not self.copies.get_stalled_duration_ms(key):
                     self._task_group.create_task(self._log_unavailable_store(key, str(error)))
-                return False
+                return None if _is_read_error(error) else False
         if is_current and key in self.migration_statuses:
             self.request_successor(key)
         self._verification_event.set()
@@ -271,11 +272,18 @@ class StoreSync:
     def _list_local_files(self, request: methods.ListStoreFiles) -> Listing:
         try:
             return self._stores.list_files(request.key, request.is_full_read)
-        except StoreUnavailable:
-            return {}
+        except StoreUnavailable as error:
+            return None if _is_read_error(error) else {}
         except OSError:  # As if unreachable: the store may be intact.
             return None
 
     async def _read_chunk(self, request: methods.ReadChunk) -> bytes:
         arguments = (request.key, request.file_name, request.offset, methods.CHUNK_SIZE_BYTES)
         return await asyncio.to_thread(self._stores.read_chunk, *arguments)
+
+
+def _is_read_error(error: BaseException) -> bool:
+    """Return whether the root cause is a failed system call that shows no file to be missing."""
+    while error.__cause__ is not None:
+        error = error.__cause__
+    return isinstance(error, OSError) and error.errno not in (None, errno.ENOENT, errno.ENOTDIR)
