@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import sys
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Any, Literal, NotRequired, TypedDict
@@ -9,12 +10,15 @@ from typing import Any, Literal, NotRequired, TypedDict
 import msgspec
 
 from stickystats.client.arguments import convert_argument
+from stickystats.query.limits import MAX_CELLS
 from stickystats.query.units import MAX_SCALE
 
 # A float with no more significant digits than these has no rounding error to remove.
 _MAX_LITERAL_DIGITS = 12
 # A larger first edge is a sentinel, and not the start from which the others were computed.
 _MAX_START_MAGNITUDE = 1e4
+# In units of an edge's last decimal place, the error that steps before a slice may have added.
+_MAX_SLICE_ERROR = 1e-6
 
 Number = int | float | str | Decimal
 Output = Literal["sites", "pooled"]
@@ -89,19 +93,29 @@ class Variance(_Moment, frozen=True):
 Statistic = Count | Histogram | Mean | Variance | Mapping[str, Any]
 
 
+def _exceeds_digit_count(edge: Any, digit_count: int) -> bool:
+    return isinstance(edge, float) and edge != float(f"{edge:.{digit_count}g}")
+
+
 def _round_edges(edges: list[Any]) -> list[Any]:
     """Remove the rounding error of computed floats, which the server would round up to a unit.
 
-    Each step of `np.arange` or of a running sum adds up to one ulp of error.
+    Each step of `np.arange` or of a running sum adds up to one ulp of error. If an edge has more
+    digits than any literal keeps, then `edges` may be a slice of up to MAX_CELLS such steps.
     """
+    is_computed = any(_exceeds_digit_count(edge, sys.float_info.dig) for edge in edges)
     start = edges[0] if isinstance(edges[0], float) else 0.0
     first_magnitude = min(abs(start), _MAX_START_MAGNITUDE)
     rounded = list(edges)
     for index, edge in enumerate(edges):
-        if isinstance(edge, float) and edge != float(f"{edge:.{_MAX_LITERAL_DIGITS}g}"):
-            tolerance = 2 * (index + 1) * math.ulp(max(abs(edge), first_magnitude))
-            candidates = (round(edge, places) for places in range(MAX_SCALE + 1))
-            rounded[index] = next((x for x in candidates if abs(x - edge) <= tolerance), edge)
+        if _exceeds_digit_count(edge, _MAX_LITERAL_DIGITS):
+            step_error = 2 * math.ulp(max(abs(edge), first_magnitude))
+            for places in range(MAX_SCALE + 1):
+                slice_error = min(MAX_CELLS * step_error, _MAX_SLICE_ERROR / 10**places)
+                tolerance = max((index + 1) * step_error, slice_error if is_computed else 0)
+                if abs(round(edge, places) - edge) <= tolerance:
+                    rounded[index] = round(edge, places)
+                    break
     return rounded
 
 

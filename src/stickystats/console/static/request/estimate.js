@@ -22,7 +22,7 @@ function getShares({ cost }, { dataset, caller }) {
   return limits
     .filter(([remaining]) => cost > 0 && remaining > 0)
     .map(([remaining, noun]) => ({
-      share: cost / remaining,
+      share: Number((cost / remaining).toPrecision(12)), // 0.01 / 0.1 is below 0.1.
       text: `${formatRounded((100 * cost) / remaining)}% of ${noun}`,
     }));
 }
