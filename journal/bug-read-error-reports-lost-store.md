@@ -8,7 +8,8 @@
 **Cause.** A read error counted as damage, and a store is lost once no replica has an intact copy.
 
 **Fix.** A copy with a read error counts like that of an unreachable peer, locally too: releases
-wait for up to 30 s. A peer's intact copy still replaces it at once.
+wait for up to 30 s. A peer's intact copy still replaces it at once. Such an error also no longer
+reports a store in the current format as one that awaits a migration.
 
 **Test.** `test_unreadable_store_is_lost_only_after_a_timeout` in `tests/site/test_store_services.py`.
 

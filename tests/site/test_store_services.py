@@ -102,6 +102,16 @@ def test_verification_that_outlasts_a_call_answers_the_next_one(replica, monkeyp
     assert stores.list_files.call_count == 1
 
 
+def test_failed_cleanup_does_not_report_an_older_format(replica):
+    stores = Mock(migrate=Mock(side_effect=store_sync.MigrationPending("I/O error")))
+    stores.verify.return_value.format = store_sync.STORE_FORMAT
+
+    async def verify_store(sync):
+        assert await sync._verify_store(KEY, False) and not sync.migration_statuses
+
+    run_store_sync(replica, stores, {}, verify_store)
+
+
 def test_leader_whose_migration_fails_transfers_leadership_to_a_migrated_peer(replica):
     stores = Mock(migrate=Mock(side_effect=store_sync.MigrationPending("no space")))
     peers = {

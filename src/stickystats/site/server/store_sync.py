@@ -205,7 +205,9 @@ class StoreSync:
             self.migration_statuses.setdefault(key, "the rewrite is running")
         try:
             self._stores.check_dispute(manifest)
-            self._stores.migrate(key)
+            # In the current format, this only deletes what an interrupted migration left.
+            with suppress(MigrationPending) if manifest.format == STORE_FORMAT else nullcontext():
+                self._stores.migrate(key)
         except MigrationPending as error:
             if self.migration_statuses.get(key) != str(error):
                 details = {"snapshot": key.snapshot, "error": str(error)}
