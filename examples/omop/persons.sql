@@ -49,6 +49,22 @@ CREATE MACRO parse_event(owner, event_concept, first_day, last_day, start_column
     'end_date': greatest(parse_event_date(last_day), parse_event_date(first_day))
 };
 
+CREATE VIEW hierarchy AS
+SELECT parse_integer(descendant_concept_id) AS concept_id,
+       parse_integer(ancestor_concept_id) AS code
+FROM concept_ancestor;
+
+CREATE VIEW periods AS
+SELECT parse_integer(person_id) AS person_id,
+       parse_required_date(observation_period_start_date, 'observation_period_start_date')
+           AS first_date,
+       parse_required_date(observation_period_end_date, 'observation_period_end_date')
+           AS last_date
+FROM observation_period;
+
+-- One row per person and concept, before the join with the ancestors multiplies them. This is a
+-- separate statement, because all aggregates of one statement share its memory.
+CREATE TABLE recorded AS
 WITH diagnoses AS (
     SELECT unnest(parse_event(
         person_id, condition_concept_id, condition_start_date, condition_end_date,
@@ -60,12 +76,6 @@ visits AS (
     SELECT unnest(parse_event(
         person_id, visit_concept_id, visit_start_date, visit_end_date, 'visit_start_date'))
     FROM visit_occurrence
-),
-
-hierarchy AS (
-    SELECT parse_integer(descendant_concept_id) AS concept_id,
-           parse_integer(ancestor_concept_id) AS code
-    FROM concept_ancestor
 ),
 
 -- 9201 is "Inpatient Visit", 9203 is "Emergency Room Visit", and 262 is both.
@@ -133,15 +143,6 @@ events AS (
     FROM procedure_occurrence
 ),
 
-periods AS (
-    SELECT parse_integer(person_id) AS person_id,
-           parse_required_date(observation_period_start_date, 'observation_period_start_date')
-               AS first_date,
-           parse_required_date(observation_period_end_date, 'observation_period_end_date')
-               AS last_date
-    FROM observation_period
-),
-
 -- prior_days is null for an event outside every observation period.
 -- Concept 0 means "no matching concept".
 dated_events AS (
@@ -151,46 +152,35 @@ dated_events AS (
         ON events.person_id = periods.person_id AND start_date BETWEEN first_date AND last_date
     WHERE concept_id <> 0 AND start_date <= index_date()
     GROUP BY ALL
-),
+)
 
--- One row per person and concept, before the join with the ancestors multiplies them.
-recorded AS (
-    SELECT person_id, domain, concept_id, bool_or(is_observed) AS is_observed,
-           bool_or(is_observed AND end_date > index_date() - 365) AS is_recent,
-           min(start_date) AS first_date,
-           min(start_date) FILTER (coalesce(prior_days, 0) < 365) AS first_early_date,
-           bool_or(prior_days IS NULL OR (domain = 'visits' AND end_date > last_observed_date))
-               AS has_gap
-    FROM (SELECT *, prior_days IS NOT NULL OR NOT is_exported('observation_period') AS is_observed
-          FROM dated_events)
-    GROUP BY ALL
-),
-
-persons_with_gaps AS (
-    SELECT person_id FROM recorded WHERE has_gap
-    UNION
-    SELECT person_id FROM periods WHERE first_date <= index_date() GROUP BY ALL HAVING count(*) > 1
-),
+SELECT person_id, domain, concept_id, bool_or(is_observed) AS is_observed,
+       bool_or(is_observed AND end_date > index_date() - 365) AS is_recent,
+       min(start_date) AS first_date,
+       min(start_date) FILTER (coalesce(prior_days, 0) < 365) AS first_early_date,
+       bool_or(prior_days IS NULL OR (domain = 'visits' AND end_date > last_observed_date))
+           AS has_gap
+FROM (SELECT *, prior_days IS NOT NULL OR NOT is_exported('observation_period') AS is_observed
+      FROM dated_events)
+GROUP BY ALL;
 
 -- concept_ancestor lists only some concepts as their own ancestors, so every concept is added.
-ancestors AS (
+WITH ancestors AS (
     FROM hierarchy SEMI JOIN recorded USING (concept_id)
     UNION
     SELECT concept_id, concept_id FROM recorded
 ),
 
-own_ancestors AS (
-    SELECT parse_integer(descendant_concept_id) FROM concept_ancestor
-    WHERE parse_integer(ancestor_concept_id) = parse_integer(descendant_concept_id)
-),
-
--- A vocabulary with such rows has one per standard concept. A few recorded ones may be deprecated,
--- and ids from 2 billion on are local.
-is_vocabulary_partial AS (
-    SELECT count(*) FILTER (concept_id NOT IN (FROM own_ancestors)) > greatest(5, count(*) / 10)
-           AND EXISTS (FROM own_ancestors)
-    FROM (SELECT DISTINCT concept_id FROM recorded
-          WHERE domain IN ('conditions', 'drugs') AND concept_id < 2_000_000_000)
+-- A concept that is first recorded after the person's last early one cannot affect what is early.
+early_recorded AS MATERIALIZED (
+    FROM recorded JOIN (
+        SELECT person_id, domain, max(first_early_date) AS last_early_date
+        FROM recorded
+        WHERE first_early_date IS NOT NULL AND is_exported('observation_period')
+          AND domain IN ('conditions', 'drugs', 'procedures', 'observations')
+        GROUP BY ALL
+    ) USING (person_id, domain)
+    WHERE first_date <= last_early_date
 ),
 
 codes AS (
@@ -204,9 +194,7 @@ codes AS (
     -- A concept is early if its first event is not 365 days or more into an observation period.
     SELECT person_id, 'early_' || domain, code::INTEGER, min(first_early_date) = min(first_date),
            false, bool_or(code = concept_id AND first_early_date = first_date), false
-    FROM recorded JOIN ancestors USING (concept_id)
-    WHERE is_exported('observation_period')
-      AND domain IN ('conditions', 'drugs', 'procedures', 'observations')
+    FROM early_recorded JOIN ancestors USING (concept_id)
     GROUP BY person_id, domain, code
 ),
 
@@ -231,6 +219,26 @@ code_lists AS (
     USING any_value(ids) AS "all", any_value(ids_365d) AS "365d",
           any_value(ids_recorded) AS "recorded", any_value(ids_365d_recorded) AS "365d_recorded"
     GROUP BY person_id
+),
+
+persons_with_gaps AS (
+    SELECT person_id FROM recorded WHERE has_gap
+    UNION
+    SELECT person_id FROM periods WHERE first_date <= index_date() GROUP BY ALL HAVING count(*) > 1
+),
+
+own_ancestors AS (
+    SELECT parse_integer(descendant_concept_id) FROM concept_ancestor
+    WHERE parse_integer(ancestor_concept_id) = parse_integer(descendant_concept_id)
+),
+
+-- A vocabulary with such rows has one per standard concept. A few recorded ones may be deprecated,
+-- and ids from 2 billion on are local.
+is_vocabulary_partial AS (
+    SELECT count(*) FILTER (concept_id NOT IN (FROM own_ancestors)) > greatest(5, count(*) / 10)
+           AND EXISTS (FROM own_ancestors)
+    FROM (SELECT DISTINCT concept_id FROM recorded
+          WHERE domain IN ('conditions', 'drugs') AND concept_id < 2_000_000_000)
 ),
 
 persons AS (

@@ -145,3 +145,12 @@ def test_only_observed_events_enter_a_cohort(tmp_path, seed):
     ]:
         where = phenotypes.Translator(definition, SCHEMA, vocabulary).translate_definition()
         assert expected and select_persons(where) == expected
+
+
+def test_late_events_are_joined_with_their_ancestors_once(tmp_path, monkeypatch):
+    recipe = (RECIPE_DIRECTORY / "persons.sql").read_text().rstrip().removesuffix(";")
+    condition = "NOT EXISTS (FROM codes WHERE domain = 'early_drugs')"
+    (tmp_path / "persons.sql").write_text(f"{recipe} AND {condition}")
+    monkeypatch.setitem(globals(), "RECIPE_DIRECTORY", tmp_path)
+    rows = {"observation_period": ["1,2010-01-01,2018-12-31"], "drug_exposure": ["1,4,2018-05-01,"]}
+    assert load_export(tmp_path, **rows)("has_code(drugs, '4')") == [1]

@@ -257,6 +257,8 @@ class SqlSource(Source):
                     "string, or that are passed as sources. The load reads them itself, so replace "
                     "any option of read_csv with --delimiter, --encoding, --null or --date-order."
                 )
+            elif isinstance(error, duckdb.OutOfMemoryException):
+                message += "\nThe query gets half of --memory-limit; pass a higher one."
             elif isinstance(error, duckdb.BinderException) and "VARCHAR" in message:
                 message += (
                     "\nEvery column of a CSV file is text: convert it with parse_integer, "
