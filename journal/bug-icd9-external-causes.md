@@ -13,3 +13,6 @@ ICD-10 could mean, such as `E880*` or `E882`, must list both spellings.
 **Test.** `tests/store/test_code_spelling.py`.
 
 **Cost.** None.
+
+A later tester found that `E950.x` and `e950.0` were still charged, since the rules for placeholders and lower
+case also expected three characters before the point.

@@ -20,3 +20,6 @@ name or columns of a scanned table.
 
 **What failed.** Refusing every file that a query does not read would refuse each complete OMOP export.
 An earlier test expected a `notes.txt` with CSV rows to be skipped; it now holds prose.
+
+**Regression.** A tester found that an analyst's `Vocabulary` then refused a directory with a concept set's JSON
+file. It now applies the rule only to files that are named like one of its tables.

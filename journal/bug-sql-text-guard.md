@@ -33,3 +33,6 @@ It admits `day || ' ' || clock`, names such as `5-FU`, and `list(code ORDER BY c
 
 This costs a scan per pattern. A join on text that several columns form, and `hash`, now need `as_text`. Words
 are still ordered alphabetically, since nothing shows that `low` should precede `high`.
+
+Another tester found three more gaps. A cast read `NaN` as a number above all others, `split_part` was no
+substring, and `Y` equalled `Yes` only in a column without a word such as `Unknown`. Each is now refused.

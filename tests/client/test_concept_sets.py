@@ -347,3 +347,12 @@ def test_count_excludes_every_definition_that_the_recipe_would_get_wrong(tmp_pat
     output = subprocess.check_output([sys.executable, phenotypes.__file__, tmp_path], text=True)
     assert output.startswith("1 of 16 definitions (6.2%)")
     assert "8  a window around the entry" in output
+
+
+def test_vocabulary_ignores_files_that_are_none_of_its_tables(tmp_path):
+    (tmp_path / "CONCEPT.csv").write_text("concept_id\n1\n")
+    (tmp_path / "diabetes.json").write_text('{"items": [{"concept": {"CONCEPT_ID": 1}}]}')
+    assert Vocabulary(tmp_path).find_unknown_ids([1, 2]) == {2}
+    (tmp_path / "CONCEPT.2.csv.zip").write_bytes(b"PK\x03\x04")
+    with pytest.raises(ValueError, match="may be a part"):
+        Vocabulary(tmp_path)

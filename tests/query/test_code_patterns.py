@@ -62,6 +62,8 @@ def test_notation_is_refused_whatever_the_column_declares(column, patterns, expe
         (LOCAL, "4019*", "'401.9*', '40.19*', '4019*'"),
         (LOCAL, "E8889", "'E88.89', 'E888.9', 'E8889'"),
         (LOCAL, "E9500", "'E950.0', 'E9500'"),
+        (LOCAL, "E950.x", "'E950*'"),
+        (LOCAL, "e950.0", "'E950.0'"),
         (LOCAL, "E882", "'E88.2', 'E882'"),
         (LOCAL, "F32A", "'F32.A', 'F32A'"),
         (LOCAL, "M1A00X0", "'M1A.00X0', 'M1A00X0'"),

@@ -18,6 +18,7 @@ from stickystats.store.options import LoadOptions
 from stickystats.store.source_listing import list_data_files
 
 RECORDED_SUFFIX = "_recorded"
+_TABLE_NAMES = ("concept", "concept_ancestor", "concept_relationship")
 
 
 class _Concept(msgspec.Struct, rename="upper"):
@@ -44,7 +45,9 @@ class Vocabulary:
 
     def __init__(self, directory: Path | str) -> None:
         self._directory = Path(directory)
-        self._files = list_data_files([self._directory])
+        self._files = list_data_files(
+            [self._directory], lambda path: _get_table_name(path) in _TABLE_NAMES
+        )
 
     def find_unknown_ids(self, concept_ids: Collection[int]) -> set[int]:
         return set(concept_ids) - _select_ids(self._concepts, 0, 0, concept_ids)
@@ -86,7 +89,7 @@ class Vocabulary:
 
     def _read_ids(self, table_name: str, id_names: list[str], **conditions: str) -> pa.Table:
         """Return the columns `id_names` of the rows that have the values in `conditions`."""
-        paths = [path for path in self._files if path.name.partition(".")[0].lower() == table_name]
+        paths = [path for path in self._files if _get_table_name(path) == table_name]
         if not paths:
             raise ValueError(f"the vocabulary in {self._directory} has no table {table_name}")
         names = [*id_names, *conditions]
@@ -161,6 +164,10 @@ def _expand_items(items: list[_Item], vocabulary: Vocabulary) -> set[int]:
 
     target_ids = add_descendants([item for item in items if item.include_mapped])
     return add_descendants(items) | vocabulary.find_mapped_ids(target_ids)
+
+
+def _get_table_name(path: Path) -> str:
+    return path.name.partition(".")[0].lower()
 
 
 def _select_ids(

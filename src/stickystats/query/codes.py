@@ -37,7 +37,9 @@ CODE_RANGE = re.compile(
     )
 )
 # Publications write E11.x or 250.xx for every code of a category.
-PLACEHOLDER_CODE = re.compile(r"((?:[A-Za-z]\d\d|\d{3})(?:\.\d++)?)\.?(?:x+|(?<=\.)X+)")
+PLACEHOLDER_CODE = re.compile(
+    r"((?:[Ee]\d{3}(?=\.)|[A-Za-z]\d\d|\d{3})(?:\.\d++)?)\.?(?:x+|(?<=\.)X+)"
+)
 # ICD's tabular list writes E11.- or E11.6- for the same.
 CATEGORY_NOTATION = re.compile(
     r"((?:[A-Za-z]\d{2,4}|\d{3}(?=\.))(?:\.\d\w*+)?)\.?[-+\u2010-\u2014\u2026]++"
@@ -79,7 +81,7 @@ _UNDOTTED_ICD_CODES = (
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. The prefix e or e1 could also start a name, so only the
 # column's name identifies it.
-_STANDARD_CODE = re.compile(r"[A-Z]\d\d\.?[A-Z\d]{0,4}", re.IGNORECASE)
+_STANDARD_CODE = re.compile(r"(?:[A-Z]\d\d\.?|E\d{3}\.)[A-Z\d]{0,4}", re.IGNORECASE)
 _SHORT_LOWER_CASE_CODE = re.compile(r"[a-z](?:\d[a-z\d]{0,5})?")
 _STANDARD_COLUMN_NAME = re.compile(r"diagnos|icd|dx|medication|(?<![a-z])atc", re.IGNORECASE)
 _MAX_SPLIT_ALTERNATIVES = 16  # Bounds the matches per code of a request.

@@ -43,7 +43,9 @@ def is_parquet_file(path: Path) -> bool:
         return file.read(4) == b"PAR1"
 
 
-def list_data_files(paths: Iterable[Path]) -> list[Path]:
+def list_data_files(
+    paths: Iterable[Path], may_hold_rows: Callable[[Path], bool] = lambda _: True
+) -> list[Path]:
     """Replace each directory with its data files. Raises LoadError for an unusable path."""
     files = []
     for path in map(Path, paths):
@@ -52,7 +54,9 @@ def list_data_files(paths: Iterable[Path]) -> list[Path]:
             data_files = list(filter(_is_data_file, entries))
             if not data_files:
                 raise LoadError(f"directory {path} has no {', '.join(DATA_SUFFIXES)} file")
-            _check_skipped_files(data_files, sorted(set(entries).difference(data_files)))
+            _check_skipped_files(
+                data_files, sorted(filter(may_hold_rows, set(entries).difference(data_files)))
+            )
             files += data_files
         else:
             files.append(path)

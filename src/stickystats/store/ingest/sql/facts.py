@@ -180,7 +180,8 @@ def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.
     texts, rules = chunks.combine_chunks().cast(pa.string()), rule_names[0].as_py().split()
     texts = pc.utf8_trim_whitespace(texts)
     if "boolean" in rules:
-        return pa.array([str(spelling.BOOLEANS.get(it.lower(), it)) for it in texts.to_pylist()])
+        digits = {text: str(int(value)) for text, value in spelling.BOOLEANS.items()}
+        texts = pa.array([digits.get(it.lower(), it) for it in texts.to_pylist()])
     ignores_case = pc.or_(pc.match_substring_regex(texts, r"^\S*\d\S*$"), "words" in rules)
     texts = pc.if_else(ignores_case, pc.utf8_lower(texts), texts)
     if "words" in rules:

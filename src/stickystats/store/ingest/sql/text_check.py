@@ -31,6 +31,8 @@ from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_o
 from stickystats.store.ingest.sql.text_uses import TextUse
 from stickystats.store.options import DecimalSeparator, LoadError
 
+_NON_FINITE = r"(?i)^\s*[-+]?(nan(\(.*)?|inf|infinity)\s*$"
+_OTHER_THAN_FLAG = r"(?i)^[a-eg-mo-su-xz]$|[2-9]|\d\d"  # Beside H or 2, N and 0 need not be false.
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
 # Folds a value or a pattern: its case, a decimal comma, and for a pattern like ICD, the point.
@@ -109,6 +111,10 @@ class TextChecker:
             if timestamps is None:
                 return f"converts text that it computes from it to {type_name}"
             texts = timestamps
+        if type_name in ("FLOAT", "DOUBLE") and self._facts.has_match(
+            columns, "regexp_matches", _NON_FINITE
+        ):
+            return f"converts it to {type_name}, in which NaN or Inf exceeds every number"
         for text in sorted(texts):
             number, readings = _PLAIN_NUMBER.fullmatch(text), spelling.parse_number(text)
             if type_name.startswith(("DATE", "TIMESTAMP")):
@@ -163,7 +169,8 @@ class TextChecker:
             pair = next((("7", it) for it in numbers if not _INTEGER.fullmatch(it)), None)
         names = [spelling.fold_name(it.name) for it in columns]
         rules = {
-            "boolean": all(text.lower() in spelling.BOOLEANS for text in texts),
+            "boolean": any(text.lower() in spelling.BOOLEANS for text in texts)
+            and not self._facts.has_match(columns, "regexp_matches", _OTHER_THAN_FLAG),
             "key": all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names),
             "words": use.is_comparison,
         }

@@ -40,7 +40,9 @@ _EQUALITY_FUNCTION = re.compile(
     r"|map_(contains|extract)|element_at|&&|@>|<@"
 )
 _GROUPING_FUNCTION = re.compile(r"mode|histogram|entropy|approx_(count_distinct|top_k)")
-_SUBSTRING_FUNCTION = re.compile(r"left|right|substr(ing)?|array_slice|regexp_extract(_all)?")
+_SUBSTRING_FUNCTION = re.compile(
+    r"left|right|substr(ing)?|array_slice|regexp_extract(_all)?|\w*split\w*|string_to_array"
+)
 _PATTERN_FUNCTION = re.compile(
     r"!?~~[*~]?|(not_)?i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains|instr|strpos"
     r"|position|regexp_(matches|full_match)|try_strptime"
