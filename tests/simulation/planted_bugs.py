@@ -225,7 +225,7 @@ PLANTED_BUGS = {
         "lost_charges", "P4: .* charges 'ana'", restore, "_create_reports", report_charges_of("ana")
     ),
     "recovery_charges_another_analyst": PlantedBug(
-        "lost_charges", "P4", Admission, "save_recovered_release", charge_administrator
+        "coordinator_rollback", "P4", Admission, "save_recovered_release", charge_administrator
     ),
     "request_refused_after_rollback": PlantedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback

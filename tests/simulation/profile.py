@@ -64,6 +64,7 @@ class Profile:
     extends_schema: bool
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
+    reports_charges_first: bool = False  # As in a repair whose recovery has to wait for a member.
 
 
 def _draw_weighted_names(random, names):
@@ -247,7 +248,7 @@ PRESETS = {
         "query_count": 36,
     },
     "lost_charges": _PROTOCOL
-    | {"rollback_target": "coordinator", "query_count": 36, "conflict_rate": 0.2},
+    | {"rollback_target": "coordinator", "query_count": 36, "reports_charges_first": True},
     "incarnations": _PROTOCOL
     | {
         "rollback_target": "coordinator",

@@ -238,6 +238,8 @@ class Steward:
         model.accounted_ms = self._scheduler.now_ms
 
     def repair_coordinator(self):
+        if self._world.profile.reports_charges_first:
+            yield from Restore(self._world, self).run(repair_coordinator)
         yield from Restore(self._world, self).recover_history()
         return (yield from Restore(self._world, self).run(repair_coordinator))
 
