@@ -14,7 +14,8 @@ analyst. An unknown spelling is canonicalized for the redirect's snapshot, and i
 **Test.** `tests/coordinator/test_split_requests.py`. It replaces two tests that expected the refusal.
 
 **Cost.** A poll has no body, so an analyst who sent two of the requests gets `release_split`, and must send each
-again. The Python client does that itself.
+again. So does the sender of a spelling beyond the 16 that a request stores, which used to end the release for
+everybody. The Python client sends the request again by itself.
 
 **Found on the way.** A successor lost `requires_charged_draws`, so a request that had been refused before a restore
 could be charged after a drop. `tests/coordinator/test_supersession.py` shows it.

@@ -66,12 +66,13 @@ def test_analyst_with_two_requests_finds_each_by_its_body(log):
 def test_too_many_spellings_affect_only_their_sender(log):
     old_id = admit_pooled_count(log, NOT_MALE, "ada")
     for count in range(MAX_SOURCES):
-        spelling = FEMALE | {"where": FEMALE["where"] + " " * count}
+        spelling = NOT_MALE | {"where": NOT_MALE["where"] + " " * count}
         admit_pooled_count(log, spelling, "administrator", None)
     admit_pooled_count(log, REWORDED, "bob")
     replace_site(log)
     release_id = log.get_final_release(old_id, "ada").release_id
-    with pytest.raises(Refused, match="send it again"):
+    assert log.get_final_release(old_id, "another reader").release_id == release_id
+    with pytest.raises(Refused, match="send the request again, with its Idempotency-Key"):
         log.get_final_release(old_id, "bob")
     assert admit_pooled_count(log, REWORDED, "bob") == release_id
 

@@ -5,7 +5,7 @@ has a target for each source, and for each analyst whose sources all have the sa
 """
 
 from stickystats.coordinator.state.archive import Archive, Redirect
-from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.model import UNSTORED_SOURCE, Refused, Request
 from stickystats.protocol.messages import Refusal
 
 UNRESOLVABLE_REFUSAL = Refusal(
@@ -15,7 +15,7 @@ UNRESOLVABLE_REFUSAL = Refusal(
 )
 SPLIT_RELEASE_REFUSAL = Refusal(
     "release_split",
-    "the requests that shared this release have different releases since the roster changed; "
+    "the requests that shared this release can have different releases since a roster change; "
     "send the request again, with its Idempotency-Key if it had one, to get its own",
 )
 
@@ -37,6 +37,8 @@ def create_redirect(old: Request, targets_by_source: dict[bytes, bytes]) -> Redi
             target = targets_by_source.get(digest, b"")
             for analyst in old.get_senders(digest).analysts:
                 targets_by_analyst.setdefault(analyst, []).append(target)
+    if UNSTORED_SOURCE in old.senders:  # Only their bodies can select a target.
+        targets_by_analyst |= {name: [] for name in old.senders[UNSTORED_SOURCE].analysts}
     return Redirect(
         first_id,
         tuple(targets_by_source),
@@ -59,7 +61,7 @@ def follow_analyst(archive: Archive, release_id: bytes, analyst: str) -> bytes:
     """Return the id that answers a poll of `release_id`. Raises `Refused`."""
     while isinstance(redirect := archive.get_release(release_id), Redirect):
         release_id = redirect.release_id
-        if redirect.targets_by_analyst:
+        if analyst in redirect.targets_by_analyst or redirect.targets_by_source:
             if len(targets := redirect.targets_by_analyst.get(analyst, ())) != 1:
                 raise Refused(SPLIT_RELEASE_REFUSAL.code, SPLIT_RELEASE_REFUSAL.detail)
             if not (release_id := targets[0]):
