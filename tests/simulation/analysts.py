@@ -384,7 +384,9 @@ class Analysts:
         """
         model = self._model
         attempts = filter(None, map(model.attempts.get, model.lost_closed_numbers))
-        published = [attempt for attempt, *_ in model.lost_releases.values()]
+        # These are published again, unless a drop has moved the request to other draws.
+        lost = (attempt for attempt, *_ in model.lost_releases.values())
+        published = [item for item in lost if not model._get_dropped_sites(item.roster)]
         ended = [item for item in attempts if item not in published]
         old_numbers = {n for n, x in model.attempts.items() if x.started_ms < model.rollback_ms}
         new_numbers = model.attempts.keys() - old_numbers
