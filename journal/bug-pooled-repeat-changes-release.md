@@ -14,3 +14,8 @@ candidate wins. An error counts only under the current threshold, if no candidat
 **Test.** `tests/coordinator/test_pooled_repeats.py`.
 
 **Cost.** One small record per such release. An invalid body is parsed once per earlier threshold.
+
+The simulator later found a remaining case, once its requests passed through the API's parser. A lagging replica built
+a repeat under an old t. Meanwhile t changed, the request was published, and t returned. The repeat then looked
+current, and got `idempotency_conflict`, or without a key a second draw. A pooled `Admit` now carries the sum of the
+sites' event numbers. It is built again if that has changed and the snapshot has used another threshold.

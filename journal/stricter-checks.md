@@ -17,7 +17,8 @@ Independent testers (models) listed the places where a checker accepted too much
 
 Six new planted bugs show that the first three rows can fail, and doctored records do so for the fault runs.
 
-The stricter checks and the new seeds found three bugs: [a replaced redirect](bug-repair-replaces-new-redirect.md),
+The stricter checks and the new seeds found four bugs: [a second pooled draw](bug-pooled-repeat-changes-release.md),
+[a replaced redirect](bug-repair-replaces-new-redirect.md),
 [a low quota](bug-quota-omits-dropped-sites-report.md) and [a false rollback](bug-reboot-taken-for-rollback.md).
 Most other failures were free refusals with a cause that the model lacked.
 

@@ -4,8 +4,9 @@ import json
 
 import pytest
 
+from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.query.errors import InvalidRequest
-from tests.support.coordinator_log import CoordinatorLog
+from tests.support.coordinator_log import DATASET, CoordinatorLog, build_admit_command
 
 
 def test_repeat_gets_the_release_that_was_admitted_first():
@@ -33,3 +34,17 @@ def test_margin_need_not_be_valid_under_a_threshold_that_it_does_not_use():
     log.admit_count({"rho": 1}, output="pooled")
     log.update_policy("site-a", pooled_max_colluding=0)
     assert log.admit_count(mean | {"where": "age > 1"}, output="pooled").refusal is None
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_repeat_that_a_lagging_replica_built_is_built_again(key):
+    log = CoordinatorLog()
+    body = {"dataset": DATASET, "output": "pooled", "statistics": [{"kind": "count", "rho": 1}]}
+    delayed = build_admit_command(log, body, key=key)
+    log.update_policy("site-a", pooled_max_colluding=1)
+    first = log.admit_count({"rho": 1}, key=key, output="pooled")
+    log.publish_release(first.release_id)
+    log.update_policy("site-a", pooled_max_colluding=0)
+    refusal = log.submit_command(delayed).refusal
+    assert refusal is not None and refusal.code == STALE_SCHEMA
+    assert log.admit_count({"rho": 1}, key=key, output="pooled") == first

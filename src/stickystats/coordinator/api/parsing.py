@@ -109,6 +109,7 @@ class BodyParser:
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
         inherited_release_count = dataset.inherited_release_count
+        site_event_count = machine.admission.mechanisms.count_site_events()
         target = Admit(caller.name, name, target_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
@@ -156,6 +157,7 @@ class BodyParser:
             has_margin=canonical.has_margin,
             restricted_ids=await self._restrict_definitions(caller, parsed, network_id),
             inherited_release_count=inherited_release_count,
+            site_event_count=site_event_count if parsed.is_pooled else None,
         )
         return command, parsed
 

@@ -146,7 +146,11 @@ class Admission:
             self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)
-        if self.is_stale(command, network_id) or self._may_miss_inherited_release(command):
+        if (
+            self.is_stale(command, network_id)
+            or self._may_miss_inherited_release(command)
+            or self.mechanisms.may_miss_release(command, network_id)
+        ):
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
         new_key = check_idempotency_key(self._archive, command)
         request = self.create_request(command, network_id)

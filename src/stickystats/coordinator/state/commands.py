@@ -50,6 +50,7 @@ class Admit(Message, frozen=True, tag=1):
     has_margin: bool = False
     restricted_ids: IdsBySchema = msgspec.field(default_factory=dict)
     inherited_release_count: int | None = None  # The dataset's, before the API searched them.
+    site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):

@@ -3,6 +3,7 @@
 from functools import lru_cache
 
 from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
 from stickystats.coordinator.state.registry import Registry
 from stickystats.protocol.policy import count_possible_colluders
@@ -40,6 +41,20 @@ class PooledMechanisms:
             if len(thresholds) > 1 and self._state.rules_version:
                 order = self._state.last_request_sequence + 1
                 self._archive.put_admission_order(request.release_id, order)
+
+    def count_site_events(self) -> int:
+        return sum([site.event_number for site in self._state.sites.values()])
+
+    def may_miss_release(self, command: Admit, network_snapshot_id: bytes) -> bool:
+        """Return whether `command` may repeat a release that was admitted after it was built.
+
+        `max_colluding` can have changed and returned meanwhile, so its mechanism looks current.
+        """
+        if command.site_event_count is None or command.site_event_count == self.count_site_events():
+            return False
+        mechanism = read_mechanism(command.definitions[0])
+        thresholds = self._archive.list_pooled_thresholds(network_snapshot_id)
+        return mechanism is not None and bool(set(thresholds) - {mechanism.max_colluding})
 
     def rebind_definitions(
         self, definitions: tuple[bytes, ...], network_snapshot_id: bytes
