@@ -20,8 +20,9 @@ certificate renewal. That method sees nothing of a checkpoint, whose calls come 
 | Test | Runs | Faults |
 |---|---|---|
 | `tests/recovery/test_start_faults.py` | A whole coordinator or site replica, through its start and a checkpoint | One EIO |
+| `tests/recovery/test_command_faults.py` | A site's backup, its restore and a renewal, whose earlier sweeps failed no write | One EIO |
 | `tests/runtime/test_storage_faults.py` | The storage alone, after a crash, a power loss, a read error, or with files set aside | One EIO, EIO from then on, SIGKILL |
 
-No case lost an entry. A wrong guess: that SQLite would take a failed read in a WAL of over 16 MB for its end, and
+It later found [a hot journal](bug-old-files-reinstated.md) too. A wrong guess: that SQLite would take a failed read in a WAL of over 16 MB for its end, and
 return an older checkpoint. At six positions in a WAL of 21 MB, the checkpoint was whole. The sweep does not fail
 `open` or `stat`, or the reads that OpenSSL makes through `fread`.
