@@ -1,6 +1,7 @@
 """The sensors and the watchdog, with real threads."""
 
 import asyncio
+import errno
 import time
 from contextlib import closing
 from types import SimpleNamespace
@@ -56,6 +57,15 @@ def test_busy_time_includes_the_cpu_time():
         second = sensors.read_sensors()
     assert second.busy_time_ms - first.busy_time_ms >= 50
     assert second.cpu_set_id == first.cpu_set_id != 0
+
+
+def test_thread_times_survive_the_limit_on_descriptors(monkeypatch):
+    def fail_open(*arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    with closing(ThreadTimes()) as times, monkeypatch.context() as patch:
+        patch.setattr(sensors_module.os, "open", fail_open)
+        assert times.take_durations_s() == (0, 0)
 
 
 @pytest.mark.parametrize("is_busy", [True, False])

@@ -51,7 +51,7 @@ class ThreadTimes:
         run_ns = wait_ns = 0
         for thread in threading.enumerate():
             previous = previous_threads.pop(thread.native_id, None)
-            with suppress(FileNotFoundError, ProcessLookupError):  # The thread has just ended.
+            with suppress(OSError):  # The thread has ended, or the next call counts its times.
                 if previous is None:
                     path = f"/proc/self/task/{thread.native_id}/schedstat"
                     previous = (os.open(path, os.O_RDONLY), 0, 0)
