@@ -19,7 +19,7 @@ P9 was then given an exception, which is now removed.
 | Stores of 0.5.0 count as unlimited | That version skipped the limit when it rebuilt an existing id, and did not record it. The manifest now does. Counting the codes would make the delay depend on one row. |
 
 **Probes.** Reconstructions of the first two [found no difference](../docs/privacy.md#measured-bound) in twice their pairs.
-The third was repeated with only 10,000 pairs, not 120,000. The probes of the kernel alone were not repeated.
+Nor did the third, in 120,000. The probes of the kernel alone were not repeated.
 
 **What remains.** Averaging defeats any additive delay. Equal work would need padding to a private count.
 
