@@ -174,3 +174,28 @@ def test_token_is_confirmed_after_a_restore(page, network, tmp_path):
     get_button(page, "Confirm token").click()
     expect(page.get_by_role("row", name="donald")).to_contain_text("Active")
     assert network.call_api("GET", "/v1/me", token=token).status == 200
+
+
+@pytest.mark.parametrize("change", ["revocation", "creation"])
+def test_unanswered_change_is_reported_after_leaving_the_page(page, network, change):
+    create_analyst(network, name=change)
+    sign_in(page, f"{network.url}/#/analysts", network.token)
+    page.evaluate("""() => {
+      const { fetch } = window;
+      window.fetch = (url, options) =>
+        ["POST", "DELETE"].includes(options.method)
+          ? new Promise((_, reject) => (window.failChange = reject))
+          : fetch(url, options);
+    }""")
+    if change == "creation":
+        page.get_by_label("Name").fill("grace")
+        get_button(page, "Create").click()
+    else:
+        get_button(page, f"Revoke: {change}").click()
+        get_button(page, "Revoke token").click()
+    page.evaluate("location.hash = '#/network'")
+    expect(page.get_by_role("heading", name="Pending releases")).to_be_visible()
+    page.evaluate("failChange()")
+    expect(page.get_by_role("alert")).to_contain_text("may still take effect")
+    get_button(page, "Dismiss").click()
+    expect(page.get_by_role("alert")).to_have_count(0)

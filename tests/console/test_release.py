@@ -285,3 +285,19 @@ def test_pooled_release_is_requested_verified_and_reopened(page, network):
     expect(get_button(page, "Open release")).to_be_visible()
     page.get_by_role("link", name="Network").click()
     expect(page.get_by_text("pooled if at most 0 collude")).to_have_count(2)
+
+
+def test_csv_columns_have_distinct_names(page, network):
+    statistic = {
+        "definition": {"kind": "histogram"},
+        "axes": [{"column": column, "labels": ["a"]} for column in ("case", "low", None)],
+        "pooled": [{"estimate": 2, "low": 1, "high": 3}],
+        "sites": {"high": {"values": [2]}},
+    }
+    page.goto(network.url)
+    script = """async (statistic) => {
+      const { createCsv } = await import("/console/release/csv.js");
+      return (await createCsv(statistic)).text();
+    }"""
+    header = page.evaluate(script, statistic).splitlines()[0]
+    assert header == '"case","low_","case_","estimate","low","high","high_"'

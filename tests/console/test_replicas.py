@@ -115,18 +115,26 @@ def test_restarted_replicas_know_the_origins_of_stopped_ones(page, network):
 
 
 def test_page_learns_of_replicas_that_were_unknown_when_it_loaded(page, network):
-    wait_for_replica_origins(network)
-    origins = " ".join(sorted(network.urls.values()))
-    body = network.call_api("GET", "/").body.decode().replace(origins, network.url)
-    page.route(
-        f"{network.url}/", lambda route: route.fulfill(body=body, content_type="text/html"), times=1
-    )
-    page.goto(network.url)
-    element = page.locator("meta[name=replica-origins]")
-    expect(element).to_have_attribute("content", network.url)
-    enter_token(page, network.token)
-    expect(element).to_have_attribute("content", origins)
-    wait_for_estimate(page)
+    first_name, *other_names = network.urls
+    network.kill_node(*network.urls)
+    for path in network.directory.glob("coordinator/*/*/replica-origins.json"):
+        path.unlink()
+    script = 'async () => (await import("/console/api/replicas.js")).getOrigins().length'
+    try:
+        start_replicas(network, first_name)
+        page.goto(network.url)
+        page.get_by_label("Token", exact=True).fill(network.token)
+        assert page.evaluate(script) == 1
+        start_replicas(network, *other_names)
+        wait_for_replica_origins(network)
+        wait_until(lambda: page.evaluate(script) == 3)
+        network.kill_node(first_name)
+        page.keyboard.press("Enter")
+        page.get_by_label("Where").fill("age = 23")
+        submit_request(page, network)
+        expect(page.locator("#banner")).to_contain_text(f"{network.url} stopped answering")
+    finally:
+        run_command("cluster", "up", network.directory)
 
 
 def test_stale_data_is_marked_while_every_replica_is_paused(page, network):

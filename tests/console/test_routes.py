@@ -24,9 +24,10 @@ def test_page_has_a_strict_content_security_policy():
     response = fetch_path("/")
     assert (response.status, response.content_type) == (200, "text/html")
     policy = response.headers["Content-Security-Policy"]
-    assert "default-src 'none'" in policy and "trusted-types 'none'" in policy
+    assert "default-src 'none'" in policy and "trusted-types worker-url;" in policy
     assert "unsafe" not in policy
     assert policy.endswith(f"connect-src 'self' {' '.join(ORIGINS)}")
+    assert fetch_path("/console/api/worker.js").headers["Content-Security-Policy"] == policy
 
 
 def test_only_replicas_may_call_across_origins():

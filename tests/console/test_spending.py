@@ -80,6 +80,12 @@ def test_cancellation_says_if_the_request_may_have_arrived(page, network):
     expect(page.get_by_role("alert")).to_contain_text("there is no release")
 
 
+def test_unanswered_request_is_reported_after_leaving_the_page(page, network):
+    start_retries(page, network, "age = 14", "**/v1/releases?wait=0")
+    page.get_by_role("link", name="Catalogue").click()
+    expect(page.get_by_role("alert")).to_contain_text("is charged if it arrived")
+
+
 def test_enter_directly_after_an_edit_releases_the_edited_request(page, network):
     sign_in(page, network.url, network.token)
     wait_for_estimate(page)
@@ -267,3 +273,25 @@ def test_exactly_a_tenth_of_the_budget_needs_a_confirmation(page, network):
     }"""
     (concern,) = page.evaluate(script)
     assert "10% of the smallest remaining site budget" in concern
+
+
+def test_refusal_during_the_confirmation_stays_on_display(page, network):
+    descriptions = list_descriptions(network)
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("age = 3 AND age = 4")
+    wait_for_estimate(page)
+    old_datasets = network.call_api("GET", "/v1/datasets").json()
+    page.route("**/v1/datasets", lambda route: route.fulfill(json=old_datasets))
+    get_button(page, "Release").click()
+    expect(page.get_by_role("dialog")).to_be_visible()
+    options = ("--dataset", "patients", "--snapshot", "s3", "--retire-previous")
+    source = network.sources["site-01"]
+    run_command("site", "publish", network.directory / "site-01", *options, source)
+    page.get_by_role("button", name="Spend").click()
+    expect(page.get_by_role("alert").first).to_contain_text("retired")
+    with page.expect_response("**/v1/estimates"):  # The next poll finds the new snapshot.
+        page.unroute_all(behavior="ignoreErrors")
+    expect(get_button(page, "Release")).to_be_enabled()
+    (text,) = page.get_by_role("alert").all_inner_texts()
+    assert "Nothing was sent" in text and "retired" in text
+    assert list_descriptions(network) == descriptions

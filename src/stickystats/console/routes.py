@@ -1,6 +1,6 @@
 """The console's routes. The files are public; all data comes from the API, with a token."""
 
-from functools import cache
+from functools import cache, partial
 from hashlib import sha256
 from html import escape
 from pathlib import Path
@@ -17,12 +17,12 @@ _CONTENT_TYPES = {
     ".js": "text/javascript; charset=utf-8",
     ".svg": "image/svg+xml",
 }
-# With Trusted Types required and no policy allowed, the browser refuses to parse any string as
-# markup, so text from users cannot become HTML even through a bug in a script.
+# Trusted Types are required, and the one policy creates only the worker's URL. So the browser
+# parses no string as markup, and text from users cannot become HTML even through a bug in a script.
 _CONTENT_SECURITY_POLICY = (
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-    "require-trusted-types-for 'script'; trusted-types 'none'"
+    "require-trusted-types-for 'script'; trusted-types worker-url"
 )
 _HEADERS = {
     "Cache-Control": "no-cache",
@@ -49,17 +49,17 @@ def _load_assets() -> dict[str, _Asset]:
     return assets
 
 
-async def _get_page(request: web.Request) -> web.Response:
-    """The page may call every replica, and reads their origins from a `meta` element."""
+async def _get_api_caller(name: str, request: web.Request) -> web.Response:
+    """The page and its worker may call every replica. A `meta` element lists their origins."""
     origins = " ".join(request.app[REPLICA_ORIGINS]())
-    page = _load_assets()["index.html"]
+    asset = _load_assets()[name]
     policy = f"{_CONTENT_SECURITY_POLICY}; connect-src 'self' {origins}"
     return web.Response(
-        body=page.body.replace(b"REPLICA_ORIGINS", escape(origins).encode()),
+        body=asset.body.replace(b"REPLICA_ORIGINS", escape(origins).encode()),
         headers={
             **_HEADERS,
             "Content-Security-Policy": policy,
-            "Content-Type": page.content_type,
+            "Content-Type": asset.content_type,
             "Replica-Origins": origins,
         },
     )
@@ -76,4 +76,8 @@ async def _get_asset(request: web.Request) -> web.Response:
 
 
 def get_console_routes() -> list[web.RouteDef]:
-    return [web.get("/", _get_page), web.get("/console/{name:.+}", _get_asset)]
+    return [
+        web.get("/", partial(_get_api_caller, "index.html")),
+        web.get("/console/api/worker.js", partial(_get_api_caller, "api/worker.js")),
+        web.get("/console/{name:.+}", _get_asset),
+    ]

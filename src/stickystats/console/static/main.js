@@ -1,9 +1,7 @@
 // Sign-in and routing. A page is `async (container, context)`, and stops when its signal aborts.
 
 import { showAnalysts } from "./analysts/page.js";
-import { tokenList } from "./analysts/tokens.js";
 import { waitForJson } from "./api/calls.js";
-import { hasNewOrigins } from "./api/replicas.js";
 import { getToken, setToken, signOut } from "./api/session.js";
 import { showCatalogue } from "./catalogue.js";
 import { showNetwork } from "./network.js";
@@ -82,10 +80,6 @@ async function showPage() {
     const [caller, { datasets }] = await Promise.all(
       ["/v1/me", "/v1/datasets"].map((url) => waitForJson(url, { signal })),
     );
-    // Between two pages, a reload loses nothing but the new tokens on display.
-    const needsReload = (await hasNewOrigins()) && !tokenList.hasChildNodes();
-    signal.throwIfAborted();
-    if (needsReload) return location.reload();
     renderHeader(caller, page);
     await page.show(container, { caller, datasets, parameter, signal });
   } catch (error) {

@@ -1,10 +1,12 @@
 // The dialog in which an administrator confirms a change.
 
 import { showDialog } from "../ui/dialog.js";
+import { showPersistentWarning } from "../ui/warnings.js";
 
 /**
  * As `showDialog`, where `onAccept` sends the change. Resolves to `successMessage`, to a warning if
- * the dialog closed while the outcome of a call was unknown, or else to null.
+ * the dialog closed while the outcome of a call was unknown, or else to null. If the page has closed
+ * too, the warning is shown on the next one.
  */
 export async function confirmChange({ onAccept, ...dialog }, successMessage) {
   let unansweredCount = 0;
@@ -18,7 +20,9 @@ export async function confirmChange({ onAccept, ...dialog }, successMessage) {
     }
   };
   if (await showDialog({ ...dialog, onAccept: sendChange })) return successMessage;
-  return unansweredCount
-    ? `${dialog.title}: cancelled, but the change was already sent, and may still take effect.`
-    : null;
+  if (!unansweredCount) return null;
+  const outcome = "cancelled, but the change was already sent, and may still take effect.";
+  const warning = `${dialog.title}: ${outcome}`;
+  if (dialog.signal.aborted) showPersistentWarning(warning);
+  return warning;
 }

@@ -3,6 +3,7 @@
 import { fetchJson } from "../api/calls.js";
 import { createElement } from "../ui/dom.js";
 import { createField, createForm, createInput, createSelect } from "../ui/fields.js";
+import { showPersistentWarning } from "../ui/warnings.js";
 import { createQuotaField, DEFAULT_QUOTA, describeDefaultQuota } from "./quotas.js";
 import { createExpiryField, showToken } from "./tokens.js";
 
@@ -34,7 +35,14 @@ export function createCreationForm(onCreation) {
       quota: Object.fromEntries(fields.map(([dataset, field]) => [dataset, field.readQuota()])),
       expires_at: expiry.readExpiry(),
     };
-    showToken(await fetchJson("/v1/analysts", { method: "POST", body, isRepeatable: false }));
+    try {
+      showToken(await fetchJson("/v1/analysts", { method: "POST", body, isRepeatable: false }));
+    } catch (error) {
+      const isAborted = error.name === "AbortError"; // By a sign-out.
+      const outcome = isAborted ? "The change was sent, and may still take effect." : error.message;
+      if (!element.isConnected) showPersistentWarning(`New analyst ${body.name}: ${outcome}`);
+      throw error;
+    }
     element.reset();
     quotaRows.hidden = false;
     for (const { amount } of quotaFields.values()) amount.disabled = false;

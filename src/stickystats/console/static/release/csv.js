@@ -12,13 +12,24 @@ function encodeText(text) {
   return `"${FORMULA_PATTERN.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
+/** Appends underscores to each name that is in `usedNames`, and adds the results to that set. */
+function reserveNames(names, usedNames) {
+  return names.map((name) => {
+    while (usedNames.has(name)) name += "_";
+    usedNames.add(name);
+    return name;
+  });
+}
+
 /** Returns a CSV file with one row per cell: labels, pooled intervals and each site's value. */
 export async function createCsv({ definition, axes, pooled, sites = {} }) {
   const siteNames = Object.keys(sites);
   const nestedNames = definition.kind === "variance" ? ["standard_deviation", "mean"] : [];
   const bounds = ["estimate", "low", "high"];
   const nestedTitles = nestedNames.flatMap((name) => bounds.map((bound) => `${name}_${bound}`));
-  const titles = [...axes.map(getAxisName), ...bounds, ...nestedTitles, ...siteNames];
+  const usedNames = new Set();
+  const valueTitles = reserveNames([...bounds, ...nestedTitles, ...siteNames], usedNames);
+  const titles = [...reserveNames(axes.map(getAxisName), usedNames), ...valueTitles];
   const encodedAxes = axes.map(({ labels }) => ({ labels: labels.map(encodeText) }));
   const siteValues = siteNames.map((name) => sites[name].values);
   const encodeRow = (cellIndex) => {

@@ -10,6 +10,7 @@ import {
   FieldError,
   showFieldError,
 } from "../ui/fields.js";
+import { showPersistentWarning } from "../ui/warnings.js";
 import { createColumnsCard } from "./columns.js";
 import { loadDraft, saveDraft } from "./drafts.js";
 import { renderCost, renderForecast } from "./estimate.js";
@@ -199,6 +200,8 @@ export class RequestEditor {
         cancel: () => this.#cancelSubmission(),
       }),
     ]);
+    const warning = this.#signal.aborted && submission.describeSentRequest();
+    if (warning) showPersistentWarning(warning);
     if (submission.signal.aborted) return;
     this.#submission = null;
     setChildren(this.#status);

@@ -57,11 +57,11 @@ export function renderForecast(forecast, statistic) {
   ];
 }
 
+export const describeRefusal = ({ detail, sites }) =>
+  `Would be refused${sites.length ? ` by ${sites.join(", ")}` : ""}: ${detail}`;
+
 export function renderCost(estimate, context) {
-  const renderRefusal = ({ detail, sites }) => {
-    const subject = sites.length ? ` by ${sites.join(", ")}` : "";
-    return createError({ message: `Would be refused${subject}: ${detail}` });
-  };
+  const renderRefusal = (refusal) => createError({ message: describeRefusal(refusal) });
   return [
     createElement("p.cost", {}, estimate.cost, " ", createElement("small", {}, estimate.unit)),
     getShares(estimate, context).map(({ text }) => createHint(text)),

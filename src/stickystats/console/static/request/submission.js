@@ -3,7 +3,7 @@
 import { callApi, createCallIds, fetchJson, retryCall } from "../api/calls.js";
 import { showDialog } from "../ui/dialog.js";
 import { createButton, createElement, createHint, createReleaseLink } from "../ui/dom.js";
-import { exceedsCost, listConcerns } from "./estimate.js";
+import { describeRefusal, exceedsCost, listConcerns } from "./estimate.js";
 import { formatSentence } from "./messages.js";
 
 export const fetchEstimate = (body, signal) =>
@@ -34,8 +34,8 @@ export class Submission {
   }
 
   /**
-   * Returns the release id, or null if the release would be refused or is not confirmed. `view` has
-   * `getContext()`, `showEstimate(estimate)`, `showStatus(content)` and `cancel()`.
+   * Returns the release id, or null if the release is not confirmed. Throws if it would be refused.
+   * `view` has `getContext()`, `showEstimate(estimate)`, `showStatus(content)` and `cancel()`.
    */
   run(view) {
     const status = createElement("p", { role: "status" }, "Preparing the release…");
@@ -56,13 +56,17 @@ export class Submission {
   /** Stops every retry, and returns a notice of what that means for the budget. */
   cancel() {
     this.#controller.abort();
-    const content = this.#sentId
-      ? [
-          "Cancelled, but the request was already sent, and is charged if it arrived. ",
-          createReleaseLink(this.#sentId, "Check whether it did."),
-        ]
-      : "Cancelled. Nothing was sent.";
+    const content = this.describeSentRequest() ?? "Cancelled. Nothing was sent.";
     return createElement("p.notice", { role: "status" }, content);
+  }
+
+  /** Returns the warning for a cancellation, or null if nothing was sent. */
+  describeSentRequest() {
+    if (!this.#sentId) return null;
+    return [
+      "Cancelled, but the request was already sent, and is charged if it arrived. ",
+      createReleaseLink(this.#sentId, "Check whether it did."),
+    ];
   }
 
   async #attemptRelease(view) {
@@ -72,7 +76,10 @@ export class Submission {
     const estimate = await fetchEstimate(this.#body, signal);
     view.showEstimate(estimate);
     if (estimate.saved) return estimate.id;
-    if (estimate.refusals.length && !this.#sentId) return null;
+    if (estimate.refusals.length && !this.#sentId) {
+      // The next estimate replaces this one on display, and may have no refusal.
+      throw new Error(`Nothing was sent. ${describeRefusal(estimate.refusals[0])}`);
+    }
     if (estimate.id !== this.#approvedId || exceedsCost(estimate, this.#seenEstimate)) {
       const concerns = listConcerns(estimate, this.#seenEstimate, view.getContext());
       if (concerns.length && !(await confirmRelease(estimate, concerns, signal))) return null;
