@@ -37,6 +37,16 @@ def test_totals_sum_the_other_axes(histogram):
     assert table["case"][::2] == [*histogram.axes[1].labels[:2], "otherwise"]
 
 
+def test_grouping_of_none_is_absent(histogram):
+    assert histogram.get_totals(by=None, only=None)["estimate"] == [COUNTS.sum()]
+    arguments = ("sex", "male", "female")
+    table = histogram.get_difference(*arguments, by=None, only=None, per_site=None)
+    assert table["estimate"] == histogram.get_difference(*arguments)["estimate"]
+    for grouping in ({"bye": None}, {"by": float("nan")}, {"only": 0}):
+        with pytest.raises(TypeError):
+            histogram.get_totals(**grouping)
+
+
 @pytest.mark.parametrize("selector", [None, 2, "2", "otherwise"])
 def test_totals_per_site(histogram, selector):
     table = histogram.get_totals(by="sex", only={"case": selector}, per_site=True)
@@ -51,6 +61,11 @@ def test_attrition(histogram):
     assert table["step"] == ["all rows", "minor", "smoker"]
     assert table["estimate"] == [sum(cells), sum(cells[1:]), cells[2]]
     assert table["excluded"] == [None, *cells[:2]]
+
+
+def test_set_of_attrition_names_is_refused(histogram):
+    with pytest.raises(ValueError, match="names must be a list"):
+        histogram.get_attrition({"minor", "smoker"})
 
 
 def test_sites_are_the_last_label_of_a_table_with_an_inner_axis(histogram):

@@ -80,7 +80,9 @@ class Analysis:
         if self._axis_names[-1] in grouping.get("only", {}):
             raise ValueError("`only` cannot restrict the cases axis of an attrition table")
         cases = self._axes[-1].labels[:-1]
-        if names is not None and (isinstance(names, str) or len(names) != len(cases)):
+        if names is not None and (
+            isinstance(names, str | set | frozenset) or len(names) != len(cases)
+        ):
             raise ValueError(f"names must be a list of {len(cases)} names, one per case")
         groups = self._sum_groups(grouping, self._axis_names[-1])
         steps = derived.estimate_remaining_counts(groups.sums.swapaxes(0, 1), groups.noise)

@@ -234,6 +234,10 @@ class Result:
     def _derive_table(
         self, derive: Callable[..., Table], grouping: Grouping, *arguments: object, **flags: bool
     ) -> Table:
+        if grouping.get("by", ()) is None:
+            del grouping["by"]
+        if grouping.get("only", {}) is None:
+            del grouping["only"]
         arguments += tuple(read_flag(name, value) for name, value in flags.items())
         if read_flag("per_site", grouping.get("per_site", False)):
             self._check_site_values()
