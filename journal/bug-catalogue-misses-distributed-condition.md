@@ -1,14 +1,25 @@
-# The catalogue missed a distributed condition
+# The catalogue missed conditions that the canonical form rewrites
 
-**Found by.** An independent tester (a model).
+**Found by.** Independent testers (models).
 
-**Symptom.** `where=age >= 18` did not find `age >= 18 AND (age >= 65 OR smoker)`. No release had this bug.
+**Symptom.** Neither `age >= 18` nor `age >= 65 OR smoker` found `age >= 18 AND (age >= 65 OR smoker)`. No release
+had that bug. In 0.5.0 too, `smoker AND bmi IS NOT NULL` did not find the mean of `bmi` with that filter.
 
-**Cause.** Its normal form is an OR, and the search compared only the terms of an AND.
+**Cause.** The search compared only the terms of an AND. The normal form of the first filter is an OR, and a
+mean's form drops the null tests of its column.
 
-**Fix.** A search entry also has, per column, the set of values that all alternatives of an OR imply.
-The first fix left out `has_code`, of which one column can have several implied conditions.
+**Fix.** The index also holds each small OR of a filter. A searched condition matches if it is a term, or if a
+truth table shows that such an OR implies it (`query/implication.py`). The searched filter is also
+canonicalized as a mean of each nullable column that it tests, and those forms are compared with such means alone.
 
-**Tests.** `test_catalogue_matches_whole_conditions_of_one_filter`, `test_search_finds_a_distributed_code_condition`.
+**Tests.** `tests/coordinator/test_search_code_conditions.py`, which compares 3,630 filters with the terms of
+their original form, and `test_catalogue_matches_whole_conditions_of_one_filter`.
 
-**Cost.** 8 bytes per implied condition. A search for the other term, `age >= 65 OR smoker`, still misses.
+**Cost.** The index holds the JSON of each small OR. A call builds one truth table per distinct OR and searched
+condition, and ends early with a `next` after `MAX_TABLE_WORK`. A narrower OR now matches:
+`age >= 65 OR smoker` finds `age >= 70 OR smoker`. A table above 65,536 rows, or with over 8 distinguishable code
+sets in a column, is undecided and does not match.
+
+**What failed.** Two earlier fixes indexed the value sets, and then the code sets, that an OR implies. They could
+not cover a condition on two columns. Implication by the whole filter was rejected: `age >= 18` would list every
+`age = N`.

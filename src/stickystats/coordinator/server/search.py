@@ -1,152 +1,168 @@
 """What a search of the catalogue matches: words, and filters in any equivalent spelling."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
-from itertools import islice, product, starmap
 
 import msgspec
 from msgspec.structs import replace
 
+from stickystats.query.conditions import PredicateBuilder
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.predicate import (
-    And,
-    CategorySet,
-    HasCode,
-    Or,
-    Predicate,
-    RangeSet,
-    format_predicate,
-)
-from stickystats.query.request import Pooling, ReleaseRequest, canonicalize_request
-from stickystats.query.schema import decode_schema
-from stickystats.query.sets import build_code_set, contains_code, has_prefix
+from stickystats.query.implication import fits_truth_table, implies_condition
+from stickystats.query.normal_form import Normalizer
+from stickystats.query.parser import parse_where
+from stickystats.query.predicate import TRUE, And, Or, Predicate, format_predicate, iterate_leaves
+from stickystats.query.predicate_codec import PredicateDecoder, encode_where
+from stickystats.query.schema import Schema, decode_schema
+from stickystats.query.simplify import Simplifier
 from stickystats.query.statistic import Statistic
 
-Conjuncts = frozenset[bytes]  # The digest of each condition that a filter joins with AND.
+# A truth table's work is `_TABLE_WORK` plus the encoded size of its two predicates.
+_TABLE_WORK = 256
+MAX_TABLE_WORK = 2 << 20  # Per entry. A scan of the index also ends once it has done this much.
 
-# These bound the work on one filter. The normal form rewrites only small expressions.
-_MAX_ALTERNATIVES = 16
-_MAX_IMPLIED_CODE_SETS = 16
+
+class _SavedFilter(msgspec.Struct, frozen=True, array_like=True):
+    digests: frozenset[bytes]  # Of each condition that the filter joins with AND.
+    disjunctions: tuple[bytes, ...]  # The JSON of those conditions that are small ORs.
+    measured_column: str | None  # Of a mean or variance, whose filter assumes that it is not null.
 
 
 class SearchEntry(msgspec.Struct, frozen=True, array_like=True):
     """A release's case-folded descriptions, and its distinct filters."""
 
     text: str
-    filters: frozenset[Conjuncts]
+    filters: frozenset[_SavedFilter]
+
+
+class _Condition(msgspec.Struct, frozen=True, eq=False):
+    digest: bytes
+    predicate: Predicate
+    schema: Schema  # With only the columns of `predicate`.
+    table_work: int | None  # None if `predicate` is too large for a truth table.
+
+
+class SearchedFilter(msgspec.Struct, frozen=True):
+    """With `measured_column`, it applies only to the means and variances of that column."""
+
+    conditions: tuple[_Condition, ...]
+    measured_column: str | None
 
 
 class Search(msgspec.Struct, frozen=True):
     """A release matches if it has all `words`, and one of its filters includes one of `filters`.
 
-    `words` are case-folded. `filters` holds one canonical form per schema, or is empty.
+    `words` are case-folded. `filters` holds the canonical forms of one filter, or is empty.
     """
 
     words: tuple[str, ...] = ()
-    filters: tuple[Conjuncts, ...] = ()
+    filters: tuple[SearchedFilter, ...] = ()
 
     def __bool__(self) -> bool:
         return bool(self.words or self.filters)
 
     def matches_entry(self, entry: SearchEntry) -> bool:
-        return all(word in entry.text for word in self.words) and (
-            not self.filters or any(item <= own for item in self.filters for own in entry.filters)
+        return EntryMatcher(self).matches_entry(entry)
+
+
+class EntryMatcher:
+    """Matches a series of entries. It builds each truth table once, and counts that work."""
+
+    def __init__(self, search: Search) -> None:
+        self._search = search
+        self._implications: dict[tuple[bytes, _Condition], bool] = {}
+        self.table_work = self._work_limit = 0
+
+    def matches_entry(self, entry: SearchEntry) -> bool:
+        words, filters = self._search.words, self._search.filters
+        self._work_limit = self.table_work + MAX_TABLE_WORK
+        return all(word in entry.text for word in words) and (
+            not filters
+            or any(self._includes_filter(own, item) for item in filters for own in entry.filters)
         )
+
+    def _includes_filter(self, saved: _SavedFilter, searched: SearchedFilter) -> bool:
+        """The normal form merges related conditions into one OR, which then implies each."""
+        if searched.measured_column not in (None, saved.measured_column):
+            return False
+        for condition in searched.conditions:
+            if condition.digest not in saved.digests and not (
+                saved.disjunctions
+                and any(self._implies_condition(item, condition) for item in saved.disjunctions)
+            ):
+                return False
+        return True
+
+    def _implies_condition(self, disjunction: bytes, condition: _Condition) -> bool:
+        if (key := (disjunction, condition)) not in self._implications:
+            if condition.table_work is None or self.table_work >= self._work_limit:
+                return False
+            self.table_work += condition.table_work + len(disjunction)
+            premise = PredicateDecoder().decode_canonical_node(disjunction, 1)
+            result = implies_condition(premise, condition.predicate, condition.schema)
+            self._implications[key] = result
+        return self._implications[key]
 
 
 def create_search_entry(
     statistics: Iterable[Statistic], descriptions: Iterable[str]
 ) -> SearchEntry:
-    filters = map(_add_implied_conjuncts, {statistic.where for statistic in statistics})
-    return SearchEntry("\n".join(descriptions).casefold(), frozenset(map(_hash_conjuncts, filters)))
+    pairs = {(item.where, item.measure.column if item.measure else None) for item in statistics}
+    filters = frozenset(_create_saved_filter(*pair) for pair in pairs)
+    return SearchEntry("\n".join(descriptions).casefold(), filters)
 
 
-def _add_implied_conjuncts(where: Predicate) -> And:
-    """The normal form can move an AND-ed condition into every alternative of an OR."""
-    terms = where.terms if isinstance(where, And) else (where,)
-    implied: list[Predicate] = []
-    for term in terms:
-        if isinstance(term, Or):
-            implied += _find_implied_sets(term).values()
-            implied += _find_implied_code_sets(term)
-    return And((*terms, *implied))
+def _create_saved_filter(where: Predicate, measured_column: str | None) -> _SavedFilter:
+    terms = _list_conjuncts(where)
+    disjunctions = [term for term in terms if isinstance(term, Or) and fits_truth_table(term)]
+    digests = frozenset(map(_hash_condition, terms))
+    return _SavedFilter(digests, tuple(map(encode_where, disjunctions)), measured_column)
 
 
-def _find_implied_code_sets(node: Predicate) -> list[HasCode]:
-    """Return conditions on codes that hold for every row that `node` matches."""
-    if isinstance(node, And):
-        return [leaf for term in node.terms for leaf in _find_implied_code_sets(term)]
-    if isinstance(node, Or) and len(node.terms) <= _MAX_ALTERNATIVES:
-        implied, *branches = map(_find_implied_code_sets, node.terms)
-        for leaves in branches:
-            unions = filter(None, starmap(_unite_code_sets, product(implied, leaves)))
-            implied = list(dict.fromkeys(islice(unions, _MAX_IMPLIED_CODE_SETS)))
-        return implied
-    return [node] if isinstance(node, HasCode) else []
+def _list_conjuncts(where: Predicate) -> tuple[Predicate, ...]:
+    return where.terms if isinstance(where, And) else (where,)
 
 
-def _unite_code_sets(first: HasCode, second: HasCode) -> HasCode | None:
-    """Return one condition that each of `first` and `second` implies, if there is one."""
-    if (first.column, first.negated) != (second.column, second.negated):
-        return None
-    codes, prefixes = [*first.codes, *second.codes], [*first.prefixes, *second.prefixes]
-    for leaf in (first, second) if first.negated else ():  # Only what both exclude is excluded.
-        codes = [code for code in codes if contains_code(leaf, code)]
-        prefixes = [prefix for prefix in prefixes if has_prefix(leaf.prefixes, prefix)]
-    return replace(build_code_set(first.column, codes, prefixes), negated=first.negated)
+def _hash_condition(condition: Predicate) -> bytes:
+    return blake2b(format_predicate(condition).encode(), digest_size=8).digest()
 
 
-def _find_implied_sets(node: Predicate) -> dict[str, RangeSet | CategorySet]:
-    """Return, by column, a set that contains the value of every row that `node` matches."""
-    if isinstance(node, And):
-        terms = sorted(node.terms, key=lambda term: not isinstance(term, Or))  # A leaf overrides.
-        return {name: leaf for term in terms for name, leaf in _find_implied_sets(term).items()}
-    if isinstance(node, Or):
-        branches = list(map(_find_implied_sets, node.terms))
-        names = set(branches[0]).intersection(*branches)
-        return {name: _unite_sets([branch[name] for branch in branches]) for name in names}
-    return {node.column: node} if isinstance(node, RangeSet | CategorySet) else {}
+def _create_condition(term: Predicate, schema: Schema, measured_column: str | None) -> _Condition:
+    columns = tuple(
+        replace(column, nullable=column.nullable and column.name != measured_column)
+        for column in map(schema.get_column, {leaf.column for leaf in iterate_leaves(term)})
+    )
+    table_work = _TABLE_WORK + len(encode_where(term)) if fits_truth_table(term) else None
+    return _Condition(_hash_condition(term), term, replace(schema, columns=columns), table_work)
 
 
-def _unite_sets(leaves: Sequence[RangeSet | CategorySet]) -> RangeSet | CategorySet:
-    """Unlike `sets.unite_leaves`, this needs no schema, and takes categories by name."""
-    union = replace(leaves[0], includes_null=any(leaf.includes_null for leaf in leaves))
-    if isinstance(union, CategorySet):
-        values = {x for leaf in leaves if isinstance(leaf, CategorySet) for x in leaf.values}
-        return replace(union, values=tuple(sorted(values)))
-    ranges: list[tuple[int, int]] = []
-    for low, high in sorted(
-        x for leaf in leaves if isinstance(leaf, RangeSet) for x in leaf.ranges
-    ):
-        if ranges and low <= ranges[-1][1] + 1:
-            ranges[-1] = (ranges[-1][0], max(ranges[-1][1], high))
-        else:
-            ranges.append((low, high))
-    return replace(union, ranges=tuple(ranges))
+def _iterate_forms(where: str, schema: Schema, form_version: int) -> Iterator[SearchedFilter]:
+    """Yield the form of `where` in a count, and in a mean of each nullable column that it tests."""
+    simplifier = Simplifier(schema)
+    normalizer = Normalizer(simplifier, form_version)
+    predicate = PredicateBuilder(simplifier).build_predicate(parse_where(where, schema))
+    columns = map(schema.get_column, {leaf.column for leaf in iterate_leaves(predicate)})
+    names = [item.name for item in columns if item.nullable and item.type in ("integer", "decimal")]
+    for name in (None, *names):
+        form = simplifier.name_categories(normalizer.normalize_predicate(predicate, name))
+        terms = () if name and form == TRUE else _list_conjuncts(form)
+        yield SearchedFilter(tuple(_create_condition(term, schema, name) for term in terms), name)
 
 
-def _hash_conjuncts(where: Predicate) -> Conjuncts:
-    texts = map(format_predicate, where.terms if isinstance(where, And) else [where])
-    return frozenset(blake2b(text.encode(), digest_size=8).digest() for text in texts)
-
-
-def canonicalize_filter(where: str, schemas: Sequence[tuple[bytes, int]]) -> tuple[Conjuncts, ...]:
+def canonicalize_filter(
+    where: str, schemas: Sequence[tuple[bytes, int]]
+) -> tuple[SearchedFilter, ...]:
     """Return `Search.filters`, given each schema with the form version of its lineage.
 
     Raises InvalidRequest unless `where` is valid in some schema.
     """
-    filters, errors = [], []
+    filters: list[SearchedFilter] = []
+    errors = []
     for encoded_schema, form_version in schemas:
-        schema, pooling = decode_schema(encoded_schema), Pooling("epsilon", 1, None, form_version)
-        fields = {"kind": "count", "where": where, "epsilon": 1}
         try:
-            (statistic,) = canonicalize_request(
-                ReleaseRequest(dataset=schema.dataset, statistics=[fields]), schema, pooling
-            )
+            filters.extend(_iterate_forms(where, decode_schema(encoded_schema), form_version))
         except InvalidRequest as error:
-            errors.append(str(error).removeprefix("statistics[0]: "))
-        else:
-            filters.append(_hash_conjuncts(statistic.where))
+            errors.append(error)
     if not filters:
-        raise InvalidRequest(errors[0] if errors else "where: the network has no dataset")
+        raise InvalidRequest(f"where: {errors[0] if errors else 'the network has no dataset'}")
     return tuple(filters)

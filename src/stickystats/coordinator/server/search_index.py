@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from stickystats.coordinator.server.search import Search, SearchEntry
+from stickystats.coordinator.server.search import MAX_TABLE_WORK, EntryMatcher, Search, SearchEntry
 from stickystats.coordinator.server.summaries import get_search_entry
 from stickystats.coordinator.state.archive import CatalogueEntry
 
@@ -71,9 +71,11 @@ def search_segments(
 ) -> tuple[list[int], int]:
     """Return up to `limit` matching numbers, descending, and the lowest number that was examined.
 
-    `before` is at most the number of indexed entries. A call ends after `MAX_SEARCHED_BYTES`.
+    `before` is at most the number of indexed entries. A call ends after `MAX_SEARCHED_BYTES` or
+    `MAX_TABLE_WORK`.
     """
     numbers: list[int] = []
+    matcher = EntryMatcher(search)
     required = [text.encode() for text in (*search.words, dataset or "")]
     decompressor, searched_bytes = zstandard.ZstdDecompressor(), 0
     query = "SELECT first, stop, text FROM segments WHERE first < ? ORDER BY first DESC"
@@ -87,17 +89,19 @@ def search_segments(
                 if len(entries) != stop - first:
                     break
                 for number in reversed(range(first, before)):
-                    if _is_match(entries[number - first], dataset, search):
+                    if _is_match(entries[number - first], dataset, matcher):
                         numbers.append(number)
-                        if len(numbers) == limit:
-                            return numbers, number
+                    if len(numbers) == limit or matcher.table_work >= MAX_TABLE_WORK:
+                        return numbers, number
             before, searched_bytes = first, searched_bytes + len(segment)
             if not before or searched_bytes >= MAX_SEARCHED_BYTES:
                 return numbers, before
     raise DamagedIndex(f"{path} lacks the segment of entry {before - 1}")
 
 
-def _is_match(entry: tuple[str, SearchEntry] | None, dataset: str | None, search: Search) -> bool:
+def _is_match(
+    entry: tuple[str, SearchEntry] | None, dataset: str | None, matcher: EntryMatcher
+) -> bool:
     if entry is None or dataset not in (None, entry[0]):
         return False
-    return search.matches_entry(entry[1])
+    return matcher.matches_entry(entry[1])

@@ -15,7 +15,7 @@ from stickystats.coordinator.api.messages import (
 )
 from stickystats.coordinator.api.requests import get_integer_parameter
 from stickystats.coordinator.api.responses import Problem, create_json_response
-from stickystats.coordinator.server.search import Conjuncts, Search, canonicalize_filter
+from stickystats.coordinator.server.search import Search, SearchedFilter, canonicalize_filter
 from stickystats.coordinator.server.search_index import DamagedIndex, search_segments
 from stickystats.coordinator.server.summaries import summarize_releases
 from stickystats.coordinator.state.archive import CatalogueEntry
@@ -74,7 +74,7 @@ class CatalogueHandlers:
 
     async def _canonicalize_filter(
         self, analyst: str, dataset: str | None, where: str
-    ) -> tuple[Conjuncts, ...]:
+    ) -> tuple[SearchedFilter, ...]:
         datasets = self._backend.machine.state.datasets
         # A release is described in search of the schema version that it was made with.
         names = [dataset] if dataset else list(datasets)
