@@ -185,6 +185,22 @@ def test_estimate_warns_of_likely_mistakes(network, fields, expected_details):
         assert detail in warning["detail"]
 
 
+def test_filter_above_the_size_limit_can_only_repeat_a_saved_release(network):
+    where = " OR ".join(
+        f"age={index % 120} AND bmi>{20 + index // 120} AND hba1c<{5 + index // 120}"
+        for index in range(1200)
+    )
+    document = network.request_release([{"kind": "count", "where": where, "rho": "0.01"}]).json()
+    request = network.call_api("GET", f"/v1/releases/{document['id']}/request").json()
+    (statistic,) = request["statistics"]
+    assert len(statistic["where"]) > 64 << 10
+    assert network.call_api("POST", "/v1/releases", request).json() == document
+    assert network.call_api("POST", "/v1/estimates", request).json()["saved"]
+    for change in ({"snapshot": None}, {"statistics": [statistic | {"rho": "0.02"}]}):
+        for path in ("/v1/releases", "/v1/estimates"):
+            check_problem(network.call_api("POST", path, request | change), 413, "too_large")
+
+
 def test_request_and_intervals_of_a_saved_release_agree_with_the_client(network):
     axes = [{"cases": ["age < 18", "smoker"]}, {"column": "bmi", "edges": [10, 25.5, 80]}]
     statistics = [

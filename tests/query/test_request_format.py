@@ -6,8 +6,13 @@ import random
 
 import pytest
 
+from stickystats.coordinator.server.canonicalization import canonicalize_body
+from stickystats.query.errors import TooLarge
+from stickystats.query.limits import MAX_BODY_BYTES, MAX_WHERE_BYTES
+from stickystats.query.request import Pooling
 from stickystats.query.request_format import format_statistic
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema import encode_schema, parse_schema
+from stickystats.query.statistic_codec import encode_statistic
 from tests.support.query import build_statistic
 
 ZIPS = [f"{index:05d}" for index in random.Random(0).sample(range(20_000), 20_000)]
@@ -46,8 +51,21 @@ def test_large_set_round_trips_within_the_limit(where):
     assert build_statistic(SCHEMA, **fields) == statistic
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`size>3` gets both bounds")
+def resend_statistic(where, statistic_count):
+    statistic = build_statistic(SCHEMA, where=where)
+    statistics = [format_statistic(statistic, SCHEMA)] * statistic_count
+    assert len(json.dumps([item | {"where": where} for item in statistics])) < MAX_BODY_BYTES - 200
+    assert len(statistics[0]["where"]) > MAX_WHERE_BYTES
+    body = json.dumps({"dataset": "patients", "snapshot": "0" * 64, "statistics": statistics})
+    result = canonicalize_body(body.encode(), encode_schema(SCHEMA), Pooling("rho", 1))
+    assert set(result.definitions) == {encode_statistic(statistic)}
+
+
 def test_filter_at_the_size_limit_round_trips():
     days = [str(datetime.date(1950, 1, 1) + datetime.timedelta(5 * index)) for index in range(5039)]
-    statistic = build_statistic(SCHEMA, where=f"size>3 AND day IN {format_list(days)}")
-    assert len(format_statistic(statistic, SCHEMA)["where"]) <= 64 << 10
+    resend_statistic(f"size>3 AND day IN {format_list(days)}", 1)
+
+
+@pytest.mark.xfail(strict=True, raises=TooLarge, reason="the rewritten body exceeds 1 MiB")
+def test_request_near_the_body_limit_round_trips():
+    resend_statistic(" OR ".join(f"size={i} AND day>'{DAYS[i]}'" for i in range(1200)), 13)

@@ -16,6 +16,10 @@ class TooLarge(InvalidRequest):
     """A request or definition exceeds a stated limit."""
 
 
+class ExpressionTooLong(TooLarge):
+    """The text of a filter or case exceeds its limit, which a saved release's request may do."""
+
+
 class UnmatchableCode(InvalidRequest):
     """A code pattern has a canonical form, but no new snapshot can have a code that matches it."""
 

@@ -12,6 +12,7 @@ import msgspec
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, parse_amount
 from stickystats.query.conditions import PredicateBuilder
 from stickystats.query.errors import (
+    ExpressionTooLong,
     InvalidRequest,
     TooLarge,
     check_limit,
@@ -124,12 +125,14 @@ def define_statistics(
     pooling: Pooling | None = None,
     max_step_count: int = MAX_CANONICALIZATION_STEPS,
     checks_spelling: bool = True,
+    checks_text_size: bool = True,
 ) -> list[tuple[Statistic, bytes]]:
     """Return each canonical statistic with its definition. Raises InvalidRequest or TooLarge.
 
     Each pass covers the whole request before a costlier one starts, so a request that exceeds a
     limit in its last statistic is refused before any condition is canonicalized. Without
-    `checks_spelling`, a code pattern that can match nobody gets its canonical form too.
+    `checks_spelling`, a code pattern that can match nobody gets its canonical form too. Without
+    `checks_text_size`, so does an expression above MAX_WHERE_BYTES.
     """
     _check_request(request)
     mechanism = pooling.mechanism if pooling and request.output == "pooled" else None
@@ -140,6 +143,8 @@ def define_statistics(
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
         drafts.append(_call_at(_LOCATIONS[index], canonicalizer.read_draft, fields))
+        if checks_text_size:
+            _call_at(_LOCATIONS[index], _check_text_sizes, drafts[-1])
         cell_count += drafts[-1].statistic.cell_count
         check_limit("the request's cell count", cell_count, MAX_CELLS)
     for index, draft in enumerate(drafts):
@@ -355,7 +360,14 @@ def _check_request(request: ReleaseRequest) -> None:
 def _check_text(text: object) -> None:
     if not isinstance(text, str):
         raise InvalidRequest(f"expected a SQL expression as a string, got {quote_input(text)}")
-    check_where_size(text)
+
+
+def _check_text_sizes(draft: _Draft) -> None:
+    for location, text in draft.texts_by_location.items():
+        try:
+            check_where_size(text)
+        except TooLarge as error:
+            raise ExpressionTooLong(f"{location}: {error}") from None
 
 
 def _prefix_error(location: str, error: InvalidRequest) -> InvalidRequest:

@@ -119,6 +119,8 @@ class BodyParser:
             mechanism = PooledMechanism("0" * 64, site_count, 0)
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
             result = await self._canonicalize_body(caller, body, schemas[-1], pooling)
+            if result.size_error:
+                raise TooLarge(result.size_error) from None
             if result.spelling_error:
                 raise InvalidRequest(result.spelling_error) from None
             raise
@@ -139,6 +141,10 @@ class BodyParser:
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
         canonical = parsed.canonical
+        if canonical.size_error and not isinstance(
+            self._backend.machine.archive.get_release(parsed.get_release_id(network_id)), Saved
+        ):
+            raise TooLarge(canonical.size_error)
         if canonical.spelling_error and not self._backend.machine.admission.is_admitted(
             parsed.get_release_id(network_id)
         ):

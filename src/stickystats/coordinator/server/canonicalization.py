@@ -1,12 +1,13 @@
 """Converts a request body to definitions, and decides whether an event loop may do that."""
 
-from functools import lru_cache
+from contextlib import suppress
+from functools import lru_cache, partial
 
 import msgspec
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_cost
-from stickystats.query.errors import InvalidRequest, TooLarge, UnmatchableCode
+from stickystats.query.errors import ExpressionTooLong, InvalidRequest, TooLarge, UnmatchableCode
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
@@ -40,11 +41,23 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     has_margin: bool
     # Why a code pattern can match nobody. Such a request may only repeat an admitted release.
     spelling_error: str = ""
+    # Which expression is too long. Such a request may only repeat a saved release.
+    size_error: str = ""
 
 
 def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
     with pause_garbage_collection():
-        return _define_request(decode_request(body), schema, pooling, MAX_CANONICALIZATION_STEPS)
+        request = decode_request(body)
+        arguments = (request, schema, pooling, MAX_CANONICALIZATION_STEPS)
+        try:
+            return _define_request(*arguments)
+        except ExpressionTooLong as error:
+            # A saved release's request is pinned, and its text can be longer than the original.
+            if request.snapshot is not None:
+                with suppress(InvalidRequest):
+                    result = _define_request(*arguments, checks_text_size=False)
+                    return replace(result, size_error=str(error))
+            raise
 
 
 def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
@@ -66,14 +79,19 @@ def _has_margin(request: ReleaseRequest) -> bool:
 
 
 def _define_request(
-    request: ReleaseRequest, schema: bytes, pooling: Pooling, max_step_count: int
+    request: ReleaseRequest,
+    schema: bytes,
+    pooling: Pooling,
+    max_step_count: int,
+    checks_text_size: bool = True,
 ) -> CanonicalRequest:
     arguments = (request, decode_cached_schema(schema), pooling, max_step_count)
+    define_pairs = partial(define_statistics, *arguments, checks_text_size=checks_text_size)
     try:
-        pairs, spelling_error = define_statistics(*arguments), ""
+        pairs, spelling_error = define_pairs(), ""
     except UnmatchableCode as error:
         try:
-            pairs, spelling_error = define_statistics(*arguments, checks_spelling=False), str(error)
+            pairs, spelling_error = define_pairs(checks_spelling=False), str(error)
         except InvalidRequest:
             raise error from None
     statistics, definitions = zip(*pairs, strict=True)
