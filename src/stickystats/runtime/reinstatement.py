@@ -5,7 +5,6 @@ aside. The reinstated files are an old disk, which is not trusted until it has c
 """
 
 import logging
-import re
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -19,7 +18,7 @@ from stickystats.runtime.records.database import (
     MARKER_NAMES,
     RecordDatabase,
 )
-from stickystats.runtime.segment_files import SEGMENT_SUFFIX, create_directory
+from stickystats.runtime.segment_files import SEGMENT_SUFFIX, create_directory, list_set_aside_files
 from stickystats.store.manifest import sync_path
 
 LOG_DIRECTORY_NAME = "log"
@@ -70,9 +69,17 @@ def delete_old_copies(directory: Path) -> None:
 
     A diverged copy is never deleted, since it can hold what no peer has.
     """
+    try:
+        for path in _list_old_copies(directory):
+            path.unlink(missing_ok=True)
+    except OSError as error:
+        logger.warning("cannot delete an old file that was set aside: %s", error)
+
+
+def _list_old_copies(directory: Path) -> list[Path]:
     generations: list[list[Path]] = [[]]
     torn_paths = []
-    for path in sorted((directory / DAMAGED_DIRECTORY_NAME).glob("[0-9]*-*")):
+    for path in list_set_aside_files(directory / DAMAGED_DIRECTORY_NAME):
         name = path.name.partition("-")[2]
         if path.suffix == ".torn":
             torn_paths.append(path)
@@ -82,12 +89,8 @@ def delete_old_copies(directory: Path) -> None:
             generations[-1].append(path)
         if name == DATABASE_NAME:  # It is moved last.
             generations.append([])
-    try:
-        for paths in (*generations[: -1 - RETAINED_COPY_COUNT], torn_paths[:-RETAINED_COPY_COUNT]):
-            for path in paths:
-                path.unlink(missing_ok=True)
-    except OSError as error:
-        logger.warning("cannot delete an old file that was set aside: %s", error)
+    old_paths = [path for paths in generations[: -1 - RETAINED_COPY_COUNT] for path in paths]
+    return old_paths + torn_paths[:-RETAINED_COPY_COUNT]
 
 
 def _copy_intact_files(directory: Path) -> bool:
@@ -123,8 +126,8 @@ def _list_candidates(directory: Path) -> dict[str, Path]:
         return {}
     newest: dict[str, Path] = {}
     paths: dict[str, Path] = {}
-    for path in sorted(damaged_directory.iterdir()):  # By the time of the move.
-        name = re.sub(r"^\d+-", "", path.name)
+    for path in list_set_aside_files(damaged_directory):
+        name = path.name.partition("-")[2]
         if name in DATABASE_NAMES or (
             path.suffix == SEGMENT_SUFFIX and not _is_emptied(path, name)
         ):

@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import re
 import sys
 import threading
 import time
@@ -31,10 +32,22 @@ def create_directory(directory: Path) -> None:
 
 
 def set_aside_file(path: Path, damaged_directory: Path) -> None:
+    """Prefix the name with the time in nanoseconds, which increases even if the clock does not."""
     create_directory(damaged_directory)
-    path.rename(damaged_directory / f"{time.time_ns()}-{path.name}")
+    previous_ns = max(map(_get_move_time_ns, list_set_aside_files(damaged_directory)), default=0)
+    path.rename(damaged_directory / f"{max(time.time_ns(), previous_ns + 1)}-{path.name}")
     sync_path(damaged_directory)
     sync_path(path.parent)
+
+
+def list_set_aside_files(damaged_directory: Path) -> list[Path]:
+    """Return the files in the order in which they were set aside."""
+    paths = [path for path in damaged_directory.iterdir() if re.match(r"\d+-", path.name)]
+    return sorted(paths, key=lambda path: (_get_move_time_ns(path), path.name))
+
+
+def _get_move_time_ns(path: Path) -> int:
+    return int(path.name.partition("-")[0])
 
 
 def _get_name(number: int) -> str:
