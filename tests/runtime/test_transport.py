@@ -6,12 +6,15 @@ import functools
 import socket
 import ssl
 import struct
+import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 import uvloop
 
 from stickystats.cluster import groups
+from stickystats.cluster.credentials import renew_certificates
 from stickystats.cluster.ports import allocate_ports
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import (
@@ -22,7 +25,12 @@ from stickystats.runtime.config import (
 )
 from stickystats.runtime.net import congestion, framing, site_port
 from stickystats.runtime.net import connection as connection_module
-from stickystats.runtime.net.certificates import create_authority, get_serial, issue_certificate
+from stickystats.runtime.net.certificates import (
+    create_authority,
+    get_not_before_s,
+    get_serial,
+    issue_certificate,
+)
 from stickystats.runtime.net.connection import (
     Connection,
     HandshakeError,
@@ -233,6 +241,60 @@ async def test_site_dials_coordinator_until_its_authority_is_removed(deployment)
         await dial(deployment.site_address, context, "peer")
     coordinator.set_site_authorities(deployment.authorities)
     await coordinator_listener.expect_events((SITE, True))
+
+
+@pytest.mark.usefixtures("site_port_modes")
+@run_in_loop
+async def test_revocation_under_an_unannounced_authority_applies_at_its_announcement(deployment):
+    authority = create_authority(SITE.group)
+    authorities = authority.certificate + deployment.authorities[SITE.group]
+    config = deployment.load_config("site-01-r2")
+    config.authority_file.write_bytes(authorities)
+    revocations = Revocations(frozenset([get_serial(config.certificate_file.read_bytes())]))
+    pem = create_revocation_list(*authority, 1, revocations)
+    config.authority_file.with_name("site-01.crl").write_bytes(pem)
+    site, site_listener = await deployment.start_node(SITE.replica)
+    coordinator, listener = await deployment.start_coordinator()
+    await site_listener.expect_events((COORDINATOR, True))
+    site.send_to_peer(COORDINATOR, b"after the list")
+    await listener.expect_events((SITE, True), (SITE, b"after the list"))
+    coordinator.set_site_authorities({SITE.group: authorities})
+    while coordinator.trust.revocations.get_revocations(SITE.group) != revocations:
+        await asyncio.sleep(0.01)
+    files = config.certificate_file, config.key_file, config.coordinator_authority_file
+    with pytest.raises(HandshakeError, match="is revoked"):
+        await dial(deployment.site_address, create_tls_context(*files, is_server=False), "peer")
+
+
+@pytest.mark.parametrize("clock_offset_s", [3600, 2 * 86_400])
+@pytest.mark.usefixtures("site_port_modes")
+@run_in_loop
+async def test_cutoff_of_a_clock_that_was_ahead_spares_later_certificates(
+    deployment, monkeypatch, clock_offset_s
+):
+    config, directory = deployment.load_config(SITE.replica), deployment.directory / SITE.group
+    authority = groups.read_authority(directory)
+    files = config.certificate_file, config.key_file, config.coordinator_authority_file
+
+    def create_list(number, offset_s):
+        cutoff_s = get_not_before_s(config.certificate_file.read_bytes()) + offset_s
+        revocations = Revocations(cutoffs_s={SITE.replica: cutoff_s})
+        return create_revocation_list(*authority, number, revocations)
+
+    for group in (SITE.group, COORDINATOR.group):
+        (deployment.directory / group / "site-01.crl").write_bytes(create_list(1, clock_offset_s))
+    old_context = create_tls_context(*files, is_server=False)
+    renew_certificates(directory)
+    new_context = create_tls_context(*files, is_server=False)
+    clock = SimpleNamespace(time=lambda: time.time() + clock_offset_s)
+    monkeypatch.setattr("stickystats.runtime.net.revocations.time", clock)
+    coordinator, _ = await deployment.start_coordinator()
+    with pytest.raises(HandshakeError, match="is revoked"):
+        await dial(deployment.site_address, old_context, "peer")
+    (await dial(deployment.site_address, new_context, "peer")).close("accepted")
+    coordinator.trust.update_revocations(SITE.group, create_list(2, 1))
+    with pytest.raises(HandshakeError, match="is revoked"):
+        await dial(deployment.site_address, new_context, "peer")
 
 
 @pytest.mark.parametrize(

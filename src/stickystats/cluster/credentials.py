@@ -73,7 +73,9 @@ class _Superseded(_Version):
 def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     config = load_group_config(group_directory)
     leaves = [Leaf(ADMIN_NAME, ADMIN_NAME, config.certificate_file, config.key_file)]
-    for _, node in list_nodes(group_directory):
+    for config_path, node in list_members(group_directory):
+        if not config_path.exists():
+            continue
         leaves.append(Leaf(node.name, node.name, node.certificate_file, node.key_file))
         if node.api_certificate_file and node.api_key_file and node.api_address:
             hosts = (parse_address(node.api_address)[0],)
@@ -146,8 +148,13 @@ def _issue_certificates(
             serial = get_serial(leaf.certificate_file.read_bytes())
             superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
     write_private_file(group_directory / SUPERSEDED_NAME, msgspec.json.encode(superseded))
+    replica_directories = [node.config.key_file.parent for node in list_nodes(group_directory)]
+    store = _open_store(group_directory, *replica_directories)
     for leaf in leaves:
-        credentials = issue_certificate(issuer or authority, group, leaf.common_name, leaf.hosts)
+        cutoffs_s = store.list_cutoffs_s(group, leaf.common_name)
+        credentials = issue_certificate(
+            issuer or authority, group, leaf.common_name, leaf.hosts, earlier_cutoffs_s=cutoffs_s
+        )
         write_credentials(credentials, leaf.certificate_file, leaf.key_file)
     return leaves
 
@@ -183,8 +190,9 @@ def _list_earlier_certificates(group_directory: Path, leaves: list[Leaf]) -> Rev
     )
 
 
-def _open_store(group_directory: Path) -> RevocationStore:
-    config, store = load_group_config(group_directory), RevocationStore(group_directory)
+def _open_store(group_directory: Path, *other_directories: Path) -> RevocationStore:
+    config = load_group_config(group_directory)
+    store = RevocationStore(group_directory, *other_directories)
     store.load_lists(config.group, config.authority_file.read_bytes())
     return store
 

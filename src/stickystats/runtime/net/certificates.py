@@ -43,15 +43,23 @@ def issue_certificate(
     name: str,
     hosts: Sequence[str] = (),
     lifetime: timedelta = LEAF_LIFETIME,
+    earlier_cutoffs_s: Sequence[int] = (),
 ) -> Credentials:
-    """Issue a leaf for (`group`, `name`). `hosts` are the names that HTTPS clients check."""
+    """Issue a leaf for (`group`, `name`). `hosts` are the names that HTTPS clients check.
+
+    `earlier_cutoffs_s` are those of the existing revocations of `name`. One that was signed under
+    a clock that was ahead would cover the new leaf, so the leaf's subject names it as exempt.
+    """
     authority_key = serialization.load_pem_private_key(authority.key, None)
     if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
         raise ValueError(f"the authority key of group {group} is not an elliptic-curve key")
     issuer = x509.load_pem_x509_certificate(authority.certificate).subject
     key = ec.generate_private_key(ec.SECP256R1())
+    subject, not_before_s = _create_name(group, name), (datetime.now(UTC) - CLOCK_SKEW).timestamp()
+    if exempt_cutoffs := " ".join(str(it) for it in earlier_cutoffs_s if it > int(not_before_s)):
+        subject = x509.Name([*subject, x509.NameAttribute(NameOID.DN_QUALIFIER, exempt_cutoffs)])
     builder = _create_builder(
-        _create_name(group, name), issuer, key, authority_key, lifetime, is_authority=False
+        subject, issuer, key, authority_key, lifetime, is_authority=False
     ).add_extension(
         x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
         critical=False,

@@ -57,6 +57,7 @@ class Identity(NamedTuple):
     name: str
     serial: int
     not_before_s: int
+    exempt_cutoffs: str = ""  # Separated by spaces: revocation cutoffs that predate its issue.
 
 
 class SegmentCounts(NamedTuple):
@@ -213,6 +214,7 @@ def read_certificate(transport: asyncio.BaseTransport) -> tuple[Identity, bytes]
         subject.get("commonName", ""),
         int(certificate["serialNumber"], 16),
         int(ssl.cert_time_to_seconds(certificate["notBefore"])),
+        subject.get("dnQualifier", ""),
     )
     return identity, tls.getpeercert(binary_form=True)
 

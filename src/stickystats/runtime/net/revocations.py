@@ -38,7 +38,10 @@ class Revocations(NamedTuple):
 
     def is_revoked(self, identity: Identity) -> bool:
         cutoff_s = self.get_effective().cutoffs_s.get(identity.name, identity.not_before_s)
-        return identity.serial in self.serials or identity.not_before_s < cutoff_s
+        return identity.serial in self.serials or (
+            identity.not_before_s < cutoff_s
+            and str(cutoff_s) not in identity.exempt_cutoffs.split()
+        )
 
     def get_effective(self) -> "Revocations":
         """Omit the cutoffs in the future, which would also revoke every new certificate."""
@@ -143,7 +146,12 @@ class RevocationStore:
         return self._revocations.get(group, Revocations())
 
     def is_revoked(self, identity: Identity) -> bool:
-        return self.get_revocations(identity.group).is_revoked(identity)
+        # Not the merged lists, in which a future or exempt cutoff hides every lower one.
+        return any(it.revocations.is_revoked(identity) for it in self.lists.get(identity.group, ()))
+
+    def list_cutoffs_s(self, group: str, holder: str) -> list[int]:
+        cutoffs_s = (item.revocations.cutoffs_s for item in self.lists.get(group, ()))
+        return sorted({item[holder] for item in cutoffs_s if holder in item})
 
     def get_pem(self, group: str) -> bytes:
         return b"".join(item.pem for item in self.lists.get(group, ()))

@@ -69,6 +69,12 @@ def _schedule_warm_up(connection: Connection) -> None:
     )
 
 
+def _schedule_close(connection: Connection, reason: str) -> None:
+    """Deliver no further frame. The close is deferred: the caller may be a listener callback."""
+    connection.on_frame = lambda frame: None
+    asyncio.get_running_loop().call_soon(connection.close, reason)
+
+
 class Transport:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -210,7 +216,9 @@ class Transport:
         self.on_sites(self.trust.site_authorities.keys())
         for peer in self.get_connected_peers():
             if peer.group in changed_sites:
-                self._recheck_connection(self._links[peer], self.trust.check_site)
+                # Also if its leaf is still valid: a new connection resends the site's revocation
+                # list, which was ignored if the new authority had signed it.
+                _schedule_close(self._links[peer], f"the authority of {peer.group} has changed")
 
     def _get_site_port(self) -> SitePort:
         assert self._site_port is not None
@@ -219,7 +227,10 @@ class Transport:
     def _disconnect_revoked_peers(self) -> None:
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
-            self._recheck_connection(connection, self._check_revocation)
+            try:
+                self._check_revocation(connection)
+            except HandshakeError as error:
+                _schedule_close(connection, str(error))
 
     async def _exchange_revocations(self, pem: bytes) -> bytes:
         try:
@@ -356,16 +367,6 @@ class Transport:
             raise HandshakeError("the transport is closed")
         if self.trust.is_revoked(connection.identity):
             raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
-
-    def _recheck_connection(
-        self, connection: Connection, check: Callable[[Connection], None]
-    ) -> None:
-        try:
-            check(connection)
-        except HandshakeError as error:
-            # Deferred, since the caller may be inside a listener callback.
-            connection.on_frame = lambda frame: None
-            asyncio.get_running_loop().call_soon(connection.close, str(error))
 
     def _attach_link(
         self, connection: Connection, on_close: Callable[[], None] | None = None
