@@ -34,7 +34,7 @@ from stickystats.cluster.staging import stage_directory
 from stickystats.cluster.status import (
     Node,
     StatusClient,
-    get_cluster_status,
+    get_running_addresses,
     list_members,
     list_nodes,
 )
@@ -77,7 +77,7 @@ class Description(msgspec.Struct, frozen=True):
     role: Role
     time: datetime  # The backup holds everything that was committed before it.
     sites: tuple[str, ...] = ()  # Set by a coordinator's restore: those that could connect then.
-    # By replica: fields of its configuration, in case the backup lacks its directory.
+    # By replica: fields of its configuration, whose copy in the backup may be absent or outdated.
     addresses: dict[str, dict[str, str | None]] = {}
     authorities: dict[str, str] = {}  # Set by a restore: the trusted fingerprints, by group.
 
@@ -89,12 +89,8 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     description = Description(config.group, config.role, datetime.now(UTC).replace(microsecond=0))
     files = _list_files(group_directory, nodes)
     source, required_index = uvloop.run(_write_checkpoint(members))
-    if len(members) > len(nodes):
-        addresses = {
-            status.name: {name: status.details[name] for name in ("site_address", "api_address")}
-            for status in get_cluster_status(group_directory)
-            if status.state != "down"
-        }
+    if config.role == "coordinator":
+        addresses = get_running_addresses(group_directory)
         description = msgspec.structs.replace(description, addresses=addresses)
     database_path = source.config.data_directory / DATABASE_NAME
     with open_private_file(path) as output, _create_work_directory(source) as work_directory:
@@ -190,13 +186,16 @@ def _read_authorities(directory: Path) -> dict[str, str]:
 def _renew_replicas(
     directory: Path, description: Description, replaces_authority: bool = False
 ) -> None:
-    """Give every replica of the extracted backup a directory and a new certificate."""
+    """Give every replica of the extracted backup a directory, its addresses and a certificate."""
     if replaces_authority:
         add_authority(directory)
     for config_path, config in list_members(directory):
-        if not config_path.exists():
-            fields: dict[str, Any] = description.addresses.get(config.name, {})
-            create_missing_replica(config_path.parent, msgspec.structs.replace(config, **fields))
+        fields: dict[str, Any] = description.addresses.get(config.name, {})
+        updated = msgspec.structs.replace(config, **fields)
+        if config_path.exists():
+            write_config(config_path, updated)
+        else:
+            create_missing_replica(config_path.parent, updated)
     replace_restored_certificates(directory, description.time, replaces_authority)
     if replaces_authority:
         keep_newest_authority(directory)

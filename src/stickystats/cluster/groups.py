@@ -139,8 +139,9 @@ def create_replica_directory(
         genesis_file=directory.parent / GENESIS_NAME,
         **settings,
     )
-    directory.mkdir(mode=0o700)
-    config.data_directory.mkdir(mode=0o700)
+    for path in (directory, config.data_directory):
+        path.mkdir(mode=0o700, exist_ok=True)  # A mount point, or from an interrupted command.
+        path.chmod(0o700)
     credentials = issue_certificate(authority, config.group, name)
     write_credentials(credentials, config.certificate_file, config.key_file)
     if config.api_certificate_file and config.api_key_file and config.api_address:

@@ -23,7 +23,7 @@ from stickystats.cluster.groups import (
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.staging import stage_directory
-from stickystats.cluster.status import get_cluster_status, list_nodes
+from stickystats.cluster.status import get_running_addresses, list_nodes
 from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
@@ -171,14 +171,18 @@ class OperatorClient:
         return invitation
 
     def _get_site_addresses(self) -> dict[str, str]:
-        addresses = {node.name: node.config.site_address for node in list_nodes(self._directory)}
-        if self._config.peers.keys() - addresses.keys():
-            for status in get_cluster_status(self._directory):
-                addresses.setdefault(status.name, status.details.get("site_address"))
+        peers = self._config.peers
+        addresses: dict[str, str | None] = dict.fromkeys(peers)
+        for _, config in list_nodes(self._directory):
+            # Another group port means an unused copy from before the replica's replacement.
+            if config.peers[config.name] == peers.get(config.name):
+                addresses[config.name] = config.site_address
+        for name, fields in get_running_addresses(self._directory).items():
+            addresses[name] = fields["site_address"]
         if unknown := [name for name, address in addresses.items() if address is None]:
             raise ValueError(
                 f"an invitation lists every coordinator replica; start {', '.join(unknown)}, or "
-                f"copy its directory into {self._directory}"
+                f"copy its current directory into {self._directory}"
             )
         return {name: str(address) for name, address in sorted(addresses.items())}
 

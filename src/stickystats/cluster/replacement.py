@@ -18,11 +18,11 @@ from stickystats.cluster.status import (
     get_cluster_status,
     list_members,
     list_nodes,
+    replace_host,
 )
 from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
     NodeConfig,
-    format_address,
     load_group_config,
     load_node_config,
     parse_address,
@@ -30,7 +30,7 @@ from stickystats.runtime.config import (
 )
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.runtime.operations import MOVE_PEER_METHOD
+from stickystats.runtime.operations import MOVE_PEER_METHOD, READ_PEERS_METHOD
 
 
 class Addresses(NamedTuple):
@@ -66,6 +66,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     for status in get_cluster_status(group_directory):
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
+    uvloop.run(_check_saved_peers(group_directory, name))
     if not node.config_path.exists():
         create_missing_replica(node.config_path.parent, updated)
         updated = load_node_config(node.config_path)
@@ -88,6 +89,24 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         _update_remote_replicas(group_directory, name, updated.peers[name])
     )
     return Replacement(Node(node.config_path, updated), changed_files, failures, config_failures)
+
+
+async def _check_saved_peers(group_directory: Path, replaced_name: str) -> None:
+    """Refuse an outdated `group.toml`, whose addresses would replace the current ones."""
+    others = [node for node in list_members(group_directory) if node.name != replaced_name]
+    async with StatusClient() as client:
+        for node in others:
+            try:
+                saved_peers = await client.call(node, READ_PEERS_METHOD)
+            except RpcError:
+                continue
+            for name, address in node.config.peers.items():
+                if name != replaced_name and saved_peers.get(name) != address:
+                    raise ValueError(
+                        f"{name} is at {address} in {group_directory / GROUP_CONFIG_NAME}, but at "
+                        f"{saved_peers.get(name)} in the node.toml that {node.name} runs from; "
+                        "correct the outdated file first"
+                    )
 
 
 async def _update_remote_replicas(group_directory: Path, name: str, address: str) -> dict[str, str]:
@@ -113,15 +132,11 @@ def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:
     if addresses.group in (peer for name, peer in config.peers.items() if name != config.name):
         raise ValueError(f"another replica of {config.group} has the address {addresses.group}")
     host = parse_address(addresses.group)[0]
-
-    def move_address(old: str | None, new: str | None) -> str | None:
-        return new or (old and format_address(host, parse_address(old)[1]))
-
     return replace(
         config,
         peers=config.peers | {config.name: addresses.group},
-        site_address=move_address(config.site_address, addresses.site),
-        api_address=move_address(config.api_address, addresses.api),
+        site_address=addresses.site or replace_host(config.site_address, host),
+        api_address=addresses.api or replace_host(config.api_address, host),
         witness_path=create_witness_path(config.name, config.witness_path.parent),
     )
 

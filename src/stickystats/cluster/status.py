@@ -13,6 +13,7 @@ import uvloop
 from stickystats.cluster.node import LOG_NAME, get_node_pid, raise_open_file_limit
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
+    GROUP_CONFIG_NAME,
     NODE_CONFIG_NAME,
     ConfigError,
     NodeConfig,
@@ -76,14 +77,53 @@ def list_nodes(directory: Path) -> list[Node]:
 
 
 def list_members(directory: Path) -> list[Node]:
-    """As `list_nodes`, with every peer whose own directory is only on another machine."""
+    """As `list_nodes`, with every peer whose own directory is only on another machine.
+
+    The addresses are those of `group.toml`: nothing updates an unused copy of a `node.toml`.
+    """
     members = []
     for _, group_nodes in groupby(list_nodes(directory), lambda node: node.config.group):
-        nodes = {node.name: node for node in group_nodes}
+        nodes = {node.name: _apply_group_peers(node) for node in group_nodes}
         template = next(iter(nodes.values()))
         names = sorted(nodes.keys() | template.config.peers.keys())
         members += [nodes.get(name) or _infer_node(template, name) for name in names]
     return members
+
+
+def list_members_with_running_addresses(group_directory: Path) -> list[Node]:
+    """As `list_members`, with the site and API addresses that the running replicas report."""
+    addresses = get_running_addresses(group_directory)
+    return [
+        Node(path, msgspec.structs.replace(config, **addresses.get(config.name, {})))
+        for path, config in list_members(group_directory)
+    ]
+
+
+def get_running_addresses(group_directory: Path) -> dict[str, dict[str, Any]]:
+    """Return the `site_address` and `api_address` of each replica that responds."""
+    return {
+        status.name: {name: status.details[name] for name in ("site_address", "api_address")}
+        for status in get_cluster_status(group_directory)
+        if status.state != "down"
+    }
+
+
+def replace_host(address: str | None, host: str) -> str | None:
+    return address and format_address(host, parse_address(address)[1])
+
+
+def _apply_group_peers(node: Node) -> Node:
+    path, config = node
+    if not (path.parents[1] / GROUP_CONFIG_NAME).exists():  # A replica's machine may lack it.
+        return node
+    peers = config.peers | load_group_config(path.parents[1]).peers
+    addresses = {"site_address": config.site_address, "api_address": config.api_address}
+    moved_addresses: dict[str, Any] = {
+        name: replace_host(address, parse_address(peers[node.name])[0])
+        for name, address in addresses.items()
+        if address and parse_address(address)[0] == node.host
+    }
+    return Node(path, msgspec.structs.replace(config, peers=peers, **moved_addresses))
 
 
 def _infer_node(template: Node, name: str) -> Node:

@@ -29,6 +29,7 @@ FILE_CHECK_INTERVAL_S = 5.0
 EXPIRY_WARNING_DAYS = 30
 SECONDS_PER_DAY = 86_400
 MOVE_PEER_METHOD = "move_peer"
+READ_PEERS_METHOD = "read_peers"
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +100,7 @@ class OperationsServer:
         CommitmentServer(host, transport)
         transport.register_method("restart", self._restart)
         transport.register_method(MOVE_PEER_METHOD, self._move_peer)
+        transport.register_method(READ_PEERS_METHOD, self._read_peers)
 
     async def log_problems(self) -> None:
         """Log each problem when it appears and when it ends, until cancelled."""
@@ -168,6 +170,13 @@ class OperationsServer:
     async def _request_checkpoint(self, _: bytes) -> bytes:
         self._host.request_checkpoint()
         return await self._get_status(b"")
+
+    async def _read_peers(self, _: bytes) -> bytes:
+        """Return the addresses that the next boot uses."""
+        try:
+            return msgspec.msgpack.encode(load_node_config(self._lifecycle.config_path).peers)
+        except ValueError as error:
+            raise RpcError(str(error)) from error
 
     async def _move_peer(self, payload: bytes) -> bytes:
         """Save a peer's new address for the next boot. `payload` has its name and that address."""
