@@ -48,6 +48,7 @@ def moved_addresses(tmp_path):
 def test_second_replacement_keeps_the_first(tmp_path, moved_addresses):
     stop_cluster(local := tmp_path / "local", node=FIRST)
     list_nodes(local)[0].config.witness_path.unlink()
+    shutil.copy(tmp_path / "outdated" / FIRST / "node.toml", local / FIRST)  # An unused copy too.
     addresses = allocate_addresses("127.0.0.3")
     replace_replica(local, FIRST, addresses)
     for config in (load_group_config(local), *(node.config for node in list_nodes(local))):
