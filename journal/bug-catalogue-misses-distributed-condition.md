@@ -23,3 +23,10 @@ sets in a column, is undecided and does not match.
 **What failed.** Two earlier fixes indexed the value sets, and then the code sets, that an OR implies. They could
 not cover a condition on two columns. Implication by the whole filter was rejected: `age >= 18` would list every
 `age = N`.
+
+Testing each OR alone missed 63 of 8,807 random conditions that are terms of a filter's original form, because
+the normal form factors a part out of the OR. So a searched OR is also tested against the whole of a filter that has
+one. 17 misses remain, all in filters whose form has only narrower plain conditions for the searched one.
+`has_code(dx, 'A', 'B') AND NOT has_code(dx, 'B')` is the same statistic as `has_code(dx, 'A') AND NOT has_code(dx, 'B')`,
+so the list of two codes does not find it, as `age >= 18` never found `age >= 18 AND age >= 65`. Its whole text does.
+A call that reached `MAX_TABLE_WORK` examined 3,709 entries in 0.4 s of CPU.

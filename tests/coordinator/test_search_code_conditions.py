@@ -32,6 +32,10 @@ def list_original_conjuncts(where):
 @pytest.mark.parametrize(
     ("condition", "others"),
     [
+        (
+            "(age < 65 AND sex = 'f' OR age >= 65 AND smoker)",
+            "(smoker OR age < 65) AND (smoker OR age >= 65)",
+        ),
         ("has_code(diagnoses, 'E11*')", "(smoker OR has_code(diagnoses, 'I10'))"),
         ("has_code(diagnoses, 'E11*')", "(smoker OR has_code(diagnoses, 'E11.2'))"),
         ("has_code(diagnoses, 'E11*', 'I10')", "(smoker OR has_code(diagnoses, 'I10'))"),

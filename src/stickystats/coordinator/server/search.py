@@ -25,6 +25,7 @@ MAX_TABLE_WORK = 2 << 20  # Per entry. A scan of the index also ends once it has
 class _SavedFilter(msgspec.Struct, frozen=True, array_like=True):
     digests: frozenset[bytes]  # Of each condition that the filter joins with AND.
     disjunctions: tuple[bytes, ...]  # The JSON of those conditions that are small ORs.
+    conjunction: bytes  # The JSON of the whole filter if it is a small AND with an OR, or empty.
     measured_column: str | None  # Of a mean or variance, whose filter assumes that it is not null.
 
 
@@ -86,19 +87,21 @@ class EntryMatcher:
         if searched.measured_column not in (None, saved.measured_column):
             return False
         for condition in searched.conditions:
-            if condition.digest not in saved.digests and not (
-                saved.disjunctions
-                and any(self._implies_condition(item, condition) for item in saved.disjunctions)
-            ):
+            if condition.digest in saved.digests:
+                continue
+            premises = saved.disjunctions
+            if saved.conjunction and isinstance(condition.predicate, Or):
+                premises += (saved.conjunction,)  # A part of the OR can be factored out.
+            if not (premises and any(self._implies_condition(it, condition) for it in premises)):
                 return False
         return True
 
-    def _implies_condition(self, disjunction: bytes, condition: _Condition) -> bool:
-        if (key := (disjunction, condition)) not in self._implications:
+    def _implies_condition(self, encoded_premise: bytes, condition: _Condition) -> bool:
+        if (key := (encoded_premise, condition)) not in self._implications:
             if condition.table_work is None or self.table_work >= self._work_limit:
                 return False
-            self.table_work += condition.table_work + len(disjunction)
-            premise = PredicateDecoder().decode_canonical_node(disjunction, 1)
+            self.table_work += condition.table_work + len(encoded_premise)
+            premise = PredicateDecoder().decode_canonical_node(encoded_premise, 1)
             result = implies_condition(premise, condition.predicate, condition.schema)
             self._implications[key] = result
         return self._implications[key]
@@ -116,7 +119,10 @@ def _create_saved_filter(where: Predicate, measured_column: str | None) -> _Save
     terms = _list_conjuncts(where)
     disjunctions = [term for term in terms if isinstance(term, Or) and fits_truth_table(term)]
     digests = frozenset(map(_hash_condition, terms))
-    return _SavedFilter(digests, tuple(map(encode_where, disjunctions)), measured_column)
+    needs_conjunction = disjunctions and isinstance(where, And) and fits_truth_table(where)
+    conjunction = encode_where(where) if needs_conjunction else b""
+    encoded_disjunctions = tuple(map(encode_where, disjunctions))
+    return _SavedFilter(digests, encoded_disjunctions, conjunction, measured_column)
 
 
 def _list_conjuncts(where: Predicate) -> tuple[Predicate, ...]:
