@@ -58,7 +58,7 @@ def test_restore_plan_has_one_line_per_change(tmp_path, monkeypatch, capsys):
     plan = SimpleNamespace(changes=[f"{TEXT}\nforged line"], apply=lambda client: [])
     monkeypatch.setattr("stickystats.steward.client.StewardClient", MagicMock())
     monkeypatch.setattr("stickystats.steward.reconciliation.compare_ledgers", nullcontext)
-    monkeypatch.setattr("stickystats.steward.restore.RestorePlan", lambda comparison: plan)
+    monkeypatch.setattr("stickystats.steward.restore.RestorePlan", lambda *arguments: plan)
     ledgers.restore_ledger(tmp_path, is_confirmed=True)
     output = capsys.readouterr().out
     assert_escaped(output)

@@ -93,17 +93,18 @@ def test_replica_whose_directory_is_elsewhere_gets_a_new_certificate(tmp_path):
     check_group(tmp_path / "site-01", 2)
 
 
-def test_restore_issues_no_replica_certificate_from_an_unused_authority(tmp_path):
+def test_restore_replaces_replica_certificates_without_the_old_authority_key(tmp_path):
     create_cluster(tmp_path)
     directory = tmp_path / "site-01"
     add_authority(directory)
     certificate = (directory / "site-01-r1" / "certificate.pem").read_bytes()
-    credentials.replace_restored_certificates(directory, datetime.now(UTC))
-    assert (directory / "site-01-r1" / "certificate.pem").read_bytes() == certificate
+    credentials.replace_restored_certificates(directory, datetime.now(UTC), False)
+    assert (directory / "site-01-r1" / "certificate.pem").read_bytes() != certificate
+    check_group(directory, 2)
 
 
 def test_restore_replaces_a_damaged_certificate(tmp_path):
     create_cluster(tmp_path)
     (tmp_path / "site-01" / "admin.pem").write_text("damaged")
-    credentials.replace_restored_certificates(tmp_path / "site-01", datetime.now(UTC))
+    credentials.replace_restored_certificates(tmp_path / "site-01", datetime.now(UTC), False)
     check_group(tmp_path / "site-01", 2)

@@ -14,7 +14,7 @@ def test_restore_revokes_the_admin_certificate_of_the_backup(tmp_path):
     create_cluster(tmp_path)
     add_authority(directory := tmp_path / "site-01")
     serial = get_serial((directory / "admin.pem").read_bytes())
-    replace_restored_certificates(directory, datetime.now(UTC))
+    replace_restored_certificates(directory, datetime.now(UTC), False)
     store = RevocationStore(directory)
     store.load_lists("site-01", read_authority(directory).certificate)
     assert serial in store.get_revocations("site-01").serials

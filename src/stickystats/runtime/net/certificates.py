@@ -121,7 +121,10 @@ def list_fingerprints(certificates: bytes) -> list[str]:
 
 def find_oldest_issuer(leaves: Sequence[bytes], authorities: bytes) -> str | None:
     """Return the fingerprint of the last of `authorities` that one of `leaves` names as issuer."""
-    issuers = {x509.load_pem_x509_certificate(leaf).issuer for leaf in leaves}
+    issuers = set()
+    for leaf in leaves:
+        with suppress(ValueError):  # A damaged certificate names no issuer.
+            issuers.add(x509.load_pem_x509_certificate(leaf).issuer)
     parsed = x509.load_pem_x509_certificates(authorities)
     pairs = list(zip(parsed, list_fingerprints(authorities), strict=True))
     return next((fingerprint for item, fingerprint in pairs[::-1] if item.subject in issuers), None)
