@@ -79,6 +79,21 @@ def test_one_old_record_is_compared_by_its_logical_content(is_encoding_only, mon
     assert list_diverged_names(cluster) == ([] if is_encoding_only else ["b"])
 
 
+@pytest.mark.parametrize("dict_key", [b"\xff", 1, None, (b"", 1)])
+def test_dicts_are_compared_whatever_the_type_of_their_keys(dict_key, monkeypatch):
+    monkeypatch.setattr("stickystats.consensus.comparison.PASS_INTERVAL_MS", 1000)
+    cluster = start_group(describe_record=lambda key, value: {dict_key: value, "": None})
+    for name, node in cluster.nodes.items():
+        state = {b"x": {1: 2**80}, b"y": {}} if name == "a" else {b"y": {}, b"x": {1: 2**80}}
+        comparison = node.replica.comparison
+        comparison.view = comparison.view._replace(describe_state=state.copy)
+    commit_commands(cluster)
+    cluster.run_for(5000)
+    change_record(cluster, "b", 70)
+    cluster.run_for(5000)
+    assert list_diverged_names(cluster) == ["b"]
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_records_are_compared_while_a_replica_is_down(replica_count, monkeypatch):
     monkeypatch.setattr("stickystats.consensus.comparison.PASS_INTERVAL_MS", 1000)

@@ -40,6 +40,17 @@ class LogicalView(NamedTuple):
     get_record_commitment: Callable[[bytes], str | None] = lambda key: None
 
 
+def encode_state(description: object) -> bytes:
+    """Sort dicts and sets. The JSON encoder alone sorts only dicts with `str` keys."""
+    converted = msgspec.to_builtins(description, str_keys=True, order="deterministic")
+    return msgspec.json.encode(converted)
+
+
+def encode_record(key: bytes, content: object) -> bytes:
+    """Use MessagePack, from which `content` was decoded, so that every stored value is accepted."""
+    return msgspec.msgpack.encode((key, content))
+
+
 class Comparison:
     def __init__(self, raft: Raft, machine: Machine, records: Records) -> None:
         self._raft = raft
@@ -134,15 +145,14 @@ class Comparison:
 
     def _compute_digest(self, key_range: tuple[bytes, bytes | None] | None) -> bytes:
         assert self.view is not None
-        encode, digest = msgspec.json.Encoder(order="deterministic").encode, sha256()
         if key_range is None:
-            return sha256(encode(self.view.describe_state())).digest()
-        first_key, end_key = key_range
+            return sha256(encode_state(self.view.describe_state())).digest()
+        (first_key, end_key), digest = key_range, sha256()
         for key, value in self._records.scan(b"", first_key):
             if end_key is not None and key >= end_key:
                 break
             if (content := self.view.describe_record(key, value)) is not None:
-                digest.update(encode((key, content)))
+                digest.update(encode_record(key, content))
         return digest.digest()
 
     def _get_answers(self) -> dict[str, bytes]:
