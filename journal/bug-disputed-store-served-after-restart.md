@@ -18,7 +18,8 @@ is not offered.
 `tests/site/test_stores.py`.
 
 **Cost and limits.** If a site's running replicas hold copies of one migration, a replica that
-restarts scans nothing until the absent one answers. A peer that has yet to migrate its own store
+restarts scans nothing until the absent one answers, unless it has a
+[trust marker](bug-migrated-store-needs-every-replica.md). A peer that has yet to migrate its own store
 answers without a checksum, so it can contradict a copy only after its migration.
 
 **Rejected.** Saving the verdict on disk would not cover a replica that is absent from the first start.

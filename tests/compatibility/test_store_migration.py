@@ -16,6 +16,7 @@ from stickystats.site.server.stores import StoreDirectory
 from stickystats.store.build import migration
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
 from stickystats.store.build.output import StoreOutput
+from stickystats.store.build.row_checksum import get_file_checksum
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
@@ -153,6 +154,20 @@ def test_replica_keeps_an_old_store_until_there_is_space(stores_directory, monke
     store_sync._check_store(key, is_full_read=False, is_current=True)
     assert not store_sync.migration_statuses
     assert MIGRATED_ROWS_NAME in stores.list_files(key)
+
+
+@pytest.mark.parametrize("name", ["rows.bin", "rows-3.bin"])
+def test_only_a_rewrite_of_an_original_build_is_trusted(stores_directory, name):
+    manifest = verify_store(directory := stores_directory / "partitions")
+    (directory / "rows.bin").rename(directory / name)
+    manifest = msgspec.structs.replace(manifest, files={name: manifest.files["rows.bin"]})
+    (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
+    key = StoreKey("test", "s1", manifest.fingerprint)
+    shutil.copytree(directory, stores_directory / "stores" / key.directory_name)
+    stores = StoreDirectory(stores_directory)
+    stores.migrate(key)
+    file_checksum = get_file_checksum(stores.verify(key))
+    assert stores.has_trust_marker(key, file_checksum) == (name == "rows.bin")
 
 
 def count_codes(directory):

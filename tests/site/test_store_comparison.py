@@ -6,6 +6,7 @@ import pytest
 
 from stickystats.query.schema import parse_schema
 from stickystats.site.server.store_comparison import compare_checksums
+from stickystats.site.server.stores import TRUST_MARKER_NAME
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME
 from stickystats.store.build.row_checksum import RowChecksum
 from stickystats.store.manifest import MANIFEST_NAME, read_manifest, write_manifest
@@ -32,24 +33,25 @@ def test_only_independent_copies_decide_a_verdict(others, expected):
     assert compare_checksums(RowChecksum(b"own", b"a", True), checksums) == expected
 
 
+def install_migrated_stores(network, tmp_path, row_counts):
+    names, schema = network.get_names("site-01"), parse_schema(ages.SCHEMA_TEXT)
+    network.kill_node(*names)
+    for name, row_count in zip(names, row_counts, strict=True):
+        (path,) = ages.list_stores(network, name)
+        fingerprint = read_manifest(path).fingerprint
+        shutil.rmtree(path)
+        build_store(schema, [ages.write_rows(tmp_path / "rows.csv", row_count)], path)
+        (path / MANIFEST_NAME).unlink()
+        (path / "rows.bin").rename(path / MIGRATED_ROWS_NAME)
+        write_manifest(path, schema, row_count, fingerprint)
+    network.start_node(*names)
+
+
 def test_wrongly_migrated_store_is_replaced_or_not_scanned(create_network, tmp_path):
     network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
-    names, schema = network.get_names("site-01"), parse_schema(ages.SCHEMA_TEXT)
-
-    def install_migrated_stores(row_counts):
-        network.kill_node(*names)
-        for name, row_count in zip(names, row_counts, strict=True):
-            (path,) = ages.list_stores(network, name)
-            fingerprint = read_manifest(path).fingerprint
-            shutil.rmtree(path)
-            build_store(schema, [ages.write_rows(tmp_path / "rows.csv", row_count)], path)
-            (path / MANIFEST_NAME).unlink()
-            (path / "rows.bin").rename(path / MIGRATED_ROWS_NAME)
-            write_manifest(path, schema, row_count, fingerprint)
-        network.start_node(*names)
-
+    names = network.get_names("site-01")
     ages.publish_rows(network, "site-01", "s2", 10, retire_previous=True)
-    install_migrated_stores([7, 8, 9])
+    install_migrated_stores(network, tmp_path, [7, 8, 9])
     statistics = [ages.create_new_count()]
     wait_until(lambda: network.request_release(statistics, wait_s=1).json().get("waiting_for"))
     wait_for_problem(network, "differ from a peer's")
@@ -71,3 +73,17 @@ def test_wrongly_migrated_store_is_replaced_or_not_scanned(create_network, tmp_p
     network.start_node(names[0])
     directory = network.get_data_directory(names[0])
     wait_until(lambda: list(directory.glob("stores/*/rows.bin")))
+
+
+def test_compared_store_is_scanned_after_a_restart_without_one_replica(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    names = network.get_names("site-01")
+    ages.publish_rows(network, "site-01", "s2", 10, retire_previous=True)
+    install_migrated_stores(network, tmp_path, [10] * 3)
+    paths = [ages.list_stores(network, name)[0] / MIGRATED_ROWS_NAME for name in names]
+    assert len({path.read_bytes() for path in paths}) == 1
+    for path in paths:
+        wait_until(path.with_name(TRUST_MARKER_NAME).exists)
+    network.kill_node(*names)
+    network.start_node(*names[:2])
+    assert ages.request_new_counts(network)["site-01"] == ("s2", 10)

@@ -2,7 +2,8 @@
 
 Versions 0.4.0 and 0.5.0 could lose data in a migration, and give the result a valid checksum. Each
 replica migrated its own copy, so only a comparison between them can find that. A fetched copy has
-the bytes of its origin, and is no further evidence.
+the bytes of its origin, and is no further evidence. Independent migrations have equal bytes too if
+the sort key covers every column.
 """
 
 import asyncio
@@ -58,8 +59,13 @@ class StoreComparison:
                 except RpcError as error:  # That peer may have no copy to compare.
                     silent_count += isinstance(error, RpcUnavailable)
             verdict = compare_checksums(own, others)
-            if verdict == "unknown" and silent_count:
-                verdict = "incomplete" if silent_count < len(self._peers) else previous
+            if verdict == "confirmed" or (verdict == "unknown" and len(others) == len(self._peers)):
+                await asyncio.to_thread(self._stores.write_trust_marker, key, own.file)
+            elif verdict == "unknown" and silent_count == len(self._peers):
+                verdict = previous
+            elif verdict == "unknown" and silent_count:
+                is_trusted = await asyncio.to_thread(self._stores.has_trust_marker, key, own.file)
+                verdict = "unknown" if is_trusted else "incomplete"
             is_conclusive = verdict not in ("unknown", "incomplete")
             is_news = is_conclusive or previous in ("pending", "incomplete")
             if is_news and verdict != previous:

@@ -30,7 +30,7 @@ from stickystats.site.server.erasure import StoreEraser
 from stickystats.site.server.methods import Channel, call_method, poll_replicas, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.store_comparison import StoreComparison
-from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
+from stickystats.site.server.stores import DISPUTE_MESSAGES, StoreDirectory, StoreUnavailable
 from stickystats.site.server.transfer import fetch_store
 from stickystats.site.server.uploads import UploadReceiver
 from stickystats.store.manifest import STORE_FORMAT, MigrationPending
@@ -249,7 +249,7 @@ class StoreSync:
 
     async def _can_serve_store(self, request: methods.CanServeStore) -> bool:
         is_intact = request.key in self.copies.list_intact_keys()
-        is_intact &= self._stores.get_verdict(request.key) != "pending"
+        is_intact &= self._stores.get_verdict(request.key) not in ("pending", *DISPUTE_MESSAGES)
         return is_intact and request.key not in self.migration_statuses and self.can_lead()
 
     async def _list_store_files(self, request: methods.ListStoreFiles) -> Listing:

@@ -19,10 +19,12 @@ from typing import Annotated, Literal
 import msgspec
 
 from stickystats.consensus.errors import UnsupportedFormat
+from stickystats.runtime.files import write_private_file
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
 from stickystats.store.build.row_checksum import RowChecksum, get_file_checksum, read_row_checksum
 from stickystats.store.disk_space import check_free_space
+from stickystats.store.layout import ROWS_NAME
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,
@@ -44,6 +46,8 @@ IDLE_TIMEOUT_S = 60.0
 MAX_IDLE_STORES = 1  # Of earlier snapshots, which stay in memory while a scan loads another.
 WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the time.
 MAX_WRITE_PAUSE_S = 0.05
+# Beside a migrated store whose scans need no absent peer. It holds the data file's checksum.
+TRUST_MARKER_NAME = "trusted-rewrite.v1"
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
 # Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged, and a
@@ -157,6 +161,16 @@ class StoreDirectory:
         store = self._get_entry(key.directory_name).store
         return None if store is None else self._get_verdict(store.manifest)
 
+    def write_trust_marker(self, key: StoreKey, file_checksum: bytes) -> None:
+        if not self.has_trust_marker(key, file_checksum):
+            with suppress(OSError):  # The next start then needs every peer again.
+                write_private_file(self._get_path(key) / TRUST_MARKER_NAME, file_checksum)
+
+    def has_trust_marker(self, key: StoreKey, file_checksum: bytes) -> bool:
+        with suppress(OSError):
+            return (self._get_path(key) / TRUST_MARKER_NAME).read_bytes() == file_checksum
+        return False
+
     def get_row_checksum(self, key: StoreKey) -> RowChecksum:
         """The first call for a store decodes every row. Raises StoreUnavailable."""
         try:
@@ -213,7 +227,11 @@ class StoreDirectory:
                 entry.close()
             entry.is_migration_input_damaged = False
             try:
-                migrate_store(self._get_path(key), entry.migration_size_bytes)
+                old_manifest = read_manifest(path := self._get_path(key))
+                migrate_store(path, entry.migration_size_bytes)
+                if old_manifest.format != STORE_FORMAT and ROWS_NAME in old_manifest.files:
+                    # The new rows were compared with those of a build from the source files.
+                    self.write_trust_marker(key, get_file_checksum(read_manifest(path)))
             except MigrationPending as error:
                 entry.migration_size_bytes = error.size_bytes
                 raise
