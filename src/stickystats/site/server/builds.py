@@ -6,6 +6,7 @@ A command that is killed leaves its directory, possibly on a machine that runs n
 import asyncio
 import hashlib
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -30,10 +31,15 @@ class BuildRecords:
     def __init__(self, data_directory: Path) -> None:
         self._directory = data_directory / "build-records"
         self._site_directory = data_directory.parent.parent  # In the default layout.
+        # One thread, so that a record's deletion cannot overtake its slow write.
+        self._writer = ThreadPoolExecutor(1, "build-records")
 
     def register_methods(self, transport: Transport) -> None:
-        register_method(transport, RecordBuild, lambda it: asyncio.to_thread(self._save_record, it))
+        register_method(transport, RecordBuild, self.record_build)
         register_method(transport, ListBuilds, lambda _: asyncio.to_thread(self._list_builds))
+
+    async def record_build(self, request: RecordBuild) -> None:
+        await asyncio.wrap_future(self._writer.submit(self._save_record, request))
 
     def _save_record(self, request: RecordBuild) -> None:
         content = msgspec.json.encode(request.build)
