@@ -1,7 +1,11 @@
 """Reads a site's keys file, and notices if it is damaged while the replica runs."""
 
+import errno
+
 from stickystats.protocol.keys import SiteKeys, decode_site_keys, list_key_generations
 from stickystats.runtime.config import ConfigError, NodeConfig
+
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # They say nothing about the file.
 
 
 def load_keys(config: NodeConfig) -> SiteKeys:
@@ -10,6 +14,10 @@ def load_keys(config: NodeConfig) -> SiteKeys:
     try:
         return decode_site_keys(config.keys_file.read_bytes())
     except (ValueError, OSError) as error:
+        if isinstance(error, OSError) and error.errno in _RESOURCE_ERRORS:
+            raise ConfigError(
+                f"cannot read keys_file {config.keys_file}: {error.strerror}"
+            ) from error
         raise ConfigError(
             f"invalid keys_file {config.keys_file}: {error}; copy it from another replica's "
             "machine or from a backup"
