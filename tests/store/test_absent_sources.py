@@ -70,7 +70,9 @@ def test_file_that_disappears_with_a_mount_is_an_incomplete_check(
 ):
     def stack_volumes(names):
         lines = [
-            format_mount(index + 2, index + 1, tmp_path.resolve(), details=f"tmpfs {name} rw")
+            format_mount(
+                index + 2, index + 1, tmp_path.resolve(), f"0:{index}", details=f"tmpfs {name} rw"
+            )
             for index, name in enumerate(names)
         ]
         replace_mount_table(monkeypatch, lambda: lines)

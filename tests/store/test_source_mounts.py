@@ -80,3 +80,16 @@ def test_unmount_does_not_end_the_drift_of_a_new_file(volume):
     assert [next(reports)[0] for _ in range(2)] == [True, True]
     volume.mkdir()
     assert next(reports) == (False, "")
+
+
+@pytest.mark.parametrize("is_recursive", [False, True])
+def test_binding_a_parent_onto_itself_matters_only_if_it_hides_the_volume(
+    volume, monkeypatch, is_recursive
+):
+    reports = generate_merged_reports(volume)
+    assert next(reports) == (False, "")
+    (volume / "parts/1.csv").unlink()
+    assert next(reports) == (False, "")
+    lines = [format_mount(2, 1, volume), format_mount(3, 1, volume.parent, root=volume.parent)]
+    replace_mount_table(monkeypatch, lambda: lines + [format_mount(4, 3, volume)] * is_recursive)
+    assert (next(reports) == (False, "")) == is_recursive

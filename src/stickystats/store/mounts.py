@@ -40,17 +40,15 @@ class MountTable:
 
     def __init__(self) -> None:
         mounts = list(map(_parse_mount, filter(None, _read_proc(MOUNT_TABLE_PATH).split(b"\n"))))
-        # One entry per mount, so stacked mounts repeat a path. An autofs trigger holds no file.
-        self.mount_points = tuple(
-            it.mount_point for it in mounts if it.file_system_type != "autofs"
-        )
         self._children: dict[tuple[str | None, str], Mount] = {}
-        mount_ids = {it.mount_id for it in mounts}
+        self._mounts = {it.mount_id: it for it in mounts}
         for mount in mounts:
-            is_root = mount.parent_id == mount.mount_id or mount.parent_id not in mount_ids
+            is_root = mount.parent_id == mount.mount_id or mount.parent_id not in self._mounts
             self._children[None if is_root else mount.parent_id, mount.mount_point] = mount
         self._visible_mounts: dict[str, Mount | None] = {}
         self._resolve_directory = cache(os.path.realpath)
+        # One entry per mount, so stacked mounts repeat a path.
+        self.mount_points = tuple(it.mount_point for it in mounts if self._affects_lookups(it))
 
     def list_crossed_mount_points(self, paths: Iterable[Path]) -> tuple[str, ...]:
         """Return the `mount_points` that the lookup of `paths` crosses, also through links."""
@@ -84,6 +82,23 @@ class MountTable:
                 return b""
             locations.add((mount.mount_point, file_system_id, mount.root))
         return hashlib.sha256(repr((real_paths, sorted(locations))).encode()).digest()[:16]
+
+    def _affects_lookups(self, mount: Mount) -> bool:
+        """Return False for an autofs trigger, a directory bound onto itself, and a hidden mount.
+
+        systemd's sandbox binds directories onto themselves, which hides and copies their submounts.
+        """
+        if mount.file_system_type == "autofs":
+            return False
+        parent = self._mounts.get(mount.parent_id, mount)
+        if parent != mount and parent.device == mount.device:
+            relative_path = mount.mount_point.removeprefix(parent.mount_point).lstrip("/")
+            if Path(parent.root, relative_path) == Path(mount.root):
+                return False
+        upper = self._find_mount(mount.mount_point)
+        while upper and upper != mount and upper.parent_id != upper.mount_id:
+            upper = self._mounts.get(upper.parent_id)
+        return upper == mount
 
     def _find_mount(self, real_path: str) -> Mount | None:
         """Follow the tree of mounts, since a mount hides the earlier ones at and below its path."""
