@@ -17,5 +17,6 @@ the same member name was no drift. A deleted member must now have the published 
 `test_archive_with_other_rows_under_a_deleted_name_is_drift` in `tests/store/test_absent_sources.py`.
 
 **Cost.** After the deletion, each replica decompresses the members once per start, and releases
-wait for that. An archive that is encrypted, or neither stored nor deflated, is then drift until it
-is deleted too.
+wait for that. A member that is encrypted, or neither stored nor deflated, is compared by size alone, as
+before the deletion; a third tester (a model) saw an unchanged one cause drift. An archive with a
+data file's stem, such as `export.zip` for `export.csv`, is skipped by name and never compared.

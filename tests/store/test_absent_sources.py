@@ -55,6 +55,20 @@ def test_archive_with_other_rows_under_a_deleted_name_is_drift(tmp_path, row):
     assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
+@pytest.mark.parametrize("is_encrypted", [False, True])
+@pytest.mark.parametrize("row", ["1,true", "10,true"])
+def test_unreadable_member_is_compared_by_size(tmp_path, row, is_encrypted):
+    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
+    with zipfile.ZipFile(tmp_path / "delivery.zip", "w") as archive:
+        archive.writestr("a.csv", f"id,x\n{row}")
+        if is_encrypted:
+            archive.getinfo("a.csv").flag_bits |= 1
+        else:
+            archive.getinfo("a.csv").compress_type = 9  # Deflate64.
+    (tmp_path / "a.csv").unlink()
+    assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
+
+
 @pytest.mark.parametrize(
     ("old_volumes", "volumes", "expected"),
     [

@@ -9,6 +9,8 @@ import zlib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+from stickystats.protocol.source_file import SourceFile
+
 BACKUP_SUFFIXES = (".bak", ".old", ".orig", "~")
 MAX_NOTE_BYTES = 64 << 10
 MAX_NOTE_LINES_WITH_DIGITS = 4
@@ -31,6 +33,7 @@ _DESCRIPTION_SUFFIX = re.compile(
     r"[-_. ](readme|manifest|metadata|schema|info|log)\.(txt|json|xml)$"
 )
 _READABLE_COMPRESSIONS = (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED)
+_ENCRYPTION_FLAG = 1  # In `ZipInfo.flag_bits`.
 _READ_SIZE_BYTES = 1 << 18
 # Whether an archive's member has a published digest, by that digest and the member's size and CRC.
 _member_matches: dict[tuple[bytes, int, int], bool] = {}
@@ -40,10 +43,10 @@ class SkipRules:
     """Classifies the files that are not among `data_files`."""
 
     def __init__(
-        self, data_files: Iterable[Path], digests: Mapping[Path, bytes] | None = None
+        self, data_files: Iterable[Path], sources: Mapping[Path, SourceFile] | None = None
     ) -> None:
-        """`digests` has the SHA-256 of each published file, which may since have been deleted."""
-        self._digests = digests or {}
+        """`sources` has the record of each published file, which may since have been deleted."""
+        self._sources = sources or {}
         self._data_files = set(data_files)
         self._stems = set(map(remove_format_suffixes, self._data_files))
         self._series_names = set(map(_get_series_name, self._stems))
@@ -94,14 +97,19 @@ class SkipRules:
     ) -> bool:
         if path.is_file():
             return path.stat().st_size == member.file_size
-        if path not in self._digests or member.compress_type not in _READABLE_COMPRESSIONS:
+        if (source := self._sources.get(path)) is None or source.size_bytes != member.file_size:
             return False
-        if (key := (self._digests[path], member.file_size, member.CRC)) not in _member_matches:
+        if (
+            member.compress_type not in _READABLE_COMPRESSIONS
+            or member.flag_bits & _ENCRYPTION_FLAG
+        ):
+            return True  # The size decides, as it did before the deletion.
+        if (key := (source.digest, member.file_size, member.CRC)) not in _member_matches:
             with archive.open(member) as file:
                 digest = hashlib.sha256()
                 while content := file.read(_READ_SIZE_BYTES):
                     digest.update(content)
-            _member_matches[key] = digest.digest() == self._digests[path]
+            _member_matches[key] = digest.digest() == source.digest
         return _member_matches[key]
 
     def _is_skipped_member(

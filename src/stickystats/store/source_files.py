@@ -142,11 +142,11 @@ class DirectoryMonitor:
     """Looks for a new data file, and lists a directory again only when `stat` shows a change."""
 
     def __init__(
-        self, record: SourceFile, known_digests: set[Path], own_digests: dict[Path, bytes]
+        self, record: SourceFile, known_paths: set[Path], own_sources: dict[Path, SourceFile]
     ) -> None:
         self._record = record
-        self._known_digests = known_digests
-        self._own_digests = own_digests
+        self._known_paths = known_paths
+        self._own_sources = own_sources
         self._signatures: list[tuple[Path, StatSignature]] = []  # From a listing with no new file.
         self.new_file: Path | None = None  # From the latest listing.
 
@@ -160,7 +160,7 @@ class DirectoryMonitor:
                 return False
         self._signatures, signatures = [], self._read_signatures()
         self.new_file = None
-        if new_file := find_new_file(self._record, self._known_digests, self._own_digests):
+        if new_file := find_new_file(self._record, self._known_paths, self._own_sources):
             self.new_file = new_file
             return True
         self._signatures = signatures
@@ -175,7 +175,7 @@ class DirectoryMonitor:
         with suppress(OSError):
             if self._record.listing == "pattern" or not os.major(os.stat(self._record.path).st_dev):
                 return []
-            paths = list_other_entries(Path(self._record.path), self._known_digests)
+            paths = list_other_entries(Path(self._record.path), self._known_paths)
             statuses = {path: path.stat() for path in paths}
             if all(
                 # Only a block device has a major number. Other file systems, such as a mounted
@@ -210,12 +210,13 @@ class SourceMonitor:
                     Path(file.path), file.size_bytes, file.digest, signature, on_hash
                 )
         paths = {monitor.path for monitor in self._monitors.values()}
-        digests_by_directory: dict[str, dict[Path, bytes]] = defaultdict(dict)
-        for monitor in self._monitors.values():
-            for parent in monitor.path.parents:
-                digests_by_directory[str(parent)][monitor.path] = monitor.digest
+        sources_by_directory: dict[str, dict[Path, SourceFile]] = defaultdict(dict)
+        for file in files:
+            if not file.is_directory:
+                for parent in (path := Path(file.path)).parents:
+                    sources_by_directory[str(parent)][path] = file
         self._directories = {
-            file: DirectoryMonitor(file, paths, digests_by_directory[file.path])
+            file: DirectoryMonitor(file, paths, sources_by_directory[file.path])
             for file in files
             if file.is_directory
         }

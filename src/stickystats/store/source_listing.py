@@ -143,11 +143,11 @@ def _get_mode(path: Path) -> int:
 def find_new_file(
     record: SourceFile,
     known_paths: Collection[Path],
-    own_digests: Mapping[Path, bytes] | None = None,
+    own_sources: Mapping[Path, SourceFile] | None = None,
 ) -> Path | None:
     """Return a file outside `known_paths` that a load would now read or refuse.
 
-    `own_digests` has the digest of each of `known_paths` that is below `record.path`.
+    `own_sources` has the record of each of `known_paths` that is below `record.path`.
     An unreadable entry hides no other entry. If there is no new file, its OSError is raised.
     """
     is_data_file = _has_data_suffix if record.listing == "suffix" else _is_data_file
@@ -160,8 +160,8 @@ def find_new_file(
     else:
         directories = _walk_directories(Path(record.path), errors.append)
         paths = [path for _, files in directories for path in files]
-    own_paths = known_paths if own_digests is None else own_digests
-    rules, dangling_links = SkipRules(own_paths, own_digests), {}
+    own_paths = known_paths if own_sources is None else own_sources
+    rules, dangling_links = SkipRules(own_paths, own_sources), {}
     for path in paths:
         try:
             if path not in known_paths and (
