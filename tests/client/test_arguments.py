@@ -114,6 +114,8 @@ def test_null_axes_stay_null():
     [
         np.arange(18.5, 20.1, 0.3),
         np.arange(-3, 3, 0.1),
+        np.arange(-3, 3, 0.1)[30:],
+        np.arange(-1, 1, 0.01)[100:],
         np.arange(3, 20, 0.1)[100::10],
         np.arange(100, 299, 0.01)[::-1000],
         np.arange(100, 299, 0.01),

@@ -105,6 +105,8 @@ def _round_edges(edges: list[Any]) -> list[Any]:
     """
     is_computed = any(_exceeds_digit_count(edge, sys.float_info.dig) for edge in edges)
     start = edges[0] if isinstance(edges[0], float) else 0.0
+    if len(edges) > 1 and _exceeds_digit_count(edges[1], _MAX_LITERAL_DIGITS):
+        start = max(abs(start), abs(edges[1]))  # A slice can start at a computed zero.
     first_magnitude = min(abs(start), _MAX_START_MAGNITUDE)
     rounded = list(edges)
     for index, edge in enumerate(edges):
