@@ -341,3 +341,12 @@ def test_directory_below_an_unmounted_copy_is_not_shared_storage():
     leader.prompt_results["holder"] = "unreachable"
     leader.advance_time(2000)
     assert leader.votes == []
+
+
+def test_unidentified_file_systems_are_not_shared_storage():
+    leader = Leader(holder=b"", local=b"")
+    leader.prompt_results["local"] = 2 * ABSENT
+    assert leader.get_vote(2 * ABSENT) == "yes"
+    leader.prompt_results["holder"] = "unreachable"
+    leader.run_jobs()
+    assert leader.votes == []
