@@ -2,15 +2,14 @@
 
 Their disks may be old copies, which lack revocations and charges. Until each site has reported
 what it knows, or the operator's `ConfirmSites`, no administrator's write or invitation is accepted.
-A new release needs only the reports of its own sites, and a read waits only briefly.
+A new release needs only the reports of its own sites. A read or a revocation waits only briefly.
 """
 
-import math
 from collections.abc import Callable
 
 from stickystats.coordinator.state.commands import CheckSite, RecordColdStart
 from stickystats.coordinator.state.model import ColdStart, CoordinatorState
-from stickystats.coordinator.state.rollback import assign_rollback_id
+from stickystats.coordinator.state.rollback import record_lost_attempt
 from stickystats.protocol.roster import Roster
 
 COLD_START_MESSAGE = (
@@ -21,8 +20,8 @@ COLD_START_MESSAGE = (
 
 
 def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
-    if state.cold_start is None:
-        state.cold_start = ColdStart(entry.cold_start_id, state.last_attempt, [])
+    if state.cold_start is None or state.cold_start.has_rollback_id:
+        state.cold_start = ColdStart(entry.cold_start_id, [])
     state.cold_start.cold_start_id = entry.cold_start_id
     state.cold_start.unchecked_sites = list(state.sites)
 
@@ -41,11 +40,8 @@ def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     cold_start = state.cold_start
     assert cold_start is not None
     cold_start.unchecked_sites.remove(entry.site)
-    if entry.last_attempt in cold_start.incarnation_bases:
-        return
-    # This log has allocated none of these numbers.
-    if cold_start.last_attempt < entry.last_attempt < (cold_start.first_new_attempt or math.inf):
-        assign_rollback_id(state, entry.cold_start_id)
+    if any(low < entry.last_attempt < high for low, high in cold_start.skipped_ranges):
+        record_lost_attempt(state, entry.cold_start_id)
 
 
 def update_cold_start(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> None:

@@ -302,10 +302,9 @@ class ColdStart(msgspec.Struct):
     """See `cold_start`."""
 
     cold_start_id: bytes
-    last_attempt: int
     unchecked_sites: list[str]
-    first_new_attempt: int = 0  # The first number that was allocated since, if any.
-    incarnation_bases: list[int] = []  # Each `last_attempt` before then. Sites can report these.
+    skipped_ranges: list[tuple[int, int]] = []  # Open intervals of numbers, one per incarnation.
+    has_rollback_id: bool = False  # A new `rollback_id` covers whatever this log has lost.
 
 
 class CoordinatorState(msgspec.Struct):

@@ -31,9 +31,10 @@ def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
     if entry.rules_version and not state.rules_version:
         state.last_unrecorded_attempt = state.last_attempt
     incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
-    state.last_attempt = (incarnation + entry.step) << COUNTER_BITS
-    if state.cold_start is not None and not state.cold_start.first_new_attempt:
-        state.cold_start.incarnation_bases.append(state.last_attempt)
+    base = (incarnation + entry.step) << COUNTER_BITS
+    if state.cold_start is not None:
+        state.cold_start.skipped_ranges.append((state.last_attempt, base))
+    state.last_attempt = base
     state.incarnation_term = max(state.incarnation_term, entry.term)
     state.rules_version = max(state.rules_version, entry.rules_version)
 
@@ -42,8 +43,6 @@ def allocate_attempt_number(state: CoordinatorState) -> int:
     state.last_attempt += 1
     if not state.incarnation_term:  # A log of version 0.3.0 or earlier followed the clock.
         state.last_attempt = max(state.last_attempt, state.time_ms * 1000)
-    if state.cold_start is not None and not state.cold_start.first_new_attempt:
-        state.cold_start.first_new_attempt = state.last_attempt
     return state.last_attempt
 
 

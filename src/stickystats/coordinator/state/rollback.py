@@ -53,13 +53,23 @@ def detect_rollback(state: CoordinatorState, entry: StartIncarnation) -> None:
         return
     if is_override_unrecorded(state, entry.term):
         record_rollback(state)
-    if entry.highest_attempt > state.last_attempt or (state.rollback and state.rollback.needs_id):
+    if state.rollback and state.rollback.needs_id:
         assign_rollback_id(state, entry.nonce)
+    elif entry.highest_attempt > state.last_attempt:
+        record_lost_attempt(state, entry.nonce)
+
+
+def record_lost_attempt(state: CoordinatorState, nonce: bytes) -> None:
+    """Each new `rollback_id` makes rebooted sites ask for an account, so a cold start gets one."""
+    if state.cold_start is None or not state.cold_start.has_rollback_id:
+        assign_rollback_id(state, nonce)
 
 
 def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
+    if state.cold_start is not None:
+        state.cold_start.has_rollback_id = True
     if state.rollback is not None:
         state.rollback.needs_id = False
 
