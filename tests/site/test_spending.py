@@ -26,9 +26,9 @@ def spend_on_day():
     site.submit(commands.UpdatePolicy(DATASET, period_cap="0.2", period_days=30))
 
     def try_release(day, coordinator_day=None):
-        site.application._responder._get_time_ms = lambda: day * MILLISECONDS_PER_DAY
+        site.application._responder._get_time_ms = lambda: int(day * MILLISECONDS_PER_DAY)
         call = join_calls(create_prepare(number := next(numbers), queries[:1]))
-        time_ms = (coordinator_day or day) * MILLISECONDS_PER_DAY
+        time_ms = int((coordinator_day or day) * MILLISECONDS_PER_DAY)
         [vote] = site.send_calls(replace(call, time_ms=time_ms))
         if vote.refusal is None:
             site.send_calls(Commit(DATASET, number))
@@ -57,7 +57,7 @@ def measure_hours(site, hour_count):
         site.flush(MILLISECONDS_PER_HOUR)
 
 
-@pytest.mark.parametrize("offsets_days", [(400, 400), (400, 0), (0, 400)])
+@pytest.mark.parametrize("offsets_days", [(400, 400), (400, 0)])
 def test_spending_counts_for_one_period_after_a_clock_was_ahead(spend_on_day, offsets_days):
     assert spend_on_day(*(TODAY + offset for offset in offsets_days))
     assert spend_on_day(TODAY)
@@ -95,6 +95,22 @@ def test_clock_behind_by_less_than_the_idle_time_keeps_the_cap(spend_on_day):
     assert not spend_on_day(TODAY)
     assert not spend_on_day(TODAY + 29)
     assert spend_on_day(TODAY + 30)
+
+
+def test_clock_skew_at_midnight_does_not_extend_the_period(spend_on_day):
+    assert spend_on_day(TODAY) and spend_on_day(TODAY + 0.999, TODAY + 1.001)
+    assert not spend_on_day(TODAY + 29)
+    assert spend_on_day(TODAY + 30)
+
+
+def test_coordinator_clock_ahead_affects_only_the_spending_of_that_day(spend_on_day):
+    assert spend_on_day(TODAY, TODAY + 400) and spend_on_day(TODAY)
+    measure_hours(spend_on_day.site, 30 * 24)
+    assert not spend_on_day(TODAY + 30)
+    measure_hours(spend_on_day.site, 1)
+    assert [spend_on_day(TODAY + 30) for _ in range(3)] == [True, True, False]
+    assert not spend_on_day(TODAY + 59)
+    assert spend_on_day(TODAY + 60)
 
 
 def test_recorded_days_are_bounded():

@@ -31,6 +31,7 @@ from stickystats.query.validation import DefinitionValidator
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
+from stickystats.site.state.spending import MAX_CLOCK_SKEW_MS
 
 MAX_DETAIL_LENGTH = 1000
 # Restrictions are checked on the event loop, and a step takes about a microsecond.
@@ -87,7 +88,8 @@ class RequestValidator:
             refusal = Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
             return PrepareAttempt(*header, *requester, refusal=refusal), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
-        day = call.time_ms // MILLISECONDS_PER_DAY
+        is_clock_behind = call.time_ms - time_ms > MAX_CLOCK_SKEW_MS
+        day = call.time_ms // MILLISECONDS_PER_DAY if is_clock_behind else 0
         entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
         return entry, statistics
 

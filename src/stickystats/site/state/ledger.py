@@ -166,7 +166,7 @@ class Ledger:
 
     def add_spending(self, dataset: Dataset, cost: int, day: int | None = None) -> int:
         """Return the day under which `cost` is recorded. Only a restored charge has a `day`."""
-        latest_day = dataset.latest_day if day is None else day
+        latest_day = max(dataset.latest_day, dataset.coordinator_day) if day is None else day
         day = self._state.get_day() if day is None else day
         spending.add_spending(dataset, cost, day, latest_day, self._state.rules_version)
         return day
@@ -204,8 +204,8 @@ class Ledger:
         if entry.attempt in dataset.attempts or dataset.is_forgotten(entry.attempt):
             return
         if self._state.rules_version:
-            days = (dataset.latest_day, self._state.get_day(), entry.coordinator_day)
-            dataset.latest_day = max(days)
+            dataset.latest_day = max(dataset.latest_day, self._state.get_day())
+            dataset.coordinator_day = entry.coordinator_day
         draws, added_cost = self.read_request(entry)
         refusal = _check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0

@@ -102,10 +102,11 @@ class Dataset(msgspec.Struct):
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
     lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
-    latest_day: int = 0  # The highest that either side's clock has read at a vote.
+    latest_day: int = 0  # The highest that the site's clock has read at a vote.
     measured_hours: int = 0  # The number of `RecordHour` entries.
     spending_times: dict[int, SpendingTime] = {}  # By key of `spending_by_day`; see `spending`.
     total_excess: int = 0  # What `lower_total` could not subtract yet. Each refund goes to it.
+    coordinator_day: int = 0  # Of the latest `PrepareAttempt`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""

@@ -1,10 +1,10 @@
 """What a dataset has charged or reserved on each day, for the steward's period cap.
 
 Any clock can be wrong, so no reading deletes spending. Spending is dated with the latest day that
-the site's or the coordinator's clock has read at any vote, and a clock that is behind cannot make
-it older. It leaves the period once the site's clock is a period past that date, or once the site's
-leaders have measured a period on their monotonic clocks. The latter bounds the effect of a reading
-that was ahead.
+the site's clock has read at any vote, or the coordinator's at this one, so a clock that is behind
+cannot make it older. It leaves the period once the site's clock is a period past that date, or once
+the site's leaders have measured a period on their monotonic clocks. The latter bounds the effect of
+a reading that was ahead.
 """
 
 from functools import partial
@@ -15,6 +15,7 @@ SPENDING_HISTORY_DAYS = 366
 MAX_RECORDED_DAY_COUNT = 2 * SPENDING_HISTORY_DAYS
 HOURS_PER_DAY = 24
 MILLISECONDS_PER_HOUR = 3_600_000
+MAX_CLOCK_SKEW_MS = MILLISECONDS_PER_HOUR  # Within it, the site's clock alone defines midnight.
 
 
 def add_spending(
