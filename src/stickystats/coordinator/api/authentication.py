@@ -73,7 +73,8 @@ class Authenticator:
         caller = await self.authenticate_caller(request)
         if not caller.is_administrator:
             raise Problem("forbidden", f"analyst {caller.name!r} is not an administrator")
-        if not request.route.startswith("GET "):
+        is_revocation = request.route.startswith("DELETE ") and request.route.endswith("/token")
+        if not (request.route.startswith("GET ") or is_revocation):
             self._backend.require_site_reports()
         return caller
 
