@@ -1,5 +1,6 @@
 """Old copies of every disk of a group, which look like a reboot."""
 
+import json
 import shutil
 
 import pytest
@@ -73,6 +74,7 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     document = network.request_release([statistic]).body
     with network.create_client() as client:
         revoked_token = client.create_analyst("ada").token
+        leaked_token = client.create_analyst("ben").token
     roll_back_disks = copy_disks(network, "coordinator")
     with network.create_client() as client:
         client.replace_token("ada")
@@ -88,6 +90,8 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     status_command = ("cluster", "status", coordinator)
     wait_until(lambda: "waiting for site-02" in run_command(*status_command).stdout)
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
+    assert network.call_api("DELETE", "/v1/analysts/ben/token", node="coordinator-r1").status == 200
+    assert network.call_api("GET", "/v1/me", token=leaked_token).status == 401
     run_command("network", "confirm-sites", coordinator)
     assert network.call_api("POST", "/v1/releases?wait=0", new_release).status == 202
 
@@ -121,3 +125,32 @@ def test_rolled_back_ledger_never_replaces_a_backup(network, tmp_path):
     with pytest.raises(processes.ClusterError, match="may not replace an earlier backup"):
         create_backup(site, path, PASSPHRASE)
     create_backup(site, tmp_path / "other", PASSPHRASE)
+
+
+@pytest.mark.parametrize("is_copied_late", [False, True])
+def test_second_rollback_keeps_a_change_to_the_stopped_site(network, tmp_path, is_copied_late):
+    site = network.directory / "site-01"
+    create_backup(site, tmp_path / "backup", PASSPHRASE)
+    roll_back_disks = copy_disks(network, "site-01")
+    assert request_count(network).status == 200
+    roll_back_disks()
+    processes.start_cluster(site)
+    wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+    policy_command = ("site", "policy", site, "--dataset", "people")
+    run_command(*policy_command, "--pause")
+    [path] = site.glob("*.unconfirmed-v1")
+    copy = path.rename(tmp_path / path.name)
+    processes.stop_cluster(site)
+    shutil.rmtree(site)
+    restore_group(tmp_path / "backup", site)
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    processes.start_cluster(site)
+    if is_copied_late:
+        run_command("site", "restore", site, "--yes")
+    copy.rename(path)
+    if is_copied_late:
+        assert "a rollback lost" in run_command(*policy_command, "--require-purpose").stderr
+    assert "is_paused from False to True" in run_command("site", "restore", site, "--yes").stdout
+    policy = json.loads(run_command(*policy_command, "--json").stdout)
+    assert policy["is_paused"] and policy["requires_purpose"] == is_copied_late
+    assert not list(site.glob("*.unconfirmed-v1"))

@@ -493,3 +493,18 @@ def test_refund_does_not_return_what_the_steward_has_accounted_for(coordinator, 
     site.send_calls(Abort(DATASET, 2))
     assert request_release(coordinator, SECOND) == "budget_exceeded"
     assert coordinator.application.machine.state.datasets[DATASET].totals[SITE] == 0
+
+
+def test_unconfirmed_withdrawal_between_two_rollbacks_retires_a_lost_snapshot(coordinator, site):
+    backup = save_site(site)
+    site.submit(create_publish_command(SITE, "s1"))
+    run_network(coordinator)
+    assert request_release(coordinator, FIRST) == "saved"
+    roll_back_site(site, backup)
+    site.submit(replace(create_publish_command(SITE, "s2"), retire_previous=True))
+    event = site.application.machine.create_event()
+    roll_back_site(site, backup)
+    site.application.unconfirmed_events = [event]
+    assert f"{DATASET}: bind snapshot 's1', retired" in restore_site(coordinator, site)
+    assert site.dataset.current_snapshot == "s2"
+    assert [name for name, item in site.dataset.snapshots.items() if not item.is_retired] == ["s2"]

@@ -43,6 +43,7 @@ def restore_ledger(
         print(*(f"  {format_value(change)}" for change in plan.changes), sep="\n")
         confirm_action("Restore?", is_confirmed)
         problems = plan.apply(client)
+        client.delete_event_copies(lost_events)
     print(f"Restored {client.site_name}.")
     _print_problems(problems)
     print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")

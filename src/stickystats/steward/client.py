@@ -98,16 +98,22 @@ class StewardClient:
         """Send an idempotent `request` to the leader, across elections."""
         if self._is_rollback_check_due:
             self._is_rollback_check_due = False
-            self.report_lost_events()
+            lost_events = self.report_lost_events()
             if self.call_leader(GetLocalState()).missing_position is not None:
                 logger.warning("warning: %s: %s", self.site_name, ROLLBACK_MESSAGE)
+            elif lost_events:
+                logger.warning(
+                    "warning: a rollback lost changes whose copies are in %s; "
+                    "`stickystats site restore` applies them",
+                    self._directory,
+                )
         return self._runner.run(self._call_leader(request))
 
     def report_lost_events(self) -> list[SiteEvent]:
-        """Return the unconfirmed events that a rollback lost. Any of them stops the site."""
+        """Return the unconfirmed events that a rollback lost. Only a restore deletes those."""
         positions = [event.position for event in self._unconfirmed_events]
         missing = self.call_leader(CheckPositions(positions)) if positions else []
-        self._checked_events = self._unconfirmed_events
+        self._checked_events = [it for it in self._unconfirmed_events if it.position not in missing]
         return [event for event in self._unconfirmed_events if event.position in missing]
 
     def read_ledger(self) -> Iterator[LedgerEntry]:
@@ -153,7 +159,8 @@ class StewardClient:
         with suppress(RpcUnavailable):
             while time.monotonic() < deadline_s:
                 if self.call_leader(methods.WaitForEvent(event_number)):
-                    return self._delete_confirmed_events(event_number)
+                    events = [it for it in self._checked_events if it.number <= event_number]
+                    return self.delete_event_copies(events)
                 is_copied = is_copied or self._copy_latest_event()
                 if self.call_leader(GetLocalState()).missing_position is not None:
                     raise CoordinatorTimeout(
@@ -176,11 +183,10 @@ class StewardClient:
         self._checked_events.append(event)
         return True
 
-    def _delete_confirmed_events(self, event_number: int) -> None:
-        for event in self._checked_events:
-            if event.number <= event_number:
-                with suppress(OSError):
-                    unconfirmed_changes.get_event_path(self._directory, event).unlink()
+    def delete_event_copies(self, events: list[SiteEvent]) -> None:
+        for event in events:
+            with suppress(OSError):
+                unconfirmed_changes.get_event_path(self._directory, event).unlink()
 
     def upload_store(
         self, directory: Path, key: StoreKey, erasure_count: int, on_progress: UploadCallback

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, groupby
 
+from msgspec.structs import replace
+
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import (
     ChargedStatistics,
@@ -140,17 +142,19 @@ class RestorePlan:
 
     def __init__(self, comparison: Comparison, lost_events: Sequence[SiteEvent] = ()) -> None:
         self._comparison = comparison
+        self._lost_events = lost_events
         self._approvals: list[commands.StewardCommand] = []
         self._position = comparison.local.missing_position
         self._views = {name: comparison.remote.views[name] for name in comparison.remote.offers}
         self._unconfirmed_views: list[tuple[str, DatasetView]] = []
+        self._local_views = dict(comparison.local.views)
         self.changes: list[str] = []
+        # A higher sequence at the coordinator may be on another chain, which lacks these events.
+        self._plan_unconfirmed_views(lost_events)
         if self._position is not None:
             for name, view in self._views.items():
                 descriptions = [*self._plan_approvals(name), *self._describe_view(name, view)]
                 self.changes += [f"{name}: {description}" for description in descriptions]
-            if self._position != comparison.remote.position:  # Otherwise its views are the latest.
-                self._plan_unconfirmed_views(lost_events)
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
         comparison.read_audited_releases()
@@ -183,6 +187,10 @@ class RestorePlan:
                 unconfirmed_views=tuple(self._unconfirmed_views),
             )
             event_number = client.submit_command(resume)
+        elif self._lost_events:
+            position, views = self._lost_events[-1].position, tuple(self._unconfirmed_views)
+            resume = commands.Resume(position, {}, {}, unconfirmed_views=views)
+            event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
         local = client.call_leader(GetLocalState())
         # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
@@ -193,12 +201,17 @@ class RestorePlan:
 
     def _plan_unconfirmed_views(self, events: Sequence[SiteEvent]) -> None:
         """A lost approval needs no repair: the offer is pending again."""
-        known_views = self._views | self._comparison.local.views
+        if events:
+            self.changes.append(f"apply the copies of {len(events):,} unconfirmed changes")
+        known_views = self._comparison.local.views
+        if self._position is not None:
+            known_views = self._views | known_views
         for name, view in (item for event in events for item in event.datasets.items()):
             if name in known_views and known_views[name].lineage == view.lineage:
                 self._unconfirmed_views.append((name, view))
                 lines = [f"{name}: {line}" for line in self._describe_view(name, view)]
                 self.changes += [line for line in lines if line not in self.changes]
+                self._local_views[name] = _merge_view(self._local_views.get(name, view), view)
 
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""
@@ -255,7 +268,7 @@ class RestorePlan:
 
     def _describe_view(self, name: str, remote: DatasetView) -> Iterator[str]:
         empty = DatasetView(remote.lineage, remote.total, Policy(), (), None, {})
-        local = self._comparison.local.views.get(name, empty)
+        local = self._local_views.get(name, empty)
         if parse_amount(remote.total) < parse_amount(local.total):
             yield f"lower the total from {local.total} to {remote.total}"
         elif parse_amount(remote.total) > parse_amount(local.total):
@@ -265,6 +278,23 @@ class RestorePlan:
             )
         yield from _describe_policy(local.policy, remote.policy)
         yield from _describe_snapshots(local, remote)
+
+
+def _merge_view(local: DatasetView, lost: DatasetView) -> DatasetView:
+    """Return the site's view once `Resume` has merged `lost`, as far as a plan describes it."""
+    merged = merge_snapshots(local, lost)
+    return replace(
+        local,
+        total=min(local.total, lost.total, key=parse_amount),
+        policy=merge_policies(local.policy, lost.policy),
+        current_snapshot=merged.current_snapshot,
+        snapshots={
+            name: replace(snapshot, is_retired=name in merged.retired_snapshots)
+            for name, snapshot in (lost.snapshots | local.snapshots).items()
+        },
+        publication_ids=tuple(dict.fromkeys((*lost.publication_ids, *local.publication_ids))),
+        withdrawal_id=(local if merged.has_later_withdrawal else lost).withdrawal_id,
+    )
 
 
 def _describe_policy(local: Policy, remote: Policy) -> Iterator[str]:

@@ -50,7 +50,7 @@ class GetEvent(Request[SiteEvent], frozen=True):
 
 
 class CheckPositions(Request[list[Position]], frozen=True):
-    """Return those of `positions` that a rollback lost, once they have stopped the site."""
+    """Return those of `positions` that a rollback lost. Any past the last restore stop the site."""
 
     positions: list[Position]
 
@@ -81,7 +81,7 @@ class HistoryServer:
         known = machine.state.missing_position
         if any(known is None or known.sequence < item.sequence for item in missing):
             raise NotLeader("the site has not logged its rollback yet")  # The client retries.
-        return missing
+        return list(filter(machine.audit.is_lost, request.positions))
 
     async def _get_local_state(self, request: GetLocalState) -> LocalState:
         machine = await self._replica.read_machine()

@@ -89,9 +89,11 @@ class AuditTrail:
         return Position(sequence, chain_hash, self._sign_position(sequence, chain_hash))
 
     def is_missing(self, position: Position) -> bool:
+        """Return whether `position` was lost, and no restore has reached its sequence."""
+        return position.sequence > self._state.restored_sequence and self.is_lost(position)
+
+    def is_lost(self, position: Position) -> bool:
         """Return whether this site once signed `position`, and its chain now lacks it."""
-        if position.sequence <= self._state.restored_sequence:
-            return False
         if position.chain_hash == self._state.chain_hash:
             return False
         record = self._records.get(AUDIT_PREFIX + position.sequence.to_bytes(8))

@@ -1,5 +1,6 @@
 """How a site's replicated state recovers from a rollback, without undoing a newer or safer one."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -151,16 +152,16 @@ class Restoration:
             raise ValueError("the ledger position was not signed by this site")
         missing = state.missing_position
         if missing is None and command.position.sequence <= state.restored_sequence:
-            return  # Sent again after a leader change. Its open attempts may have closed since.
+            # The site serves already, so the command's open attempts may have closed since.
+            self._check_lineages(command.unconfirmed_views)
+            return self._merge_views(command.unconfirmed_views)
         if missing is not None and command.position.sequence < missing.sequence:
             raise ValueError(
                 f"the restore reaches ledger sequence {command.position.sequence}, "
                 f"but sequence {missing.sequence} is missing"
             )
-        views = [*command.datasets.items(), *command.unconfirmed_views]
-        for name, view in views:
-            if state.get_dataset(name).lineage != view.lineage:
-                raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
+        views = [*command.unconfirmed_views, *command.datasets.items()]
+        self._check_lineages(views)
         for name, amount in command.expected_charged.items():
             if (charged := state.get_dataset(name).charged) < parse_amount(amount):
                 raise ValueError(
@@ -178,6 +179,15 @@ class Restoration:
         state.missing_position = None
         detail = f"restored through ledger sequence {state.restored_sequence}"
         self._audit.append_steward_event("resume", "", detail)
+        self._merge_views(views)
+
+    def _check_lineages(self, views: Iterable[tuple[str, DatasetView]]) -> None:
+        for name, view in views:
+            if self._state.get_dataset(name).lineage != view.lineage:
+                raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
+
+    def _merge_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
+        state = self._state
         for name, view in views:
             if state.rules_version:
                 self._restore_total(name, view)
@@ -256,6 +266,8 @@ class Restoration:
         dataset.resolve_snapshot_schemas()
         remote_count = view.erasure_count + merged.has_later_withdrawal
         dataset.erasure_count = max(dataset.erasure_count, remote_count)
+        if not merged.has_later_withdrawal:
+            dataset.withdrawal_id = view.withdrawal_id or dataset.withdrawal_id
         publication_ids = (*view.publication_ids, *dataset.publication_ids)
         dataset.publication_ids = list(dict.fromkeys(publication_ids))
         if not merged.keeps_sources:
