@@ -25,3 +25,6 @@ options with which the unedited draft loads, and without them the load stops. Cl
 as 999 as a high value, and a confirmation would be answered by the `--yes` of every scheduled load.
 
 **Cost.** A mean that is clamped to a long-tailed column's drafted bounds has more noise.
+
+**Other codes.** An independent tester (a model) found that the warning missed 888, and 999 beside 998. It now lists
+each such code above 1.5 times the largest other value. A code within the real tail still loads as a number.

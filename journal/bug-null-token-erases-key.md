@@ -16,3 +16,6 @@
 **Second fix.** That rule still erased `NA` beside `ALICE`, and refused `NA` beside `NB`, which 0.5.0 loaded. No
 token applies to a column of the key's name any more. The load instead stops where the token would do harm: if
 the query tests that column for `NULL` without naming the token, or if it becomes a key unlike the others.
+
+**Third fix.** An independent tester (a model) found that `md5(id)` or a prefix hid the token, so events without a
+key became a patient. A query that computes the key must now name the token. A parser reads it as null.

@@ -28,3 +28,8 @@ that no row has. A last row that starts with `Total` is a patient if its key can
 [The guard](bug-sql-text-guard.md) orders names and concatenated timestamps, and
 [a draft](bug-draft-erases-values.md) covers a long tail. An unread table with exactly the columns of one in use
 is still refused, since it may be a part of that table.
+
+An independent tester (a model) then found two wrong counts. A ward's `Total` made the last `Total` look like a
+value, so both loaded as patients. The last key is now compared only with those of unlabelled rows. A row above
+the header was skipped if its GUID had three adjacent letters, so a key with a digit and no space is never a word.
+Also, one `1.02` made `1.015` ambiguous in a comma-separated file, which needs no proof (`test_misreads.py`).

@@ -36,3 +36,7 @@ are still ordered alphabetically, since nothing shows that `low` should precede 
 
 Another tester found three more gaps. A cast read `NaN` as a number above all others, `split_part` was no
 substring, and `Y` equalled `Yes` only in a column without a word such as `Unknown`. Each is now refused.
+
+**ICD constants.** An independent tester (a model) selected nobody with the other spelling in a range, an ICD-9
+list and `LIKE '%E119%'`. These are now refused. Ordering ICD-10-CM, which `M1A` beside `M10` had prevented, is
+accepted again (`test_sql_misreads.py`). `left(code, 4) = 'E119'` still misses `E11.9`.

@@ -19,3 +19,9 @@ laboratory results, so one column must match for half of the keys.
 
 **Cost.** One more scan of each text column. A real value that is a sum, such as total bilirubin, must be named in
 the query or by `--exact-spelling`. A subtotal without an English label cannot be told from an event.
+
+**Second fix.** Another independent tester (a model) found that a renamed key made the first column the key. With
+a constant there, the check fetched 3 million rows into 1,880 MiB. It also refused 21 of 120 random tables of
+ordinary events, and missed `Total charges`. The key is now traced through the query, and at most 100,000 rows
+are fetched. A mean no longer has a sum's tolerance, constants and serial numbers match nothing, and phrases count
+on stronger evidence. One of the 120 tables is still refused.

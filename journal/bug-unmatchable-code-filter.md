@@ -33,3 +33,7 @@ canonicalized twice.
 **Limits.** A snapshot that an earlier version loaded without points keeps its rows, and `E11.9` finds nobody in
 it. Only its rows show that, and refusing `E11.9` in every older dataset would break the reference schema's
 requests. `site validate` reports such a source. `N02A` is accepted as ATC, although ICD-10-CM has `N02.A`.
+
+**Open.** An independent tester (a model) declared the pattern that one site's load suggested, while another site had
+`E11.9`. `E119` then counted nobody there. The message now asks for the other sites' spelling first. Refusing
+filters until every site has a snapshot with the pattern was not attempted: it would stop correct requests too.

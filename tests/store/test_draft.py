@@ -201,3 +201,11 @@ def test_missing_value_code_within_a_long_tail_is_reported_but_not_published(tmp
     ]
     assert drafts[0].text == drafts[1].text
     assert drafts[1].warnings[0].endswith("pass --null 'crp=999'")
+
+
+@pytest.mark.parametrize("markers", [["888"], ["998", "999"], ["777", "999"]])
+def test_each_missing_value_code_within_a_long_tail_is_reported(tmp_path, markers):
+    values = [f"{math.exp(NormalDist(3, 1).inv_cdf((it + 0.5) / 300)):.1f}" for it in range(300)]
+    values[-len(markers) :] = markers
+    draft = draft_schema([write_table(tmp_path, "id,crp", lambda i: f"{i},{values[i]}")])
+    assert [it.split()[-1] for it in draft.warnings] == [f"'crp={it}'" for it in markers]

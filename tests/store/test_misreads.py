@@ -308,3 +308,38 @@ def test_bound_id_accepts_the_weak_proofs_of_earlier_versions(tmp_path):
         assert load_column(tmp_path, declaration, values, rebinding_markers="none")[0] == expected
         with pytest.raises(LoadError, match="is ambiguous"):
             load_column(tmp_path, declaration, values)
+
+
+@pytest.mark.parametrize(
+    ("keys", "totals"),
+    [
+        ([11, 12, 13, 14, 15], [3, 2]),
+        ([11, 12, 13, 14, 15], [3, 2, 5]),
+        ([1, 12, 13, 14, 15], [3, 2]),
+        ([11, 12, 13, 14, 15], [None, 7]),
+        ([11, 12, 13, 14, 15], ["n=3", "n=2"]),
+        (["P1", "P2", "P3", "P4", "P5"], [3, 2]),
+    ],
+)
+def test_totals_of_groups_and_outdated_totals_are_no_patients(tmp_path, keys, totals):
+    rows = [f"A,{key},1\n" for key in keys]
+    first, *others = (f"Total,{key},1\n" if key else "" for key in totals)
+    text = "".join(["ward,id,x\n", *rows[:3], first, *rows[3:], *others])
+    with pytest.raises(LoadError, match="summary row"):
+        validate_csv(tmp_path, text, create_schema(DOSE))
+
+
+@pytest.mark.parametrize("key", ["1001-ICU", "0f8fad5b-d9cb-469f-a165-708677289abe"])
+def test_row_with_letters_in_its_key_is_no_caption(tmp_path, key):
+    with pytest.raises(LoadError, match="looks like a row"):
+        validate_csv(tmp_path, f"{key},45\nid,x\n1,4\n2,4\n", create_schema(DOSE))
+
+
+def test_one_proof_does_not_make_the_default_separator_ambiguous(tmp_path):
+    assert load_column(tmp_path, DOSE, ["1.015", "1.025", "1.02"]) == [1015, 1025, 1020]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the row names the key and a column")
+def test_row_without_numbers_can_have_the_name_of_the_key(tmp_path):
+    text = "id,state,x,asthma\nP1,ID,,asthma\nP2,WA,,\n"
+    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2

@@ -6,9 +6,11 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pytest
 
+from stickystats.store.ingest.sql import subtotals
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import create_schema, get_days, read_values, write_csv, write_parquet
 
@@ -498,3 +500,76 @@ def test_codes_can_be_collected_in_any_order(load_query, codes):
     names = ["0.9% saline", "metformin 1000 mg", "metformin 500 mg"]
     sql = f"SELECT 1 AS id, {codes} AS x FROM t"
     assert load_query(sql, create_table(names), 'type = "codes", pattern = ".+"') == [names]
+
+
+@pytest.mark.parametrize("key", ["'7' || id", "reverse(id)", "lpad(id, 6, '0')"])
+def test_token_does_not_become_a_computed_key(load_query, key):
+    sql = f"SELECT {key} AS id, count(v) AS x FROM t {{}} GROUP BY 1"
+    load = partial(load_query, files={"t.csv": "id,v\n1,a\nNULL,b\n"}, null_tokens=("NULL",))
+    with pytest.raises(LoadError, match="never applies to the key"):
+        load(sql.format(""))
+    assert load(sql.format("WHERE id <> 'NULL'")) == [10]
+
+
+def test_parser_reads_a_token_among_keys_as_null(load_query):
+    sql = "SELECT 1 AS id, count(parse_integer(id)) AS x FROM t"
+    assert load_query(sql, {"t.csv": "id,v\n1,a\nNULL,b\n"}, null_tokens=("NULL",)) == [10]
+
+
+@pytest.mark.parametrize("label", ["Total", "Total charges", "Intensive Care Total", "Sum of cost"])
+def test_subtotal_of_a_renamed_key_is_refused(load_query, label):
+    rows = [f"{key},{event}" for key in range(10) for event in ("a,2", "b,3", f"{label},5")]
+    text = "line,person,ward,cost\n" + "".join(f"{line},{it}\n" for line, it in enumerate(rows))
+    sql = "SELECT person AS id, sum(parse_number(cost)) AS x FROM t GROUP BY 1"
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(sql, {"t.csv": text})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "person,name,v,status|1,HDL,50,2|1,LDL,120,2|1,Cholesterol Total,198,2",
+        "visit,person,name,v|,1,HDL,50|,1,LDL,120|,1,Cholesterol Total,198",
+        "line,person,name|501,1,HDL|502,1,Cholesterol Total|503,1,LDL",
+        "person,name|1,ALL|1,AML|1,CLL|,ALL",
+    ],
+)
+def test_ordinary_event_with_a_label_is_no_subtotal(load_query, text):
+    sql = "SELECT person AS id, count(*) AS x FROM t WHERE person IS NOT NULL GROUP BY 1"
+    assert load_query(sql, {"t.csv": text.replace("|", "\n")}) == [30]
+
+
+def test_subtotal_check_fetches_a_bounded_number_of_rows():
+    scan = f"range({subtotals.MAX_FETCHED_ROWS + 1})"
+    with duckdb.connect() as cursor:
+        rows = subtotals._fetch_rows(cursor, scan, ["'a'", "sign(range)::VARCHAR"], ["0", "1"])
+    assert rows == {"0": [("a", [])]}
+
+
+def test_icd_10_cm_can_be_ordered(load_query):
+    sql = "SELECT id, row_number() OVER (ORDER BY v) AS x FROM t"
+    assert load_query(sql, create_table(["C78.00", "C7A.00", "M10.9", "M1A"])) == [10, 20, 30, 40]
+
+
+@pytest.mark.parametrize(
+    ("condition", "matching", "other"),
+    [
+        ("v BETWEEN 'E110' AND 'E119'", "E115", "E11.5"),
+        ("v BETWEEN 'E11.0' AND 'E11.9'", "E11.5", "E115"),
+        ("v BETWEEN 'E10' AND 'E14'", "E11.5", "e11.5"),
+        ("v IN ('25000', '4019')", "25000", "250.00"),
+        ("v = '401.9'", "401.9", "4019"),
+        ("v LIKE '%E119%'", "I10 E119", "I10 E11.9"),
+    ],
+)
+def test_code_in_the_other_spelling_is_refused(load_query, condition, matching, other):
+    sql = f"SELECT id, ({condition})::INT AS x FROM t"
+    assert load_query(sql, create_table([matching])) == [10]
+    with pytest.raises(LoadError, match="is text"):
+        load_query(sql, create_table([other]))
+
+
+@pytest.mark.xfail(strict=True, reason="the check sees only the substring E11.")
+def test_substring_of_a_code_in_the_other_spelling_is_refused(load_query):
+    with pytest.raises(LoadError, match="is text"):
+        load_query("SELECT id, (left(v, 4) = 'E119')::INT AS x FROM t", create_table(["E11.9"]))

@@ -351,10 +351,17 @@ def _find_point_problems(vocabulary: Collection[str], column: Column) -> list[Pr
         cause = f"looks like an ICD-9 procedure, so a query for '{codes[0][:2]}{codes[0][3]}*'"
         pattern = "[0-9]{2}([.][0-9]+)?"
     description = (
-        f"the code {quote_value(codes[0])} {cause} would miss it; declare the column's spelling in "
-        f"the schema, as in pattern = '{pattern}' or for a new dataset ignore_characters = "
-        f'".", or if the codes are not ICD, pass --exact-spelling {column.name!r}'
+        f"the code {quote_value(codes[0])} {cause} would miss it; export the spelling that the "
+        "other sites have. If all have this one, declare the column's spelling in the schema, as "
+        f"in pattern = '{pattern}' or for a new dataset ignore_characters = \".\". If the codes "
+        f"are not ICD, you can also pass --exact-spelling {column.name!r}"
     )
+    if column.pattern:  # It allows the point, and no extension can remove that spelling.
+        description = (
+            f"the code {quote_value(codes[0])} {cause} would miss it; export the point. Only if "
+            f"the codes are not ICD, append an alternative such as {UNDOTTED_PATTERN!r} to the "
+            f"column's pattern, or pass --exact-spelling {column.name!r}"
+        )
     return [Problem(column.name, "needs a declared spelling", description, 0, Counter(codes))]
 
 

@@ -64,7 +64,8 @@ class Evidence:
             # A stray 2,5 must not multiply every 1.250 by 1,000.
             required = max(min(2, self._ambiguous_count), MIN_PROOF_SHARE * self._ambiguous_count)
             is_proven = counts[separators[0]] >= required or self._is_rebinding
-            return separators[0] if len(separators) == 1 and is_proven else None
+            if is_proven or separators != ["."]:
+                return separators[0] if len(separators) == 1 and is_proven else None
         # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
         is_plain = is_comma_separated and not self._has_comma and self._column.type == "decimal"
         return "." if is_plain else None

@@ -176,6 +176,7 @@ def _is_caption(fields: list[str], rows: list[list[str]], key_index: int) -> boo
         any(has_digit(row[key_index]) for row in rows)
         and not any(has_key_shape(key, row[key_index]) for row in rows)
         and (not key or key in words)
+        and (" " in key or not has_digit(key))  # A GUID can have three adjacent letters.
         and not any(it in values or it.lower() in BOOLEANS or parse_date(it) for it in words)
         and 2 * len(words) >= len(texts)
         and sum(_compare_with_rows(fields, rows)) < 2

@@ -35,6 +35,7 @@ from stickystats.store.ingest.spelling import fold_case, fold_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
+MIN_HASH_LENGTH = 8  # Random keys have their length in common, but not their shape.
 TAIL_ROW_COUNT = 1000  # Of the rows with which a possible summary row is compared.
 
 # What sqlcmd, psql and SQL*Plus print around the rows.
@@ -143,16 +144,22 @@ class CsvSource(Source):
         if self._key_index is None:
             return label not in labels
         *keys, key = (row[str(self._key_index)].strip() for row in last_rows)
-        if not key or " " in key:
-            return not has_key_shape(key, keys[-1])
+        # An earlier row with such a label may be the summary of a group, so its key shows nothing.
+        is_labelled = list(map(self._is_total_label, labels))
+        keys = [it for it, flag in zip(keys, is_labelled, strict=True) if not flag] or keys
         if not key.isdecimal():
-            return label not in labels and not has_key_shape(key, keys[-1])
+            is_hash = len(key) >= MIN_HASH_LENGTH and set(map(len, keys)) == {len(key)}
+            return not (is_hash or any(has_key_shape(key, it) for it in keys))
         number, numbers = Decimal(key), [Decimal(it) for it in keys if it.isdecimal()]
-        if not numbers or number == sum(numbers) or number > 2 * max(numbers) + 1:
+        if not numbers or number > 2 * max(numbers) + 1:
             return True
-        if label in labels:
-            return number == row_count - 1 != numbers[-1] + 1
-        return number < row_count
+        if number < min(numbers) and number < 2 * row_count:
+            return True
+        if label not in labels:
+            return number < row_count or number == sum(numbers)
+        group_size, label_count = is_labelled[::-1].index(True), sum(is_labelled)
+        totals = (sum(numbers), row_count - 1, row_count - 1 - label_count, group_size)
+        return number in totals and str(number - 1) != last_rows[-2][str(self._key_index)].strip()
 
     def _is_total_label(self, first_field: str) -> bool:
         """A declared category value is no label. A draft validates later, with its schema."""

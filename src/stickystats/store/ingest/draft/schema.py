@@ -48,6 +48,7 @@ _HEADER = f"""\
 # load as "{declarations.RARE_VALUE}".
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
 """
+_MISSING_VALUE_CODE = re.compile(r"([5-8])\1+|9+[5-9]")
 _OUTLIER_WARNING = (
     "a load will fail: a few values are outside the drafted bounds. If they are real, widen the "
     "bounds to what is plausible for any hospital. If they are errors or mark a missing value, "
@@ -169,14 +170,13 @@ def _list_marker_warnings(
     for column in (it for it in schema.columns if it.type in ("integer", "decimal")):
         readings = filter(None, map(spelling.parse_number, profiles[column.name].counts))
         numbers = {min(it.values()) for it in readings}
-        *others, largest = [
-            0,
-            *sorted(numbers - get_null_tokens(options, column.name, None).get_numbers()),
-        ]
-        if re.fullmatch(r"99+", str(int(largest))) and 2 * largest > 3 * others[-1]:
+        numbers -= get_null_tokens(options, column.name, None).get_numbers()
+        markers = {it for it in numbers if _MISSING_VALUE_CODE.fullmatch(str(int(it)))}
+        largest = max(numbers - markers, default=0)
+        for marker in sorted(it for it in markers if 2 * it > 3 * largest):
             yield (
-                f"column {column.name!r}: its largest value, {largest}, will load as a number; if "
-                f"it marks a missing value, pass --null {_quote_token(f'{column.name}={largest}')}"
+                f"column {column.name!r}: the extreme value {marker} will load as a number; if "
+                f"it marks a missing value, pass --null {_quote_token(f'{column.name}={marker}')}"
             )
 
 

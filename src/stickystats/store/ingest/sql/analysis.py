@@ -11,7 +11,13 @@ from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_dig
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser, describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
-from stickystats.store.ingest.sql.origins import Computed, Node, Origins, get_input_columns
+from stickystats.store.ingest.sql.origins import (
+    Computed,
+    Node,
+    Origins,
+    get_input_columns,
+    is_computed,
+)
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.text_check import TextChecker
 from stickystats.store.ingest.sql.text_uses import PARSED_TYPES, DependencyTracer, PlanTracer
@@ -78,11 +84,24 @@ class QueryAnalysis:
         """Return the error of an input that the result's column at `index` depends on."""
         return self._find_input_error(self._dependency_tracer.get_result_origins(index))
 
+    def list_input_names(self, index: int) -> list[str]:
+        """Return the names of the inputs that the result's column at `index` depends on."""
+        origins = self._dependency_tracer.get_result_origins(index)
+        return [it.name for it in get_input_columns(origins)]
+
     def list_key_tokens(self, index: int) -> set[str]:
-        """Return the tokens that can reach the result's key at `index`, and are unlike a key."""
-        cleaners = self._get_cleaners(self._text_tracer.get_result_origins(index))
+        """Return the tokens that can reach the result's key at `index`, and are unlike a key.
+
+        Raises LoadError if the query changes their text, which hides them from a later check.
+        """
+        origins = self._text_tracer.get_result_origins(index)
+        cleaners = self._get_cleaners(origins)
         lengths = {length for it in cleaners for length in it.alphabetic_key_lengths}
-        return {text for it in cleaners for text in it.key_tokens if len(text) not in lengths}
+        tokens = {text for it in cleaners for text in it.key_tokens if len(text) not in lengths}
+        if is_computed(origins) or any(it.steps for it in get_input_columns(origins)):
+            for text in sorted(tokens.difference(self._constants)):
+                raise LoadError(f"the query computes the key, but {describe_key_token(text)}")
+        return tokens
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""

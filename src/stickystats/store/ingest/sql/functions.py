@@ -119,6 +119,8 @@ class ParseFunctions:
                 if text:
                     results[index] = self._read_value(read, text, *arguments)
             except ParseError as error:
+                if isinstance(error, InvalidValue) and text in self._options.null_tokens:
+                    continue  # Staging leaves it in a column of the key's name.
                 if not isinstance(error, InvalidValue) or self._options.invalid != "null":
                     self.error = LoadError(f"{function_name}: {describe_value_error(text, error)}")
                     raise self.error from None

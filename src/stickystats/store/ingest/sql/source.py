@@ -148,9 +148,13 @@ class SqlSource(Source):
             if statement is not statements[-1]:
                 self._functions.conventions = analysis.infer_parser_conventions()
                 connection.execute(statement)
-        if self._options.rebinding_markers is None:
-            self._check_files(analysis.scanned_views)
         result = connection.sql(statements[-1])
+        if self._options.rebinding_markers is None:
+            key_names = [self._key_name]
+            for index, name in enumerate(result.columns):
+                if fold_name(name) == fold_name(self._key_name):
+                    key_names += analysis.list_input_names(index)
+            self._check_files(analysis.scanned_views, key_names)
         self._check_result(analysis, result.columns)
         self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
@@ -171,7 +175,7 @@ class SqlSource(Source):
             )
         return get_plans(self._connection, statement, staged_views)
 
-    def _check_files(self, scanned_views: list[str]) -> None:
+    def _check_files(self, scanned_views: list[str], key_names: list[str]) -> None:
         sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
             sorted(self._query.fallback_names - self._files_by_view.keys()), ()
         )
@@ -181,7 +185,7 @@ class SqlSource(Source):
             check_subtotals(
                 self._facts_cursor,
                 self._stager.views[view],
-                self._key_name,
+                key_names,
                 self._query.constants,
                 self._options.exact_spelling_columns,
             )

@@ -7,6 +7,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from decimal import Decimal
+from itertools import accumulate
 
 import duckdb
 import pyarrow as pa
@@ -19,10 +20,18 @@ from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.options import DecimalSeparator, LoadError
 
-MAX_EXAMINED_KEYS = 100
-MIN_SUBTOTAL_SHARE = 0.5  # Of those keys. A real value equals a sum for a few, by chance.
+MAX_EXAMINED_LABELS = 100
+MAX_EXAMINED_KEYS = 100  # Per label.
+MAX_FETCHED_KEYS = 1000
+MAX_FETCHED_ROWS = 100_000
+MIN_SUBTOTAL_SHARE = 0.5  # Of a label's keys. A real value equals a sum for a few, by chance.
+# A phrase such as `Total charges` needs more matches, since most are like `Total hip replacement`.
+# So does a table without the key, which may be a dictionary of tests.
+MIN_PHRASE_SHARE = 0.9
+MIN_PHRASE_KEYS = 10
 
 _LABEL = re.compile(TOTAL_LABEL + r"|^(sum|all|overall|average|(sub-?)?total (for|of) .*):?$")
+_PHRASE = re.compile(r"(?i)^.*\b(sub)?totals?\b|^\W*(sum|all|overall|average)\b")
 
 _Row = Sequence[str | None]
 
@@ -30,20 +39,25 @@ _Row = Sequence[str | None]
 def check_subtotals(
     cursor: duckdb.DuckDBPyConnection,
     view: StagedView,
-    key_name: str,
+    key_names: Sequence[str],
     constants: Collection[str],
     exact_names: Collection[str],
 ) -> None:
-    """Raise LoadError for subtotals, unless one of the query's `constants` names their label."""
+    """Raise LoadError for subtotals, unless one of the query's `constants` names their label.
+
+    The key is the first of `key_names` that `view` has, or else its first column.
+    """
+    names = {fold_name(it): it for it in view.types}
+    key = next(filter(None, map(names.get, map(fold_name, key_names))), None)
     for name, cleaners in view.cleaners.items():
-        others = sorted(view.types, key=lambda it: fold_name(it) != fold_name(key_name))
+        others = sorted(view.types, key=lambda it: it != key)
         others.remove(name)
-        is_exempt = fold_name(name) in map(fold_name, [key_name, *exact_names])
+        is_exempt = name == key or fold_name(name) in map(fold_name, exact_names)
         if view.types[name] != pa.string() or is_exempt or not (others and cleaners):
             continue
         declared = cleaners[0].column.values if cleaners[0].column else ()
         if label := _find_subtotal_label(
-            cursor, view.scan, [name, *others], {*constants, *declared}
+            cursor, view.scan, [name, *others], {*constants, *declared}, key is not None
         ):
             raise LoadError(
                 f"{', '.join(it.name for it in view.sources[:3])}, column {name!r}: "
@@ -54,43 +68,58 @@ def check_subtotals(
 
 
 def _find_subtotal_label(
-    cursor: duckdb.DuckDBPyConnection, scan: str, names: list[str], known_texts: set[str]
+    cursor: duckdb.DuckDBPyConnection,
+    scan: str,
+    names: list[str],
+    known_texts: set[str],
+    has_key: bool,
 ) -> str | None:
     """`names` has the column of the labels, the key, and then the other columns."""
     fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
-    keys_by_label: dict[str, list[str | None]] = dict(
-        cursor.execute(
-            f"SELECT {fields[0]}, list_sort(list(DISTINCT {fields[1]}))[:{MAX_EXAMINED_KEYS}] "
-            f"FROM {scan} WHERE regexp_matches({fields[0]}, ?) "
-            "GROUP BY 1 ORDER BY count(*) DESC, 1",
-            [_LABEL.pattern],
-        ).fetchmany(MAX_EXAMINED_KEYS)
-    )
-    labels: list[str] = [
-        it for it in keys_by_label if not any(_is_named(it, text) for text in known_texts)
-    ]
-    if not labels:
-        return None
-    rows_by_key: dict[str, list[tuple[str | None, _Row]]] = defaultdict(list)
-    keys = list({key for label in labels for key in keys_by_label[label]})
-    for text, key, *row in cursor.execute(
-        f"SELECT {', '.join(fields)} FROM {scan} WHERE list_contains(?::VARCHAR[], {fields[1]})",
-        [keys],
-    ).fetchall():
-        rows_by_key[key].append((text, row))
-    for label in labels:
-        # A label without a key belongs to no patient, and has the index -1.
-        index_counts = Counter(
-            index
-            for it in keys_by_label[label]
-            for index in ([-1] if it is None else _find_subtotals(rows_by_key[it], label))
-        )
-        key_count = sum(
-            it is None or _has_number(rows_by_key[it], label) for it in keys_by_label[label]
-        )
-        if any(count >= MIN_SUBTOTAL_SHARE * key_count for count in index_counts.values()):
+    candidates = cursor.execute(
+        f"SELECT {fields[0]}, list_sort(list(DISTINCT {fields[1]}))[:{MAX_EXAMINED_KEYS}] "
+        f"FROM {scan} WHERE regexp_matches({fields[0]}, ?) "
+        f"GROUP BY 1 ORDER BY regexp_matches({fields[0]}, ?) DESC, count(*) DESC, 1",
+        [_PHRASE.pattern, _LABEL.pattern],
+    ).fetchmany(MAX_EXAMINED_LABELS)
+    keys_by_label: dict[str, list[str | None]] = {
+        label: keys
+        for label, keys in candidates
+        if not any(_is_named(label, text) for text in known_texts)
+    }
+    all_keys = dict.fromkeys(key for keys in keys_by_label.values() for key in keys if key)
+    rows_by_key = _fetch_rows(cursor, scan, fields, list(all_keys)[:MAX_FETCHED_KEYS])
+    for label, keys in keys_by_label.items():
+        is_phrase = not _LABEL.match(label)
+        if keys == [None] and has_key and not is_phrase:  # No patient has this value.
+            return label
+        groups = [rows_by_key[it] for it in keys if it in rows_by_key]
+        index_counts = Counter(index for rows in groups for index in _find_subtotals(rows, label))
+        key_count = sum(_has_number(rows, label) for rows in groups)
+        required_count = MIN_SUBTOTAL_SHARE * key_count
+        if is_phrase or not has_key:
+            required_count = max(MIN_PHRASE_KEYS, MIN_PHRASE_SHARE * key_count)
+        if any(count >= required_count for count in index_counts.values()):
             return label
     return None
+
+
+def _fetch_rows(
+    cursor: duckdb.DuckDBPyConnection, scan: str, fields: list[str], keys: list[str]
+) -> dict[str, list[tuple[str | None, _Row]]]:
+    """Return the label and the other fields of each row, for the `keys` within MAX_FETCHED_ROWS."""
+    rows_by_key: dict[str, list[tuple[str | None, _Row]]] = defaultdict(list)
+    if not keys:
+        return rows_by_key
+    selection = f"FROM {scan} WHERE list_contains(?::VARCHAR[], {fields[1]})"
+    query = f"SELECT {fields[1]}, count(*) {selection} GROUP BY 1"
+    row_counts = dict(cursor.execute(query, [keys]).fetchall())
+    totals = accumulate(map(row_counts.__getitem__, keys))
+    keys = [key for key, total in zip(keys, totals, strict=True) if total <= MAX_FETCHED_ROWS]
+    query = f"SELECT {', '.join(fields)} {selection}"
+    for text, key, *row in cursor.execute(query, [keys]).fetchall():
+        rows_by_key[key].append((text, row))
+    return rows_by_key
 
 
 def _is_named(label: str, constant: str) -> bool:
@@ -108,7 +137,8 @@ def _has_number(rows: list[tuple[str | None, _Row]], label: str) -> bool:
 
 def _find_subtotals(rows: list[tuple[str | None, _Row]], label: str) -> set[int]:
     """A subtotal covers all events of its key, or those since the previous subtotal."""
-    events = [row for text, row in rows if not _LABEL.match(text or "")]
+    pattern = _LABEL if _LABEL.match(label) else _PHRASE
+    events = [row for text, row in rows if not pattern.match(text or "")]
     block: list[_Row] = []
     for text, row in rows:
         if text == label:
@@ -119,7 +149,7 @@ def _find_subtotals(rows: list[tuple[str | None, _Row]], label: str) -> set[int]
                 for index in _find_aggregates(row, others, separator)
             }
         block.append(row)
-        if _LABEL.match(text or ""):
+        if pattern.match(text or ""):
             block = []
     return set()
 
@@ -131,14 +161,20 @@ def _find_aggregates(row: _Row, events: list[_Row], separator: DecimalSeparator)
         if total := _read_number(text, separator):
             read = (_read_number(event[index], separator) for event in events)
             numbers = [it for it in read if it is not None]
-            candidates = [sum(numbers, Decimal()), Decimal(len(events))]
-            candidates += [candidates[0] / len(numbers)] if len(set(numbers)) > 1 else []
             # The total may have been rounded to its last decimal place, and so may each number.
             place_count = min(6, -int(total.normalize().as_tuple().exponent))
             is_count = place_count <= 0 and abs(total) < 100 * len(events)
             unit = Decimal(0) if is_count else Decimal(1).scaleb(-max(0, place_count))
+            difference = sum(numbers, Decimal()) - total
+            mean_difference = sum((it - total for it in numbers), Decimal())  # Times their count.
             tolerance = unit * len(events) / 2
-            is_match_by_index[index] = any(abs(total - it) <= tolerance for it in candidates)
+            # A constant and a serial number can equal the mean too.
+            has_mean = bool(numbers) and max(numbers) - min(numbers) not in (0, len(numbers))
+            is_match_by_index[index] = (
+                abs(difference) <= tolerance
+                or (has_mean and abs(mean_difference) <= 2 * tolerance)
+                or (total == len(events) and set(numbers) != {total})  # A constant is no count.
+            )
     if len(events) == 1 and not all(is_match_by_index.values()):
         return []  # Any constant, such as a year, equals the sum of one event.
     return [index for index, is_match in is_match_by_index.items() if is_match]

@@ -36,9 +36,11 @@ _OTHER_THAN_FLAG = r"(?i)^[a-eg-mo-su-xz]$|[2-9]|\d\d"  # Beside H or 2, N and 0
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
 # Folds a value or a pattern: its case, a decimal comma, and for a pattern like ICD, the point.
-_FOLDED_TEXT = r"""regexp_replace(regexp_replace(lower({0}), '^(\d+),', '\1.'),
-    '^([a-z\d]\d\d)(\d\w{{0,3}}%?)$',
-    if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2'))"""
+_FOLDED_TEXT = r"""if(regexp_matches(pattern, '^%\pL\d\d\.?\d'), replace(lower({0}), '.', ''),
+    regexp_replace(regexp_replace(lower({0}), '^(\d+),', '\1.'),
+        '^([a-z\d]\d\d)(\d\w{{0,3}}%?)$',
+        if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2')))"""
+_ICD_9_CODE = re.compile(r"\d{3}\.?\d\d?")
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
@@ -157,6 +159,11 @@ class TextChecker:
                 return (
                     f"matches values in different formats, such as {min(texts)!r} and {literal!r}"
                 )
+        codes = frozenset(filter(_ICD_9_CODE.fullmatch, literals))
+        if codes and not self._has_dates(columns):
+            like = TextUse("pattern", use.origins, literals=codes, function="~~")
+            if problem := self._describe_pattern_problem(like, columns, texts):
+                return problem
         if all(map(_INTEGER.fullmatch, texts | constants)):
             return None
         pair = None
@@ -216,7 +223,7 @@ class TextChecker:
                     AND NOT bool_or("{use.function}"(value, pattern)::BOOLEAN)
                 """
             if row := self._facts.query_texts(query, columns, patterns=list(use.literals)):
-                return f"has a pattern that misses {row[0]!r} only because of its spelling"
+                return f"has a constant that misses {row[0]!r} only because of its spelling"
         return None
 
     def _is_date_pattern_safe(

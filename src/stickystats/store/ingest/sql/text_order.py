@@ -21,7 +21,8 @@ _TIMESTAMP_PART = re.compile(r"[ TZ]|(00)?(:00)+Z?")
 _CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
 # Returns a row unless every text with a digit is a hash, or is a name or code such as `5-FU` or
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
-# with two numbers as in `W02-23`, a later part may be the more significant one.
+# with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
+# has no number to compare with that of `M10`.
 _UNORDERED_NAME_QUERY = r"""
     WITH names AS (
         SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
@@ -39,6 +40,7 @@ _UNORDERED_NAME_QUERY = r"""
     QUALIFY NOT regexp_matches(value, '^(\d+(,\d+)*-)?\pL')
         OR regexp_matches(value, $calendar_text)
         OR padded < lag(padded) OVER (ORDER BY value)
+            AND NOT bool_and(regexp_full_match(value, '[A-Z](\d[\dAB]|A\d)(\.\w{1,4})?')) OVER ()
         OR first_number <> min(first_number) OVER (PARTITION BY template)
         OR regexp_matches(value, '(\pL{3}|\W)(19|20)\d\d$')
             AND min(template) OVER () <> max(template) OVER ()
@@ -53,7 +55,9 @@ def is_order_safe(
     if use.literals and all(map(_CODE_OR_WORD.fullmatch, use.literals)):
         # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9, V10 is no code.
         letters = "".join(it[0] for it in use.literals & constants)
-        return not (letters and facts.has_match(columns, "regexp_full_match", rf"[{letters}]\d"))
+        patterns = [rf"[{letters}]\d$", *map(_format_other_spellings, use.literals & constants)]
+        pattern = f"^({'|'.join(patterns)})"
+        return not (letters and facts.has_match(columns, "regexp_matches", pattern))
     if not use.is_comparison and (groups := _group_parts(facts, use, columns)):
         return all(
             is_order_safe(
@@ -79,6 +83,14 @@ def is_order_safe(
     ) or not facts.query_texts(
         _UNORDERED_NAME_QUERY, columns, texts | constants, calendar_text=CALENDAR_TEXT.pattern
     )
+
+
+def _format_other_spellings(code: str) -> str:
+    """Return an RE2 expression for the start of ICD codes with another case or use of the point."""
+    patterns = [rf"{code[0].swapcase()}\d\d"]
+    if re.match(r"[.\d]", code[3:]):
+        patterns.append(code[:3] + (r"\d" if code[3] == "." else r"\."))
+    return "|".join(patterns)
 
 
 def _get_examples(facts: InputFacts, columns: list[InputColumn]) -> set[str]:
