@@ -8,13 +8,15 @@
 **Cause.** A canonical form lists category values and omits a test that all of them pass, so it depends on the
 schema. Every site's draw was identified by the form under the newest schema in use.
 
-**Fix.** A site on an older schema draws the statistic's restriction to that schema (`query/restriction.py`), in old
-and new lineages. Definitions and release ids are unchanged. The coordinator's worker computes the restricted ids,
+**Fix.** A site on an older schema draws the statistic's restriction to that schema (`query/restriction.py`), in new
+lineages only. Definitions and release ids are unchanged. The coordinator's worker computes the restricted ids,
 and the admission fixes them per site. The site computes them again before it votes, since one noise stream must never
 cover two statistics. The ids are stored in the catalogue and the audit trail, from which restores and repairs take them.
 
-A draw that version 0.5.0 made under the unrestricted id keeps that id. If the coordinator has lost that charge, the
-site refuses the restriction until a repair. If both have lost it, the request gets the restricted draw instead.
+**Why an existing lineage cannot be fixed.** The first fix also restricted those, and looked up the unrestricted id in
+both ledgers first. Another tester (a model) restored both sides from backups that lacked a draw of 0.5.0: the same
+release then had the value 44,059 instead of 3,437, for one charge. The argument of `bug-distributed-filter.md` applies,
+so both look-ups are deleted, with their two tests, and a strict expected failure shows the second draw.
 
 **What failed, on paper.** No form can do this alone. `sex <> 'm'` and `sex = 'f'` must be equal before the extension
 and differ after it, so one of them changes. A form that says "all but" would separate that documented pair. If each
@@ -28,5 +30,5 @@ therefore refuses a request for a draw that it has at another cost.
 failure that demanded equal definitions under both schemas, which would have omitted the rows with the new value.
 
 **Cost.** While the sites use different schemas, a new request with a category takes one more worker job. A site spends
-about 20,000 steps per 200 ms on its checks, and postpones further votes. A statistic that needs more steps than that
-is not restricted. A histogram over the extended column has another cell, and remains a new statistic.
+about 20,000 steps per 200 ms on its checks, and postpones further votes. A statistic with a filter or case that needs
+more steps than that is not restricted (`bug-restriction-step-limits.md`). A histogram over the extended column has another cell, and remains a new statistic.

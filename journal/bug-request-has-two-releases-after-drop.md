@@ -13,7 +13,7 @@ a repeat. Other paths ignored that preference, so a repeat got another document,
 | A repeat was canonicalized before the sweep had moved its original, and applied after the sweep's end: 2 to 15 of 32 requests. | An `Admit` states how many inherited releases the API had seen, and is stale if there are more. |
 | Version 0.5.0 did not log whether a request has a margin, so its release was not inherited. | A request with no stored body is always inherited. For a pooled one, the archive keeps the site count and t of its price. |
 | During a sweep, a new request was admitted under an older schema, before the equal attempt had moved. | It waits for the sweep, as a margin does. |
-| A waiting margin got a lower cost, although a site had drawn the old one for another snapshot's release. That site paid for both, and a second drop put both on one snapshot. | It keeps its cost if a site has that draw. |
+| A waiting margin got a lower cost, although a site had drawn the old one for another snapshot's release. That site paid for both, and a second drop put both on one snapshot. | It keeps its cost if a site has that draw. A second tester (a model) showed that this must also hold if the drop lowers the schema version. |
 
 **Test.** `tests/coordinator/test_inherited_releases.py`.
 

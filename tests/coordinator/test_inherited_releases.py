@@ -140,8 +140,12 @@ def test_drop_refuses_no_pooled_margin_that_shares_its_release_with_an_explicit_
 
 
 @pytest.mark.parametrize("is_drawn", [False, True])
-def test_waiting_margin_keeps_its_cost_only_if_a_site_has_that_draw(is_drawn):
+@pytest.mark.parametrize("drops_newest_schema", [False, True])
+def test_waiting_margin_keeps_its_cost_only_if_a_site_has_that_draw(is_drawn, drops_newest_schema):
     log = CoordinatorLog()
+    if drops_newest_schema:
+        log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
+        log.rotate_snapshot(SITES[2], "s1", schema_version=2)
     if is_drawn:
         log.publish_release(log.admit_count(MARGIN).release_id)
     log.rotate_snapshot(SITES[1], "s1")

@@ -1,21 +1,24 @@
 """After `arm` has gained a value, the sites on older snapshots keep their draws."""
 
 import json
+import random
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.protocol.document import expand_document
-from stickystats.query.identity import get_statistic_id
+from stickystats.protocol.schema_transfer import get_schema_digest
+from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import requests
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
 from stickystats.steward.reconciliation import compare_ledgers
 from tests.coordinator.test_recovery import assert_recovered
 from tests.coordinator.test_schemas import create_schema, extend_schema
 from tests.coordinator.test_successive_restores import report_charges
-from tests.simulation import fixtures
+from tests.simulation import direct, fixtures
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
 from tests.support.rollbacks import RestorableCoordinator
@@ -25,8 +28,15 @@ NOT_A = "arm <> 'a'"
 
 
 @pytest.fixture
-def coordinator(monkeypatch):
+def lineage():
+    return fixtures.FORM_VERSION_2_LINEAGES[DATASET]
+
+
+@pytest.fixture
+def coordinator(monkeypatch, lineage):
     """Every site has a snapshot with the values "a" and "b", and no rows."""
+    monkeypatch.setitem(fixtures.LINEAGES, DATASET, lineage)
+    monkeypatch.setattr(direct, "ROSTER", fixtures.create_roster(direct.SITE_NAMES))
     monkeypatch.setattr(
         fixtures.Table,
         "evaluate",
@@ -97,29 +107,88 @@ def test_estimate_knows_that_restricted_draws_are_charged(coordinator):
     assert admission.ledger.list_uncharged_ids(request) == list(request.costs)[1:]
 
 
-def publish_unrestricted_count(coordinator):
-    """As version 0.5.0 did."""
-    coordinator.apply_command(replace(build_command(coordinator, NOT_A), restricted_ids={}))
-
-
-def test_unrestricted_draw_keeps_its_identity(coordinator):
+@pytest.mark.parametrize("seed", range(8))
+def test_refusals_refund_a_shared_draw_once(coordinator, seed):
+    generator = random.Random(seed)
     publish_values(coordinator, "abc", "site-a")
-    publish_unrestricted_count(coordinator)
-    expected = request_counts(coordinator, NOT_A)
-    assert request_counts(coordinator, NOT_A, "arm <> 'b'") == expected
-    assert_draw_counts(coordinator, 2, 2, 2)
+    coordinator.approve_offers()
+    for index in range(8):
+        filters = generator.sample([NOT_A, "arm = 'b'", "arm <> 'b'", "smoker"], 2)
+        assert coordinator.submit(build_command(coordinator, *filters)).refusal is None
+        if generator.random() < 0.2:
+            name, version = generator.choice([("site-a", 3), ("site-b", 2), ("site-b", 3)])
+            command = fixtures.create_publish_command(name, f"n{index}", False, DATASET, version)
+            coordinator.sites[name].submit(command)
+        coordinator.settle_messages("site-c")
+    coordinator.publish_snapshot("site-c", "next", retire_previous=True)
+    assert not coordinator.machine.state.requests
+    assert_draw_counts(coordinator, 0, 0, 0)
 
 
-def test_site_refuses_to_replace_an_unrestricted_draw_that_the_coordinator_lost(coordinator):
+def test_rotation_to_another_older_schema_makes_a_command_stale(coordinator):
+    extend_schema(coordinator, create_schema("abc"))
+    coordinator.approve_offers()
+    publish_values(coordinator, "abcd", "site-a")
+    command = build_command(coordinator, NOT_A)
+    coordinator.publish_snapshot("site-b", "abc")
+    assert coordinator.submit(command).refusal.code == STALE_SCHEMA
+    request_counts(coordinator, NOT_A, "arm IN ('b', 'c')")
+    assert_draw_counts(coordinator, 2, 1, 1)
+
+
+@pytest.mark.parametrize("lineage", [fixtures.LINEAGE], ids=["original"])
+class TestOriginalLineage:
+    def test_draw_has_the_identity_of_version_0_5_0(self, coordinator, lineage):
+        publish_values(coordinator, "abc", "site-a")
+        coordinator.apply_command(command := build_command(coordinator, NOT_A))
+        draw_id = get_draw_id(lineage, "ab", get_statistic_id(command.definitions[0]))
+        ledger = coordinator.sites["site-b"].application.machine.ledger
+        assert list(dict(ledger.scan_draws())) == [draw_id]
+
+    def test_site_refuses_a_restriction(self, coordinator):
+        publish_values(coordinator, "abc", "site-a")
+        ids = tuple(map(get_statistic_id, build_command(coordinator, "arm = 'b'").definitions))
+        restricted_ids = {get_schema_digest(create_schema("ab")): ids}
+        command = replace(build_command(coordinator, NOT_A), restricted_ids=restricted_ids)
+        release = coordinator.machine.get_release(coordinator.apply_command(command).release_id)
+        assert "accepts no restriction" in release.refusal.detail
+
+    @pytest.mark.xfail(strict=True, reason="a lineage from before 0.6.0 keeps its draw identities")
+    def test_extension_draws_no_filter_again(self, coordinator):
+        request_counts(coordinator, NOT_A)
+        publish_values(coordinator, "abc", "site-a")
+        request_counts(coordinator, NOT_A)
+        assert_draw_counts(coordinator, 2, 1, 1)
+
+
+@pytest.fixture
+def validation_times_ms(monkeypatch):
+    """Let each validation restrict one predicate, and return the times of the validations."""
+    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 1)
+    times_ms, create_entry = [], requests.RequestValidator.create_entry
+
+    def create_later_entry(self, dataset, call, request, time_ms):
+        times_ms.append(len(times_ms) * requests.RESTRICTION_INTERVAL_MS)
+        return create_entry(self, dataset, call, request, times_ms[-1])
+
+    monkeypatch.setattr(requests.RequestValidator, "create_entry", create_later_entry)
+    return times_ms
+
+
+def test_site_spreads_the_check_of_a_repeat_over_several_polls(coordinator, validation_times_ms):
     publish_values(coordinator, "abc", "site-a")
+    backup = save_site(site := coordinator.sites["site-b"])
     with coordinator.roll_back_on_exit():
-        publish_unrestricted_count(coordinator)
-        expected = request_counts(coordinator, NOT_A)
-    release_id = coordinator.apply_command(build_command(coordinator, NOT_A)).release_id
-    assert "reconcile --repair" in coordinator.machine.get_release(release_id).refusal.detail
-    assert coordinator.recover_history() == []
-    assert request_counts(coordinator, NOT_A) == expected
-    assert_draw_counts(coordinator, 1, 1, 1)
+        command = build_command(coordinator, NOT_A, "arm <> 'b'")
+        release_id = coordinator.apply_command(command).release_id
+        coordinator.settle_messages()
+        document = coordinator.read_document(release_id)
+        assert document is not None
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+    validation_times_ms.clear()
+    assert_recovered(coordinator, {release_id: document})
+    assert len(validation_times_ms) == 2
 
 
 @pytest.mark.parametrize("is_site_restored", [False, True])
@@ -185,17 +254,19 @@ def test_false_restricted_id_in_a_restore_makes_no_draw_cheaper(coordinator):
     assert "a restore recorded the cost" in release.refusal.detail
 
 
-def test_site_spreads_costly_checks_over_several_calls(coordinator, monkeypatch):
+def test_site_spreads_costly_checks_over_several_calls(coordinator, validation_times_ms):
     publish_values(coordinator, "abc", "site-a")
-    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 1)
-    times_ms, create_entry = [], requests.RequestValidator.create_entry
-
-    def create_later_entry(self, dataset, call, request, time_ms):
-        times_ms.append(len(times_ms) * requests.RESTRICTION_INTERVAL_MS)
-        return create_entry(self, dataset, call, request, times_ms[-1])
-
-    monkeypatch.setattr(requests.RequestValidator, "create_entry", create_later_entry)
     coordinator.apply_command(build_command(coordinator, NOT_A, "arm <> 'b'"))
     coordinator.settle_messages()
-    assert len(times_ms) == 1 + 2 + 2
+    assert len(validation_times_ms) == 1 + 2 + 2
     assert_draw_counts(coordinator, 2, 2, 2)
+
+
+def test_light_release_does_not_wait_for_the_check_of_a_heavy_one(coordinator, monkeypatch):
+    """The sites' clocks are constant, so the step allowance is never renewed."""
+    publish_values(coordinator, "abc", "site-a")
+    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 100)
+    filters = [f"{NOT_A} AND age = {age}" for age in range(50)]
+    heavy_id = coordinator.apply_command(build_command(coordinator, *filters)).release_id
+    coordinator.apply_command(build_command(coordinator, NOT_A))
+    assert list(coordinator.machine.state.requests) == [heavy_id]

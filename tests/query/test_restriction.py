@@ -4,7 +4,9 @@ from itertools import permutations
 
 import pytest
 
+from stickystats.query import restriction
 from stickystats.query.identity import get_statistic_id
+from stickystats.query.limits import MAX_CASES
 from stickystats.query.request import Pooling, ReleaseRequest, define_statistics
 from stickystats.query.restriction import Restrictor, restrict_definitions
 from stickystats.query.schema import encode_schema
@@ -23,16 +25,15 @@ CONDITIONS = [
 TEMPLATES = ["{0} AND ({1} OR {2})", "{0} AND {1} OR NOT ({0}) AND {2}", "{0} OR {1} AND {2}"]
 
 
-def create_definition(schema, form_version=2, **fields):
+def create_definition(schema, **fields):
     statistics = [{"kind": "count", "rho": 1, **fields}]
     request = ReleaseRequest(dataset=schema.dataset, statistics=statistics)
-    return define_statistics(request, schema, Pooling("rho", 1, None, form_version))[0][1]
+    return define_statistics(request, schema, Pooling("rho", 1, None, 2))[0][1]
 
 
-@pytest.mark.parametrize("form_version", [1, 2])
 @pytest.mark.parametrize("template", TEMPLATES)
-def test_restriction_is_the_form_under_the_older_schema(form_version, template):
-    restrictor = Restrictor(OLD_SCHEMA, form_version)
+def test_restriction_is_the_form_under_the_older_schema(template):
+    restrictor = Restrictor(OLD_SCHEMA)
     for conditions in permutations(CONDITIONS, 3):
         where = template.format(*conditions)
         for fields in (
@@ -40,19 +41,53 @@ def test_restriction_is_the_form_under_the_older_schema(form_version, template):
             {"where": where, "kind": "mean", "column": "age"},
             {"kind": "histogram", "by": [{"cases": [where, "smoker"]}]},
         ):
-            old, new = (
-                create_definition(item, form_version, **fields) for item in (OLD_SCHEMA, NEW_SCHEMA)
-            )
+            old, new = (create_definition(item, **fields) for item in (OLD_SCHEMA, NEW_SCHEMA))
             assert restrictor.get_restricted_id(new) == get_statistic_id(old), fields
 
 
 def test_negation_of_the_largest_category_is_restricted():
     old_schema, new_schema = (create_schema(map(str, range(count))) for count in (19_999, 20_000))
     old, new = (create_definition(item, where="sex <> '7'") for item in (old_schema, new_schema))
-    assert Restrictor(old_schema, 2).get_restricted_id(new) == get_statistic_id(old)
+    assert Restrictor(old_schema).get_restricted_id(new) == get_statistic_id(old)
 
 
 def test_unchanged_definitions_have_no_restriction():
     definitions = [create_definition(NEW_SCHEMA, where=text) for text in ("sex = 'm'", "smoker")]
     schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})
-    assert restrict_definitions(definitions, *schemas, 2) == {}
+    assert restrict_definitions(definitions, *schemas) == {}
+
+
+def assert_same_draw(**fields):
+    old, new = (create_definition(item, **fields) for item in (OLD_SCHEMA, NEW_SCHEMA))
+    assert Restrictor(OLD_SCHEMA).get_restricted_id(new) == get_statistic_id(old)
+
+
+def create_histogram_fields(case_count):
+    cases = [f"sex = 'm' AND zip = {n} OR sex <> 'm' AND zip = {n + 5}" for n in range(case_count)]
+    return {"kind": "histogram", "by": [{"cases": cases}]}
+
+
+def test_histogram_with_the_most_cases_is_restricted():
+    assert_same_draw(**create_histogram_fields(MAX_CASES))
+
+
+def test_step_limit_does_not_depend_on_the_previous_statistic(monkeypatch):
+    monkeypatch.setattr(restriction, "MAX_STATISTIC_STEPS", 5000)
+    restrictor, outcomes = Restrictor(OLD_SCHEMA), set()
+    for case_count in range(1, 16):
+        definition = create_definition(NEW_SCHEMA, **create_histogram_fields(case_count))
+        expected_id = Restrictor(OLD_SCHEMA).get_restricted_id(definition)
+        assert restrictor.get_restricted_id(definition) == expected_id
+        outcomes.add(expected_id == get_statistic_id(definition))
+    assert outcomes == {False, True}
+
+
+@pytest.mark.xfail(strict=True, reason="a filter above MAX_PREDICATE_STEPS is not restricted")
+def test_costly_filter_is_restricted():
+    where = """
+        (sex IS NULL OR age < 70 AND (age > 65 OR has_code(diagnoses, 'N18*'))
+        OR NOT has_code(diagnoses, 'K20') AND has_code(diagnoses, 'E11*')
+        OR smoker AND sex = 'f' OR NOT has_code(diagnoses, 'I10'))
+        AND (sex <> 'm' OR has_code(diagnoses, 'J45*')) AND age > 20
+    """
+    assert_same_draw(kind="mean", column="age", where=where)

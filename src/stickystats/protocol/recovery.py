@@ -118,7 +118,7 @@ class RepeatReleases(Message, frozen=True, tag=8):
     """Has a site vote again on restored releases. Returns whether any vote is still pending."""
 
     releases: Annotated[tuple[CommittedRelease, ...], msgspec.Meta(max_length=MAX_SEALED_RELEASES)]
-    is_poll: bool = False  # If set, no vote starts.
+    is_poll: bool = False  # If set, only votes that the site had postponed start.
 
 
 Query = (

@@ -7,7 +7,8 @@ of the lineage itself, so no restore or recovery can separate the two.
 import secrets
 
 ORIGINAL_FORM_VERSION = 1
-# Adds `normal_form.py`, and prices the margin of a mean by the radius that its interval uses.
+# Adds `normal_form.py` and `restriction.py`, and prices the margin of a mean by the radius that its
+# interval uses.
 CURRENT_FORM_VERSION = 2
 
 # Lineages of version 1 are uniformly random, and have this prefix with probability 2**-96.

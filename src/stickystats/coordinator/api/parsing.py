@@ -20,7 +20,7 @@ from stickystats.coordinator.api.requests import parse_id
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, canonicalize_body
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.commands import Admit, IdsBySchema
+from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.idempotency import check_idempotency_key, create_conflict_error
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.redirects import UnknownSource, follow_source
@@ -161,31 +161,30 @@ class BodyParser:
             columns=canonical.columns,
             source=canonical.source,
             has_margin=canonical.has_margin,
-            restricted_ids=await self._restrict_definitions(caller, parsed, network_id),
             inherited_release_count=inherited_release_count,
             site_event_count=site_event_count if parsed.is_pooled else None,
         )
-        return command, parsed
+        return await self._add_restrictions(caller, command, parsed, network_id), parsed
 
-    async def _restrict_definitions(
-        self, caller: Caller, parsed: ParsedBody, network_id: bytes
-    ) -> IdsBySchema:
-        machine, definitions = self._backend.machine, parsed.canonical.definitions
+    async def _add_restrictions(
+        self, caller: Caller, command: Admit, parsed: ParsedBody, network_id: bytes
+    ) -> Admit:
+        machine, definitions = self._backend.machine, command.definitions
         network = machine.archive.get_network(network_id)
         if (
             parsed.is_pooled
             or network.record.dataset != parsed.dataset
             or not has_category(definitions)
         ):
-            return {}
+            return command
         if not (older_schemas := list_older_schemas(machine.registry, network)):
-            return {}
+            return replace(command, older_schema_digests=())
         if isinstance(machine.archive.get_release(parsed.get_release_id(network_id)), Saved):
-            return {}
+            return command
         schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
-        arguments = (definitions, schema, older_schemas, parsed.pooling.form_version)
-        job = partial(restrict_definitions, *arguments)
-        return await self._queues.run_job(caller.name, sum(map(len, definitions)), job)
+        job = partial(restrict_definitions, definitions, schema, older_schemas)
+        ids = await self._queues.run_job(caller.name, sum(map(len, definitions)), job)
+        return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
 
     async def _find_inherited_form(
         self, caller: Caller, request: ApiRequest, pinned_id: bytes | None, network_id: bytes

@@ -93,7 +93,7 @@ def _resolve_source(empty: ResolvedForm, source: bytes, target: _Target) -> Reso
         costs = tuple(get_definition_cost(item, pooling.unit) for item in result.definitions)
     except InvalidRequest:
         return form
-    ids = restrict_definitions(result.definitions, schema, older_schemas, pooling.form_version)
+    ids = restrict_definitions(result.definitions, schema, older_schemas)
     return replace(
         form,
         definitions=result.definitions,

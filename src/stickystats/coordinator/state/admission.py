@@ -44,6 +44,7 @@ from stickystats.coordinator.state.pooled import PooledMechanisms
 from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
 from stickystats.coordinator.state.settlement import record_void_attempts
 from stickystats.coordinator.state.supersession import Supersession
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
@@ -88,9 +89,12 @@ class Admission:
 
     def is_stale(self, command: Admit, network_snapshot_id: bytes) -> bool:
         """Return whether `command` was canonicalised for another schema, roster or mechanism."""
-        record = self._archive.get_network(network_snapshot_id).record
-        if record.dataset != command.dataset:
+        network = self._archive.get_network(network_snapshot_id)
+        if (record := network.record).dataset != command.dataset:
             return False
+        digests = command.older_schema_digests
+        if digests is not None and list_older_schemas(self._registry, network).keys() - digests:
+            return True
         context = (command.schema_version, command.site_count or len(record.sites))
         if context == record.context:
             return self._has_stale_mechanism(command, network_snapshot_id)
@@ -121,7 +125,8 @@ class Admission:
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
         source_digest = get_source_digest(command.source)
-        request = Request(
+        network = self._archive.get_network(network_snapshot_id)
+        return Request(
             follow_source(
                 self._archive, get_release_id(network_snapshot_id, statistic_ids), source_digest
             ),
@@ -135,9 +140,8 @@ class Admission:
             sources={command.source: command.analyst} if command.source else {},
             senders={source_digest: Senders((command.analyst,))} if command.source else {},
             has_margin=command.has_margin,
+            restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
         )
-        self.ledger.restrict_request(request, command.restricted_ids, self._registry)
-        return request
 
     def admit(self, command: Admit) -> bytes:
         """Return the id of the release, which is now saved or open, or raise `Refused`."""

@@ -50,6 +50,8 @@ class Admit(Message, frozen=True, tag=1):
     has_margin: bool = False
     restricted_ids: IdsBySchema = msgspec.field(default_factory=dict)
     inherited_release_count: int | None = None  # The dataset's, before the API searched them.
+    # The schemas that `restricted_ids` were computed for. `None` if no schema needs that.
+    older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
 
 

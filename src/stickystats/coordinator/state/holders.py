@@ -25,6 +25,8 @@ class Holders:
     def __init__(self, archive: Archive) -> None:
         self._archive = archive
         self._network_ids: dict[bytes, bytes] = {}  # By release id.
+        # By the release id of a request with restrictions: its `_list_held_networks`.
+        self._partial_ids: dict[bytes, dict[bytes, bytes]] = {}
         # By dataset and statistic id: the number of holders per network snapshot id.
         self._holder_counts: dict[tuple[str, bytes], dict[bytes, int]] = {}
         # Only for a statistic that is held on several: their number per site and snapshot.
@@ -36,7 +38,11 @@ class Holders:
         if (counts := self._holder_counts.get(key)) is None:
             return sites
         own_count = int(self._network_ids.get(request.release_id) == network_id)
-        if counts.get(network_id, 0) > own_count:
+        held_id = network_id
+        if own_count and (partial_ids := self._partial_ids.get(request.release_id)):
+            held_id = partial_ids.get(statistic_id, network_id)
+            own_count = int(statistic_id in partial_ids)
+        if counts.get(held_id, 0) > own_count:
             return ()
         network = self._archive.get_network(network_id)
         if len(counts) == 1:
@@ -47,7 +53,10 @@ class Holders:
 
     def add_holder(self, request: Request) -> None:
         self._network_ids[request.release_id] = request.network_snapshot_id
-        for statistic_id, network_id in self._list_held_networks(request).items():
+        held_ids = self._list_held_networks(request)
+        if request.restrictions:
+            self._partial_ids[request.release_id] = held_ids
+        for statistic_id, network_id in held_ids.items():
             counts = self._holder_counts.setdefault(key := (request.dataset, statistic_id), {})
             if add_count(counts, network_id, 1) == 1 and len(counts) > 1:
                 for added_id in [network_id] if key in self._draw_counts else counts:
@@ -55,6 +64,7 @@ class Holders:
 
     def remove_holder(self, request: Request) -> None:
         del self._network_ids[request.release_id]
+        self._partial_ids.pop(request.release_id, None)
         for statistic_id, network_id in self._list_held_networks(request).items():
             counts = self._holder_counts[key := (request.dataset, statistic_id)]
             if add_count(counts, network_id, -1):

@@ -11,18 +11,10 @@ from typing import NamedTuple
 from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.budgets import Budgets, SiteAmounts, Sites
 from stickystats.coordinator.state.charges import Charges
-from stickystats.coordinator.state.commands import IdsBySchema
 from stickystats.coordinator.state.holders import Holders
 from stickystats.coordinator.state.model import CoordinatorState, Request
 from stickystats.coordinator.state.quotas import Quotas
-from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.restrictions import (
-    Draws,
-    create_restrictions,
-    group_sites_by_schema,
-    list_draws,
-    select_statistic,
-)
+from stickystats.coordinator.state.restrictions import Draws, list_draws, select_statistic
 from stickystats.query.identity import get_statistic_id
 
 
@@ -85,31 +77,6 @@ class Ledger:
         """Return whether a site has charged one of the draws, or holds it for another request."""
         unreserved = self.get_demand(request).unreserved
         return min(map(unreserved.get_amount, unreserved.sites)) < sum(request.costs.values())
-
-    def restrict_request(
-        self, request: Request, ids_by_schema: IdsBySchema, registry: Registry
-    ) -> None:
-        """Set `request.restrictions`. A statistic that a site has under its own id keeps that id.
-
-        Versions up to 0.5.0 restricted nothing, so they have made such draws.
-        """
-        if not ids_by_schema:
-            return
-        network = self._archive.get_network(request.network_snapshot_id)
-        own_ids = tuple(map(get_statistic_id, request.definitions))
-        undrawn_sites = {
-            key: set(self._holders.get_unheld_sites(request, key, sites))
-            for key, (sites, _) in self._list_uncharged_costs(request, network).items()
-        }
-        ids_by_site = {}
-        for digest, sites in group_sites_by_schema(registry, network).items():
-            pairs = list(zip(own_ids, ids_by_schema.get(digest, own_ids), strict=True))
-            for site in sites:
-                ids = tuple(
-                    new if site in undrawn_sites.get(own, ()) else own for own, new in pairs
-                )
-                ids_by_site[site] = () if ids == own_ids else ids
-        request.restrictions = create_restrictions(ids_by_site)
 
     def get_demand(self, request: Request) -> Demand:
         """Return the cost of `request`, leaving out its own reservation. Changes nothing."""

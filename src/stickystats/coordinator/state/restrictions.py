@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.archive import Network
 from stickystats.coordinator.state.budgets import Sites
+from stickystats.coordinator.state.commands import IdsBySchema
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.schemas import find_schema_content, list_approved_digests
 from stickystats.protocol.messages import Restriction
 from stickystats.protocol.schema_transfer import get_schema_digest
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.identity import get_statistic_id
 
 Draws = dict[bytes, tuple[Sites, int]]  # By statistic id: the sites that draw it, and its cost.
@@ -32,9 +34,13 @@ def group_sites_by_schema(registry: Registry, network: Network) -> dict[bytes, l
 
 
 def list_older_schemas(registry: Registry, network: Network) -> dict[bytes, bytes]:
-    """Return, by digest, the schemas of the sites' snapshots that differ from the network's."""
+    """Return, by digest, the schemas of the sites' snapshots that differ from the network's.
+
+    A lineage of `ORIGINAL_FORM_VERSION` has none, since its draws have always been unrestricted.
+    """
     dataset = registry.get_dataset(network.record.dataset)
-    if len(dataset.schemas) + len(dataset.aliased_schemas) == 1:
+    schema_count = len(dataset.schemas) + len(dataset.aliased_schemas)
+    if schema_count == 1 or get_form_version(dataset.lineage) == ORIGINAL_FORM_VERSION:
         return {}
     own_digest = get_schema_digest(dataset.schemas[network.record.schema_version - 1])
     return {
@@ -50,6 +56,16 @@ def create_restrictions(ids_by_site: dict[str, tuple[bytes, ...]]) -> tuple[Rest
         if statistic_ids:
             groups[statistic_ids].append(site)
     return tuple(Restriction(tuple(sites), ids) for ids, sites in groups.items())
+
+
+def assign_restrictions(
+    registry: Registry, network: Network, ids_by_schema: IdsBySchema
+) -> tuple[Restriction, ...]:
+    """Give each site of `network` the ids for the schema of its snapshot."""
+    groups = group_sites_by_schema(registry, network) if ids_by_schema else {}
+    return create_restrictions(
+        {site: ids_by_schema.get(digest, ()) for digest, sites in groups.items() for site in sites}
+    )
 
 
 def select_statistic(request: Request, index: int) -> Request:

@@ -25,6 +25,7 @@ from stickystats.coordinator.state.redirects import UNRESOLVABLE_REFUSAL, create
 from stickystats.coordinator.state.refusals import refuse_request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import (
+    assign_restrictions,
     create_restrictions,
     list_older_schemas,
     select_statistic,
@@ -137,7 +138,9 @@ class Supersession:
         amounts = list(map(parse_amount, form.costs))
         request = _create_successor(old, network_id, form.definitions, amounts)
         request.value_count = form.value_count
-        self._ledger.restrict_request(request, dict(form.restricted_ids), self._registry)
+        request.restrictions = assign_restrictions(
+            self._registry, self._archive.get_network(network_id), dict(form.restricted_ids)
+        )
         if self._replaces_shared_draw(old, request):
             return self._keep_definitions(old, network_id)
         return request
@@ -147,23 +150,24 @@ class Supersession:
 
         With fewer sites, the old cost meets the margin too.
         """
-        old_record, record = (
-            self._archive.get_network(item.network_snapshot_id).record for item in (old, request)
+        old_network, network = (
+            self._archive.get_network(item.network_snapshot_id) for item in (old, request)
         )
         if (
             read_mechanism(old.definitions[0])
-            or old_record.schema_version != record.schema_version
-            or not set(old_record.sites).issuperset(record.sites)
+            or old_network.record.schema_version < network.record.schema_version
+            or network.snapshots_by_site.items() - old_network.snapshots_by_site.items()
             or request.release_id in self._state.requests
             or isinstance(self._archive.get_release(request.release_id), Saved)
         ):
             return False
         kept = replace(old, network_snapshot_id=request.network_snapshot_id)
         kept.restrictions = self._keep_restrictions(old, request.network_snapshot_id)
+        amounts = _list_amounts(request)
         return any(
             self._ledger.has_shared_draw(select_statistic(kept, index))
-            for index, definition in enumerate(old.definitions)
-            if definition != request.definitions[index]
+            for index, old_amount in enumerate(_list_amounts(old))
+            if old_amount != amounts[index]
         )
 
     def _supersede_requests(

@@ -1,11 +1,8 @@
 """Decides what a request needs before its vote can be logged. It runs on any replica."""
 
-from functools import partial
-
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
-from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.requests import RequestValidator, ValidationPostponed, get_validator
 from stickystats.site.commit.sealing import ReplySealer
@@ -17,11 +14,6 @@ from stickystats.site.state.policy import STORE_LOST_REFUSAL
 
 ENDED_REQUEST_REFUSAL = Refusal(
     "site_policy", "the request ended unpublished before a rollback; send it again"
-)
-UNRECORDED_DRAW_REFUSAL = Refusal(
-    "site_policy",
-    "this site has a draw of the statistic that the coordinator had not recorded; send the request "
-    "again, and if this persists, the steward must run `cluster reconcile --repair`",
 )
 # The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
@@ -101,20 +93,6 @@ class PreparePlanner:
                 return signed_entry
         return None
 
-    def _draws_again(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
-        """Return whether a restriction replaces a charged draw of version 0.5.0 with a new one."""
-
-        def is_charged(draw_id: bytes) -> bool:
-            draw = self._machine.ledger.get_draw(draw_id)
-            return draw is not None and draw.state == "charged"
-
-        get_own_id = partial(get_draw_id, dataset.lineage, entry.snapshot)
-        return any(
-            is_charged(get_own_id(get_statistic_id(draw.definition)))
-            for draw in entry.draws
-            if not is_charged(draw.draw_id)
-        )
-
     def plan_request(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
     ) -> PrepareStep:
@@ -144,8 +122,6 @@ class PreparePlanner:
         refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
         if refusal is not None:
             return replace(entry, refusal=refusal)
-        if entry.restricted_ids and not entry.signed_attempt and self._draws_again(dataset, entry):
-            return replace(entry, refusal=UNRECORDED_DRAW_REFUSAL)
         fingerprint = snapshot.fingerprint
         if missing and not fingerprint:
             return plan_vote_without_rows(entry)

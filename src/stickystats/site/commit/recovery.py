@@ -73,21 +73,27 @@ class HistoryReader:
                 return self._repeat_releases(query)
 
     def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
-        is_pending = False
+        is_pending = is_postponed = False
+        unstarted_ids = self._responder.unstarted_repeat_ids
         for release in query.releases:
             event = self._find_event(release.commit_sequence, RESTORED_KIND)
             if event is None or not self._needs_repeat(event):
                 continue
             if not query.is_poll:
+                unstarted_ids.add(event.release_id)
+            if event.release_id in unstarted_ids and not is_postponed:
                 fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
                 request = ReleaseRequest(
                     *(0, event.release_id, *fields),
                     requires_charged_draws=True,
                     restrictions=(Restriction((self._machine.name,), event.restricted_ids),),
                 )
-                self._responder.start_repeat(Prepare(event.dataset, 0, (request,)))
+                if self._responder.start_repeat(Prepare(event.dataset, 0, (request,))):
+                    unstarted_ids.remove(event.release_id)
+                else:
+                    is_postponed = True
             is_pending |= self._responder.is_repeat_pending(event.release_id)
-        return is_pending
+        return is_pending or is_postponed
 
     def _needs_repeat(self, event: AuditEvent) -> bool:
         restoration = self._machine.administration.restoration

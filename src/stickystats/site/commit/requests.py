@@ -16,7 +16,7 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.form_version import get_form_version
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.identity import (
     get_draw_ids,
     get_network_snapshot_id,
@@ -28,6 +28,7 @@ from stickystats.query.restriction import Restrictor
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic
 from stickystats.query.validation import DefinitionValidator
+from stickystats.query.weight import is_heavy_release
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
@@ -43,14 +44,49 @@ class ValidationPostponed(Exception):
     """The validator has used its time. It keeps its results, so a repeated call gets further."""
 
 
+class _RestrictionChecker:
+    def __init__(self) -> None:
+        self._get_restrictor = lru_cache(maxsize=16)(_create_restrictor)
+        self._interval_index = self._interval_step_count = 0
+
+    def check_ids(
+        self,
+        dataset: Dataset,
+        snapshot: str,
+        definitions: tuple[bytes, ...],
+        restricted_ids: tuple[bytes, ...],
+        time_ms: int,
+    ) -> None:
+        """Under the id of another statistic, one noise stream would cover two different values."""
+        if get_form_version(dataset.lineage) == ORIGINAL_FORM_VERSION:
+            raise InvalidRequest("a dataset from before version 0.6.0 accepts no restriction")
+        if len(restricted_ids) != len(definitions):
+            raise InvalidRequest("a restriction must have one statistic id per definition")
+        schema = dataset.schemas[dataset.snapshots[snapshot].schema_version - 1]
+        restrictor = self._get_restrictor(schema)
+        if (index := time_ms // RESTRICTION_INTERVAL_MS) != self._interval_index:
+            self._interval_index, self._interval_step_count = index, 0
+        for definition, restricted_id in zip(definitions, restricted_ids, strict=True):
+            if restricted_id == (statistic_id := get_statistic_id(definition)):
+                continue
+            while (expected_id := restrictor.find_restricted_id(statistic_id)) is None:
+                if self._interval_step_count >= RESTRICTION_STEPS_PER_INTERVAL:
+                    raise ValidationPostponed
+                self._interval_step_count += restrictor.advance_restriction(definition)
+            if restricted_id != expected_id:
+                raise InvalidRequest(
+                    f"a restriction does not match its definition under the schema of {snapshot!r}"
+                )
+
+
 class RequestValidator:
     def __init__(self, site_name: str, get_roster: Callable[[bytes], Roster]) -> None:
         self._site_name = site_name
         self._get_roster = get_roster
         self._decode_network_snapshot = lru_cache(maxsize=16)(decode_network_snapshot)
         self._resolve_snapshot = lru_cache(maxsize=16)(self._resolve_uncached_snapshot)
-        self._get_restrictor = lru_cache(maxsize=16)(_create_restrictor)
-        self._interval_index = self._interval_step_count = 0
+        # By `is_heavy_release`, so that a light release never waits for a heavy one.
+        self._checkers = {False: _RestrictionChecker(), True: _RestrictionChecker()}
 
     def create_entry(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
@@ -72,7 +108,9 @@ class RequestValidator:
             if get_release_id(network_snapshot_id, statistic_ids) != request.release_id:
                 raise InvalidRequest("the release id does not match the request")
             if restricted_ids := get_restricted_ids(request.restrictions, self._site_name):
-                self._check_restricted_ids(dataset, snapshot, request, restricted_ids, time_ms)
+                value_count = sum(result.statistic.value_count for result in results)
+                checker = self._checkers[is_heavy_release(request.definitions, value_count)]
+                checker.check_ids(dataset, snapshot, request.definitions, restricted_ids, time_ms)
             draw_ids = get_draw_ids(dataset.lineage, snapshot, restricted_ids or statistic_ids)
             draws, statistics = [], []
             cost, charge = None, ""
@@ -92,35 +130,6 @@ class RequestValidator:
         day = call.time_ms // MILLISECONDS_PER_DAY if is_clock_behind else 0
         entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
         return entry, statistics
-
-    def _check_restricted_ids(
-        self,
-        dataset: Dataset,
-        snapshot: str,
-        request: ReleaseRequest,
-        restricted_ids: tuple[bytes, ...],
-        time_ms: int,
-    ) -> None:
-        """Under the id of another statistic, one noise stream would cover two different values."""
-        if len(restricted_ids) != len(request.definitions):
-            raise InvalidRequest("a restriction must have one statistic id per definition")
-        schema = dataset.schemas[dataset.snapshots[snapshot].schema_version - 1]
-        restrictor = self._get_restrictor(schema, get_form_version(dataset.lineage))
-        if (index := time_ms // RESTRICTION_INTERVAL_MS) != self._interval_index:
-            self._interval_index, self._interval_step_count = index, 0
-        for definition, restricted_id in zip(request.definitions, restricted_ids, strict=True):
-            if restricted_id == get_statistic_id(definition):
-                continue
-            # The repeat of a restored release has no attempt, and is not sent again.
-            if request.attempt and self._interval_step_count >= RESTRICTION_STEPS_PER_INTERVAL:
-                raise ValidationPostponed
-            previous_step_count = restrictor.step_count
-            expected_id = restrictor.get_restricted_id(definition)
-            self._interval_step_count += restrictor.step_count - previous_step_count
-            if restricted_id != expected_id:
-                raise InvalidRequest(
-                    f"a restriction does not match its definition under the schema of {snapshot!r}"
-                )
 
     def _resolve_uncached_snapshot(self, encoded: bytes) -> tuple[bytes, str]:
         """Return the network snapshot id and this site's snapshot id."""
@@ -164,8 +173,8 @@ def _create_validator(encoded_schema: bytes) -> DefinitionValidator:
     return DefinitionValidator(decode_schema(encoded_schema))
 
 
-def _create_restrictor(encoded_schema: bytes, form_version: int) -> Restrictor:
-    return Restrictor(_create_validator(encoded_schema).schema, form_version)
+def _create_restrictor(encoded_schema: bytes) -> Restrictor:
+    return Restrictor(_create_validator(encoded_schema).schema)
 
 
 @lru_cache(maxsize=256)
