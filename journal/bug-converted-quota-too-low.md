@@ -13,6 +13,8 @@ be computed again, because those versions never recorded who paid for a release.
 the upgrade finds the sites that left and returned, and adds the same bound there, up to what the site has charged.
 
 **Wrong guess.** The first fix left that case open, because raising every converted account seemed the only safe way.
+The second took a withdrawn proposal for a site's absence, and turned a charge of 6 into 12, as an independent tester
+(a model) found. Only rosters with a network snapshot count now.
 
 **Test.** `tests/coordinator/test_determinism.py`.
 

@@ -69,7 +69,9 @@ def test_upgrade_raises_no_converted_quota_if_no_site_has_returned():
     log.create_analyst("ada", "3")
     log.publish_release(log.admit_names(["first"], "ada", columns=None).release_id)
     log.apply_entry(commands.StartIncarnation(1, 0, 1))
+    log.submit_command(commands.ProposeRoster(DATASET, SITES[1:]))  # It never becomes active.
     log.change_roster(SITES[:2])
+    log.change_roster(SITES[:1])
     log.publish_release(log.admit_names(["second"], "ada").release_id)
     log.publish_release(log.admit_names(["of another analyst"]).release_id)
     log.start_incarnation()

@@ -170,9 +170,10 @@ class Archive:
         record = self._records.get(_ROSTER + roster_id)
         return None if record is None else decode_roster(record)
 
-    def list_rosters(self) -> list[Roster]:
-        """Return every roster that was ever proposed, in any dataset."""
-        return [decode_roster(record) for _, record in self._records.scan(_ROSTER)]
+    def list_used_rosters(self) -> list[Roster]:
+        """Return the rosters that have a network snapshot, which a withdrawn proposal lacks."""
+        roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
+        return list(filter(None, map(self.find_roster, sorted(roster_ids))))
 
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:

@@ -153,7 +153,7 @@ class Quotas:
         most what the analyst is charged now, and at most what that site has charged. If the site
         has returned since, nothing shows whether its amount includes the sum, so that is added.
         """
-        returned_sites = _find_returned_sites(self._archive.list_rosters())
+        returned_sites = _find_returned_sites(self._archive.list_used_rosters())
         for name, analyst in self._state.analysts.items():
             for dataset, account in analyst.accounts.items():
                 if analyst.has_default_quota or account.legacy_charge or not account.roster_id:
