@@ -6,7 +6,8 @@ new token. A repeat got its saved document, a site rotated, and a late copy was 
 **Cause.** Only the log remembered a `Call-Id`, and the API decides some outcomes without it.
 
 **Fix.** Before it answers, the API logs a `RecordOutcome` for each 400, 404 and `idempotency_conflict` of a write, and
-for a repeat that has neither a key nor a pinned snapshot.
+for a repeat that has neither a key nor a pinned snapshot. The first fix logged a failed `GET` too, which an independent
+tester (a model) found.
 
 **Test.** `tests/integration/test_call_copies.py`.
 

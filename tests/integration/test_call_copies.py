@@ -1,9 +1,12 @@
 """Copies of one call that arrive late, as after a pause of a coordinator or on a congested path."""
 
+import json
+
 import pytest
 
 from tests.support import ages
 from tests.support.api import check_problem
+from tests.support.network import run_command
 from tests.support.recovery import start_ages_network
 
 
@@ -71,3 +74,15 @@ def test_late_copies_get_the_outcomes_that_need_no_change(network):
     assert network.request_release(statistics, headers=create_headers("b", 1)).body == expected
     ages.publish_rows(network, "site-01", "s2", 30)
     assert network.request_release(statistics, headers=create_headers("b", 0)).body == expected
+
+
+def test_failed_read_is_not_logged(network):
+    def get_last_index():
+        result = run_command("cluster", "status", network.directory / "coordinator", "--json")
+        return json.loads(result.stdout)["nodes"][0]["details"]["last_index"]
+
+    first_index, call_count = get_last_index(), 50
+    for number in range(call_count):
+        headers = {"Call-Id": f"{number:032x}.0"}
+        assert network.call_api("GET", "/v1/analysts/rina", headers=headers).status == 404
+    assert get_last_index() - first_index < call_count

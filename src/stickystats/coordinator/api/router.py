@@ -123,7 +123,8 @@ class Router:
 
     async def _dispatch_call(self, call: ApiCall) -> ApiResponse:
         if isinstance(call, ApiRequest):
-            is_write = call.call is not None and call.route not in _READING_POST_ROUTES
+            is_read = call.route.startswith("GET ") or call.route in _READING_POST_ROUTES
+            is_write = call.call is not None and not is_read
             return await (self._answer_write if is_write else self.routes[call.route])(call)
         if isinstance(call, CheckAccess):
             await self._authenticator.check_access(call)
