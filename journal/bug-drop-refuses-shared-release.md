@@ -17,5 +17,8 @@ analyst. An unknown spelling is canonicalized for the redirect's snapshot, and i
 again. So does the sender of a spelling beyond the 16 that a request stores, which used to end the release for
 everybody. The Python client sends the request again by itself.
 
+**What failed.** An independent tester (a model) found that a waiting `POST` of such a spelling still got
+`snapshot_retired`. It now gets `release_split` too.
+
 **Found on the way.** A successor lost `requires_charged_draws`, so a request that had been refused before a restore
 could be charged after a drop. `tests/coordinator/test_supersession.py` shows it.

@@ -264,8 +264,9 @@ def test_progress_names_missing_sites_and_follows_redirects(start_server):
     assert server.requests[-1][0].startswith("/v1/releases/dd?")
 
 
-def test_request_is_sent_again_if_its_release_was_split(start_server):
-    server = start_server(build_pending("site-02"), build_problem(409, "release_split"), SAVED)
+@pytest.mark.parametrize("responses", [[], [build_pending("site-02")]])
+def test_request_is_sent_again_if_its_release_was_split(start_server, responses):
+    server = start_server(*responses, build_problem(409, "release_split"), SAVED)
     Client([server.url], "secret").count("patients", rho=1)
     assert server.requests[-1][0].startswith("/v1/releases?")
 

@@ -1,7 +1,13 @@
 """Requests that share a pending release each get their own answer if a drop makes them differ."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from stickystats.coordinator.api.endpoints.releases import ReleaseHandlers
+from stickystats.coordinator.api.messages import ApiRequest
+from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.model import MAX_SOURCES, Refused
 from tests.coordinator.test_supersession import FEMALE, NEW_SITES, NOT_MALE, create_extended_log
 
@@ -63,11 +69,29 @@ def test_analyst_with_two_requests_finds_each_by_its_body(log):
     ]
 
 
-def test_too_many_spellings_affect_only_their_sender(log):
+def admit_max_spellings(log):
     old_id = admit_pooled_count(log, NOT_MALE, "ada")
     for count in range(MAX_SOURCES):
         spelling = NOT_MALE | {"where": NOT_MALE["where"] + " " * count}
         admit_pooled_count(log, spelling, "administrator", None)
+    return old_id
+
+
+def test_waiting_post_of_an_unstored_spelling_is_told_to_send_it_again(log):
+    old_id = admit_max_spellings(log)
+    admit_pooled_count(log, REWORDED, "bob")
+    replace_site(log)
+    handlers = AsyncMock(_backend=Mock(machine=log.machine, loop=Mock(time=lambda: 0)))
+    handlers._admit_first_time.return_value = old_id
+    handlers._wait_for_response.return_value = log.machine.get_release(old_id)
+    request = ApiRequest("", None, {}, {}, None, b"")
+    with pytest.raises(Problem) as error:
+        asyncio.run(ReleaseHandlers.create_release(handlers, request))
+    assert error.value.code == "release_split"
+
+
+def test_too_many_spellings_affect_only_their_sender(log):
+    old_id = admit_max_spellings(log)
     admit_pooled_count(log, REWORDED, "bob")
     replace_site(log)
     release_id = log.get_final_release(old_id, "ada").release_id

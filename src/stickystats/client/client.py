@@ -368,7 +368,7 @@ class Client:
                     is_hedged=True,
                 )
             except ReleaseSplit:
-                if method == first_call[0]:
+                if first_call[0] == "GET":
                     raise
                 method, path, body, headers = first_call  # The body selects one of the releases.
                 continue
