@@ -23,6 +23,8 @@ state, and upgrade. All three are the same system, so it gives A and B the same 
 requires that A keeps its identity: otherwise its repeat has fresh noise, and the ledger shows one charge for two
 draws. The second requires that of B. So they differ in the third too. Any look-up in the ledgers, including a
 restriction to the new form, therefore trades a second draw that is charged for one that is not.
+This covers the snapshots that 0.5.0 can have drawn on. A draw's identity includes its snapshot id, so a snapshot that is
+first published after the upgrade could use the new form. That has not been attempted.
 
 Of 3,000 random pairs with up to 12 conditions on five columns, one still had two forms, because its
 expansion exceeded 48 conditions. Canonicalizing such a filter took 1.7 ms on average, on a busy machine.

@@ -19,3 +19,6 @@ a restore of that backup, the coordinator's state is the same in both. The first
 is a second draw. So the second gets the old cost too, and a refusal would deny the first its saved answer. Asking the
 sites moves the same argument to a site's backup. An analyst who needs the stated width can subtract one unit of the
 column divided by `expected_count` from the margin.
+
+The argument holds only while a site uses a snapshot that 0.5.0 can have drawn on. A price that changes once every site
+has rotated has not been attempted.
