@@ -18,7 +18,9 @@ again. So does the sender of a spelling beyond the 16 that a request stores, whi
 everybody. The Python client sends the request again by itself.
 
 **What failed.** An independent tester (a model) found that a waiting `POST` of such a spelling still got
-`snapshot_retired`. It now gets `release_split` too.
+`snapshot_retired`. It now gets `release_split` too. The drop had also released its key, so after a rotation it was
+drawn and charged again. The key now stays bound unless the first successor is refused. If the spelling needs its own
+release, and only that is refused, its sender must use a new key for a later snapshot.
 
 **Found on the way.** A successor lost `requires_charged_draws`, so a request that had been refused before a restore
 could be charged after a drop. `tests/coordinator/test_supersession.py` shows it.

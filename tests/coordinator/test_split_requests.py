@@ -114,3 +114,25 @@ def test_reworded_repeat_follows_the_redirect(log, is_published):
     assert admit_pooled_count(log, REWORDED, "bob", None, snapshot=snapshot) == expected_id
     with pytest.raises(Refused, match="was used with another request"):
         admit_pooled_count(log, FEMALE, "ada")
+
+
+@pytest.mark.parametrize("statistic", [REWORDED, FEMALE])
+def test_key_of_an_unstored_spelling_keeps_its_snapshot(log, statistic):
+    old_id = admit_max_spellings(log)
+    admit_pooled_count(log, statistic, "bob")
+    replace_site(log)
+    log.rotate_snapshot("site-a", "s1")
+    request = log.requests[admit_pooled_count(log, statistic, "bob")]
+    shared = log.get_final_release(old_id, "ada")
+    assert request.network_snapshot_id == shared.network_snapshot_id
+    assert (request is shared) == (statistic is REWORDED)
+
+
+def test_refusal_releases_the_key_of_an_unstored_spelling(log):
+    old_id = admit_max_spellings(log)
+    admit_pooled_count(log, REWORDED, "bob")
+    replace_site(log)
+    log.refuse_release(log.get_final_release(old_id, "ada").release_id)
+    log.rotate_snapshot("site-a", "s1")
+    request = log.requests[admit_pooled_count(log, REWORDED, "bob")]
+    assert request.network_snapshot_id == log.dataset.network_snapshot_id

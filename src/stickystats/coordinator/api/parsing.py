@@ -77,6 +77,8 @@ class BodyParser:
             release_id = result[1].get_release_id(network_id)
             is_target = release_id in (redirect.release_id, *redirect.targets_by_source.values())
             if not is_target and idempotency_key is not None and new_key is None:
+                if redirect.targets_by_analyst.get(caller.name) == ():
+                    continue  # Its source was not stored, so it has no release yet.
                 raise create_conflict_error(idempotency_key)
             if not is_target or not self._backend.machine.admission.is_admitted(release_id):
                 return original

@@ -18,7 +18,12 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
-from stickystats.coordinator.state.model import CoordinatorState, Request, get_source_digest
+from stickystats.coordinator.state.model import (
+    UNSTORED_SOURCE,
+    CoordinatorState,
+    Request,
+    get_source_digest,
+)
 from stickystats.coordinator.state.open_requests import OpenRequests
 from stickystats.coordinator.state.pooled import PooledMechanisms
 from stickystats.coordinator.state.redirects import UNRESOLVABLE_REFUSAL, create_redirect
@@ -116,6 +121,10 @@ class Supersession:
         if not successors:
             return self._refuse_request(old)
         self._queue.remove_request(old)
+        if (unstored := old.senders.get(UNSTORED_SOURCE)) is not None:
+            first_part = successors[0][0]  # Their keys stay bound unless this part is refused.
+            first_part.senders[UNSTORED_SOURCE] = unstored
+            first_part.key_groups += unstored.key_groups
         targets: dict[bytes, bytes] = {}
         ended_groups = set(old.key_groups)
         for part, request in successors:
