@@ -133,3 +133,12 @@ def test_nothing_is_cut_off_in_a_narrow_window(page, network):
         page.evaluate(f"location.hash = '#/{path}'")
         expect(page.locator(selector).first).to_be_visible()
         assert page.evaluate(FIND_OVERFLOWS) == []
+
+
+def test_page_loads_under_a_csp_that_allows_no_trusted_types_policy(page, network):
+    response = network.call_api("GET", "/")
+    policy = response.headers["Content-Security-Policy"].replace("worker-url", "'none'")
+    headers = {"Content-Security-Policy": policy, "Content-Type": "text/html"}
+    page.route(f"{network.url}/", lambda route: route.fulfill(body=response.body, headers=headers))
+    page.goto(network.url)
+    expect(page.get_by_label("Token", exact=True)).to_be_visible()

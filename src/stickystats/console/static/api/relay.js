@@ -1,7 +1,8 @@
 // A page's CSP is fixed when it loads, so it calls a replica that it learns of later in a worker.
 
 // The CSP allows this one policy, which can create no markup and no other script URL.
-const policy = globalThis.trustedTypes?.createPolicy("worker-url", { createScriptURL: getUrl });
+// It is created at first use, because a proxy's own CSP may forbid it.
+let policy;
 
 function getUrl() {
   return "/console/api/worker.js";
@@ -29,6 +30,7 @@ function fetchInWorker(worker, url, { signal, ...options }) {
 /** Resolves to `async (url, options) => ({status, blob})`. Rejects if the worker does not load. */
 export function startRelay() {
   return new Promise((resolve, reject) => {
+    policy ??= globalThis.trustedTypes?.createPolicy("worker-url", { createScriptURL: getUrl });
     const worker = new Worker(policy?.createScriptURL("") ?? getUrl());
     worker.onmessage = () => resolve((url, options) => fetchInWorker(worker, url, options));
     worker.onerror = reject;
