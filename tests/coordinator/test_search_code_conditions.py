@@ -103,3 +103,14 @@ def test_scan_of_the_index_bounds_its_truth_tables(tmp_path, monkeypatch):
     search_index.append_segment(path, 0, entries)
     pages = [search_index.search_segments(path, before, None, search, 50) for before in (3, 2, 1)]
     assert pages == [([], 2), ([], 1), ([0], 0)]
+
+
+def test_large_condition_is_charged_only_for_its_truth_tables():
+    schema = create_schema([f"{index:05d}" for index in range(20_000)])
+    texts = [f"age > {age} OR smoker" for age in range(49)]
+    statistics = [normalize_where(where, schema) for where in texts]
+    matcher = search_index.EntryMatcher(search := create_search("sex <> '00001'", schema))
+    assert not matcher.matches_entry(create_search_entry(statistics, []), None)
+    assert matcher.table_work < search_index.MAX_TABLE_WORK // 50
+    statistics.append(normalize_where("sex <> '00001' AND (sex = '00007' OR smoker)", schema))
+    assert search.matches_entry(create_search_entry(statistics, []))

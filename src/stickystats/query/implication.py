@@ -29,9 +29,9 @@ def fits_truth_table(predicate: Predicate) -> bool:
 def implies_condition(premise: Predicate, condition: Predicate, schema: Schema) -> bool:
     """Return whether each row that matches `premise` matches `condition`; False if undecided.
 
-    Both are canonical. `schema` needs only the columns of `condition`.
+    `condition` is canonical, and `premise` is a result of `project_predicate`. `schema` needs only
+    the columns of `condition`.
     """
-    premise = _project_predicate(premise, schema)
     if isinstance(premise, Constant) or isinstance(condition, Constant):
         return False
     simplifier = Simplifier(schema)
@@ -44,7 +44,7 @@ def implies_condition(premise: Predicate, condition: Predicate, schema: Schema) 
     return find_constant(counterexample, leaves_by_column, schema) == FALSE
 
 
-def _project_predicate(node: Predicate, schema: Schema) -> Predicate:
+def project_predicate(node: Predicate, schema: Schema) -> Predicate:
     """Replace each leaf that `schema` cannot express by TRUE, which can only add rows."""
     if isinstance(node, Constant):
         return node
@@ -53,7 +53,7 @@ def _project_predicate(node: Predicate, schema: Schema) -> Predicate:
             node, schema.get_column(node.column)
         )
         return node if is_valid else TRUE
-    terms = [_project_predicate(term, schema) for term in node.terms]
+    terms = [project_predicate(term, schema) for term in node.terms]
     kept_terms = tuple(term for term in terms if term != TRUE)
     is_true = not kept_terms or (isinstance(node, Or) and TRUE in terms)
     return TRUE if is_true else type(node)(kept_terms)

@@ -6,13 +6,18 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stickystats.coordinator.api import indexing
 from stickystats.coordinator.api.endpoints import catalogue
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.server import search_index
-from stickystats.coordinator.server.search import Search
+from stickystats.coordinator.server.search import Search, canonicalize_filter
 from stickystats.coordinator.state.archive import CatalogueEntry
+from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.schema import encode_schema
+from stickystats.query.statistic_codec import encode_statistic
+from tests.query.test_normal_form import create_schema, normalize_where
 from tests.support.query import build_definition
 
 COMMON, RARE = build_definition(where="age > 1"), build_definition(where="smoker")
@@ -54,12 +59,12 @@ def create_index(archive, directory=Path(), indexed_count=0):
     return index
 
 
-def scan_catalogue(archive, before, dataset=None, terms=(), limit=50, index=None):
+def scan_catalogue(archive, before, dataset=None, terms=(), limit=50, index=None, filters=()):
     backend = SimpleNamespace(machine=SimpleNamespace(archive=archive))
     index = index or create_index(archive)
     handlers = catalogue.CatalogueHandlers(backend, None, AnalystQueues(InlinePool()), index)
     return asyncio.run(
-        handlers.scan_catalogue("ada", dataset, Search(tuple(terms)), limit, range(before))
+        handlers.scan_catalogue("ada", dataset, Search(tuple(terms), filters), limit, range(before))
     )
 
 
@@ -158,3 +163,32 @@ def test_index_is_unused_after_a_state_transfer_until_it_is_verified(tmp_path):
     assert not index.covers(256)
     asyncio.run(index._load_size())
     assert index.covers(256)
+
+
+@pytest.mark.parametrize("indexed_count", [0, indexing.BATCH_SIZE])
+@pytest.mark.parametrize(
+    ("dataset", "version", "inherited_contexts", "is_match"),
+    [
+        ("patients", 1, [], True),
+        ("patients", 2, [], False),
+        ("patients", 2, [(1, 3)], True),
+        ("visits", 1, [], False),
+    ],
+)
+def test_filter_is_not_simplified_by_a_narrower_schema(
+    dataset, version, inherited_contexts, is_match, indexed_count, tmp_path
+):
+    """Only in version 1 of `patients` does the searched filter equal `smoker`."""
+    schema = create_schema(("f", "m", "x"))
+    schemas = [replace(schema, dataset="visits"), schema, create_schema()]
+    pairs = [(encode_schema(item), CURRENT_FORM_VERSION) for item in schemas]
+    filters = canonicalize_filter("smoker AND sex IN ('f', 'm')", pairs)
+    entry = CatalogueEntry(b"id", dataset, b"", (encode_statistic(normalize_where("smoker")),))
+    archive = SimpleNamespace(
+        get_catalogue_entry=lambda _: entry,
+        get_network=lambda _: SimpleNamespace(record=SimpleNamespace(schema_version=version)),
+        list_inherited_contexts=lambda _: inherited_contexts,
+    )
+    index = create_index(archive, tmp_path, indexed_count)
+    assert index.size == indexed_count
+    assert bool(scan_catalogue(archive, 1, index=index, filters=filters)["releases"]) == is_match

@@ -1,5 +1,6 @@
 """What a search of the catalogue matches: words, and filters in any equivalent spelling."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
 
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from stickystats.query.conditions import PredicateBuilder
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.implication import fits_truth_table, implies_condition
+from stickystats.query.implication import fits_truth_table, implies_condition, project_predicate
 from stickystats.query.normal_form import Normalizer
 from stickystats.query.parser import parse_where
 from stickystats.query.predicate import TRUE, And, Or, Predicate, format_predicate, iterate_leaves
@@ -43,11 +44,21 @@ class _Condition(msgspec.Struct, frozen=True, eq=False):
     table_work: int | None  # None if `predicate` is too large for a truth table.
 
 
+class SchemaVersion(msgspec.Struct, frozen=True):
+    dataset: str
+    number: int
+
+    def includes_version(self, other: "SchemaVersion") -> bool:
+        """Return whether this schema allows every row that `other` allows."""
+        return self.dataset == other.dataset and self.number >= other.number
+
+
 class SearchedFilter(msgspec.Struct, frozen=True):
     """With `measured_column`, it applies only to the means and variances of that column."""
 
     conditions: tuple[_Condition, ...]
     measured_column: str | None
+    version: SchemaVersion  # `conditions` omits what holds for every row of this schema.
 
 
 class Search(msgspec.Struct, frozen=True):
@@ -62,8 +73,8 @@ class Search(msgspec.Struct, frozen=True):
     def __bool__(self) -> bool:
         return bool(self.words or self.filters)
 
-    def matches_entry(self, entry: SearchEntry) -> bool:
-        return EntryMatcher(self).matches_entry(entry)
+    def matches_entry(self, entry: SearchEntry, version: SchemaVersion | None = None) -> bool:
+        return EntryMatcher(self).matches_entry(entry, version)
 
 
 class EntryMatcher:
@@ -74,12 +85,18 @@ class EntryMatcher:
         self._implications: dict[tuple[bytes, _Condition], bool] = {}
         self.table_work = self._work_limit = 0
 
-    def matches_entry(self, entry: SearchEntry) -> bool:
+    def matches_entry(self, entry: SearchEntry, version: SchemaVersion | None) -> bool:
+        """`version` is the oldest schema that the entry can have, or None for any schema."""
         words, filters = self._search.words, self._search.filters
         self._work_limit = self.table_work + MAX_TABLE_WORK
         return all(word in entry.text for word in words) and (
             not filters
-            or any(self._includes_filter(own, item) for item in filters for own in entry.filters)
+            or any(
+                self._includes_filter(own, item)
+                for item in filters
+                if version is None or item.version.includes_version(version)
+                for own in entry.filters
+            )
         )
 
     def _includes_filter(self, saved: _SavedFilter, searched: SearchedFilter) -> bool:
@@ -100,8 +117,10 @@ class EntryMatcher:
         if (key := (encoded_premise, condition)) not in self._implications:
             if condition.table_work is None or self.table_work >= self._work_limit:
                 return False
-            self.table_work += condition.table_work + len(encoded_premise)
             premise = PredicateDecoder().decode_canonical_node(encoded_premise, 1)
+            premise = project_predicate(premise, condition.schema)
+            condition_work = _TABLE_WORK if premise == TRUE else condition.table_work
+            self.table_work += condition_work + len(encoded_premise)
             result = implies_condition(premise, condition.predicate, condition.schema)
             self._implications[key] = result
         return self._implications[key]
@@ -142,7 +161,9 @@ def _create_condition(term: Predicate, schema: Schema, measured_column: str | No
     return _Condition(_hash_condition(term), term, replace(schema, columns=columns), table_work)
 
 
-def _iterate_forms(where: str, schema: Schema, form_version: int) -> Iterator[SearchedFilter]:
+def _iterate_forms(
+    where: str, schema: Schema, form_version: int, version: SchemaVersion
+) -> Iterator[SearchedFilter]:
     """Yield the form of `where` in a count, and in a mean of each nullable column that it tests."""
     simplifier = Simplifier(schema)
     normalizer = Normalizer(simplifier, form_version)
@@ -152,7 +173,8 @@ def _iterate_forms(where: str, schema: Schema, form_version: int) -> Iterator[Se
     for name in (None, *names):
         form = simplifier.name_categories(normalizer.normalize_predicate(predicate, name))
         terms = () if name and form == TRUE else _list_conjuncts(form)
-        yield SearchedFilter(tuple(_create_condition(term, schema, name) for term in terms), name)
+        conditions = tuple(_create_condition(term, schema, name) for term in terms)
+        yield SearchedFilter(conditions, name, version)
 
 
 def canonicalize_filter(
@@ -160,13 +182,18 @@ def canonicalize_filter(
 ) -> tuple[SearchedFilter, ...]:
     """Return `Search.filters`, given each schema with the form version of its lineage.
 
-    Raises InvalidRequest unless `where` is valid in some schema.
+    `schemas` has every version of each of its datasets, newest first. Raises InvalidRequest unless
+    `where` is valid in some schema.
     """
     filters: list[SearchedFilter] = []
     errors = []
-    for encoded_schema, form_version in schemas:
+    pairs = [(decode_schema(encoded), form_version) for encoded, form_version in schemas]
+    remaining_counts = Counter(schema.dataset for schema, _ in pairs)
+    for schema, form_version in pairs:
+        version = SchemaVersion(schema.dataset, remaining_counts[schema.dataset])
+        remaining_counts[schema.dataset] -= 1
         try:
-            filters.extend(_iterate_forms(where, decode_schema(encoded_schema), form_version))
+            filters.extend(_iterate_forms(where, schema, form_version, version))
         except InvalidRequest as error:
             errors.append(error)
     if not filters:

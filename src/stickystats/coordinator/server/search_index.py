@@ -13,7 +13,13 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from stickystats.coordinator.server.search import MAX_TABLE_WORK, EntryMatcher, Search, SearchEntry
+from stickystats.coordinator.server.search import (
+    MAX_TABLE_WORK,
+    EntryMatcher,
+    SchemaVersion,
+    Search,
+    SearchEntry,
+)
 from stickystats.coordinator.server.summaries import get_search_entry
 from stickystats.coordinator.state.archive import CatalogueEntry
 
@@ -104,4 +110,5 @@ def _is_match(
 ) -> bool:
     if entry is None or dataset not in (None, entry[0]):
         return False
-    return matcher.matches_entry(entry[1])
+    # The index holds no schema versions. The caller tests each match again with its record.
+    return matcher.matches_entry(entry[1], SchemaVersion(entry[0], 1))

@@ -6,7 +6,12 @@ from typing import Any
 import msgspec
 
 from stickystats.coordinator.server.canonicalization import CanonicalRequest, decode_cached_schema
-from stickystats.coordinator.server.search import Search, SearchEntry, create_search_entry
+from stickystats.coordinator.server.search import (
+    SchemaVersion,
+    Search,
+    SearchEntry,
+    create_search_entry,
+)
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
@@ -48,11 +53,13 @@ def get_search_entry(definitions: tuple[bytes, ...]) -> SearchEntry:
     return create_search_entry(statistics, map(describe_statistic, statistics))
 
 
-def summarize_release(definitions: tuple[bytes, ...], search: Search) -> list[Summary] | None:
+def summarize_release(
+    definitions: tuple[bytes, ...], search: Search, version: SchemaVersion | None = None
+) -> list[Summary] | None:
     """Return None unless `search` matches the statistics' full descriptions."""
     statistics = list(map(decode_statistic, definitions))
     descriptions = list(map(describe_statistic, statistics))
-    if search and not search.matches_entry(create_search_entry(statistics, descriptions)):
+    if search and not search.matches_entry(create_search_entry(statistics, descriptions), version):
         return None
     return [
         Summary(statistic.kind, _shorten_description(description))
@@ -61,9 +68,9 @@ def summarize_release(definitions: tuple[bytes, ...], search: Search) -> list[Su
 
 
 def summarize_releases(
-    releases: list[tuple[bytes, ...]], search: Search
+    releases: list[tuple[tuple[bytes, ...], SchemaVersion | None]], search: Search
 ) -> list[list[Summary] | None]:
-    return [summarize_release(definitions, search) for definitions in releases]
+    return [summarize_release(definitions, search, version) for definitions, version in releases]
 
 
 def forecast_statistic(

@@ -15,7 +15,12 @@ from stickystats.coordinator.api.messages import (
 )
 from stickystats.coordinator.api.requests import get_integer_parameter
 from stickystats.coordinator.api.responses import Problem, create_json_response
-from stickystats.coordinator.server.search import Search, SearchedFilter, canonicalize_filter
+from stickystats.coordinator.server.search import (
+    SchemaVersion,
+    Search,
+    SearchedFilter,
+    canonicalize_filter,
+)
 from stickystats.coordinator.server.search_index import DamagedIndex, search_segments
 from stickystats.coordinator.server.summaries import summarize_releases
 from stickystats.coordinator.state.archive import CatalogueEntry
@@ -135,6 +140,13 @@ class CatalogueHandlers:
             matches, cursor = [], index_end
         return [*reversed(range(index_end, numbers.stop)), *matches], cursor
 
+    def _get_schema_version(self, entry: CatalogueEntry) -> SchemaVersion:
+        """A release that was pending during a drop can have the definitions of an older schema."""
+        archive, network_id = self._backend.machine.archive, entry.network_snapshot_id
+        numbers = [number for number, _ in archive.list_inherited_contexts(network_id)]
+        numbers.append(archive.get_network(network_id).record.schema_version)
+        return SchemaVersion(entry.dataset, min(numbers))
+
     async def _describe_matches(
         self,
         analyst: str,
@@ -148,9 +160,12 @@ class CatalogueHandlers:
             for number, entry in entries.items()
             if entry.release_id is not None and dataset in (None, entry.dataset)
         ]
-        definitions = [entry.definitions for _, _, entry in candidates]
+        releases = [
+            (entry.definitions, self._get_schema_version(entry) if search.filters else None)
+            for _, _, entry in candidates
+        ]
         summaries = await self._queues.run_job(
-            analyst, size_bytes, partial(summarize_releases, definitions, search)
+            analyst, size_bytes, partial(summarize_releases, releases, search)
         )
         return [
             {
