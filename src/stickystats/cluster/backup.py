@@ -65,6 +65,7 @@ from stickystats.site.server.keys_file import load_keys
 from stickystats.site.state.administration import OutdatedKeys
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 from stickystats.store.page_cache import evict_cached_pages
+from stickystats.store.presence import is_present
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -112,7 +113,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             )
             evict_cached_pages(written_path, syncs_first=True)
             _extract_files(written_path, passphrase, restored)
-            _verify_files(restored, required_index, path.exists())
+            _verify_files(restored, required_index, is_present(path))
             _renew_replicas(restored, description)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
@@ -192,7 +193,7 @@ def _renew_replicas(
     for config_path, config in list_members(directory):
         fields: dict[str, Any] = description.addresses.get(config.name, {})
         updated = msgspec.structs.replace(config, **fields)
-        if config_path.exists():
+        if is_present(config_path):
             write_config(config_path, updated)
         else:
             create_missing_replica(config_path.parent, updated)
@@ -262,7 +263,9 @@ def _create_work_directory(source: Node) -> Iterator[Path]:
     with lock_directory(directory.parent):
         shutil.rmtree(directory, ignore_errors=True)
         paths = [source.config.data_directory / name for name in DATABASE_NAMES]
-        required_bytes = sum(it.stat().st_size for it in paths if it.exists()) + LOG_RESERVE_BYTES
+        required_bytes = (
+            sum(it.stat().st_size for it in paths if is_present(it)) + LOG_RESERVE_BYTES
+        )
         if (free_bytes := shutil.disk_usage(directory.parent).free) < required_bytes:
             raise ClusterError(
                 f"a backup needs {required_bytes >> 20} MiB in {directory.parent}, which has "

@@ -45,6 +45,7 @@ from stickystats.runtime.net.revocations import (
     create_revocation_list,
 )
 from stickystats.runtime.net.rpc import GroupClient, RpcError
+from stickystats.store.presence import is_present
 
 SUPERSEDED_NAME = "superseded.json"
 SUPERSEDED_FORMAT = 1
@@ -74,7 +75,7 @@ def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     config = load_group_config(group_directory)
     leaves = [Leaf(ADMIN_NAME, ADMIN_NAME, config.certificate_file, config.key_file)]
     for config_path, node in list_members(group_directory):
-        if not config_path.exists():
+        if not is_present(config_path):
             continue
         leaves.append(Leaf(node.name, node.name, node.certificate_file, node.key_file))
         if node.api_certificate_file and node.api_key_file and node.api_address:
@@ -91,13 +92,13 @@ def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
 def renew_certificates(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     """Replace the keys and certificates of `holder`, or of all; return those that were replaced."""
     if len(list_fingerprints(read_authority(group_directory).certificate)) > 1:
-        if not load_group_config(group_directory).key_file.exists():  # Lost with authority.key.
+        if not is_present(load_group_config(group_directory).key_file):  # Lost with authority.key.
             _issue_certificates(group_directory, ADMIN_NAME)
         # Otherwise no command could reach such a replica, not even the one that restarts it.
         remedy = "does not trust the new authority; give it authority.pem, and restart it"
         check_running_replicas(group_directory, "newest_authority", remedy)
     for config_path, config in list_members(group_directory):
-        if config.name == holder and not config_path.exists():
+        if config.name == holder and not is_present(config_path):
             create_missing_replica(config_path.parent, config)
     return _issue_certificates(group_directory, holder)
 
@@ -232,7 +233,7 @@ async def _revoke_serials(group_directory: Path, revocations: Revocations) -> di
 
 def _read_superseded(group_directory: Path) -> _Superseded:
     path = group_directory / SUPERSEDED_NAME
-    if not path.exists():
+    if not is_present(path):
         return _Superseded()
     content = path.read_bytes()
     try:
@@ -250,7 +251,7 @@ def _is_own_certificate(leaf: Leaf, group: str) -> bool:
         with suppress(ValueError):
             # Not by its issuer, which may be an authority that the group has dropped.
             return has_subject(path.read_bytes(), group, leaf.common_name)
-        if not leaf.key_file.exists():
+        if not is_present(leaf.key_file):
             return True
     logger.warning(
         "%s is damaged and was not renewed, since it may be from a public authority; replace it, "

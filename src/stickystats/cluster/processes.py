@@ -91,7 +91,7 @@ def wait_for_recovery(
 
 def stop_cluster(directory: Path, node: str | None = None, host: str | None = None) -> list[str]:
     """Stop the selected replicas that run on this machine; return their names."""
-    nodes = select_nodes(list_nodes(directory), node, host)
+    nodes = select_nodes(listed_nodes := list_nodes(directory), node, host)
     stopped_names = [item.name for item in nodes if get_node_pid(item.config_path)]
     for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
         for item in nodes:
@@ -102,9 +102,20 @@ def stop_cluster(directory: Path, node: str | None = None, host: str | None = No
             nodes = [item for item in nodes if get_node_pid(item.config_path)]
             if not nodes:
                 _reap_children()
+                if node is None and host is None:
+                    _check_unlisted_peers(listed_nodes)
                 return stopped_names
             time.sleep(POLL_INTERVAL_S)
     raise ClusterError(f"still running after SIGKILL: {', '.join(item.name for item in nodes)}")
+
+
+def _check_unlisted_peers(nodes: list[Node]) -> None:
+    """`list_nodes` omits an unreadable directory, so that one failed disk blocks no command."""
+    paths = {path.parents[1] / name / path.name for path, config in nodes for name in config.peers}
+    for path in paths.difference(node.config_path for node in nodes):
+        with contextlib.suppress(PermissionError):
+            if pid := get_node_pid(path):
+                raise ClusterError(f"cannot read {path}, so process {pid} is still running")
 
 
 def signal_node(node: Node, signal_number: int) -> None:

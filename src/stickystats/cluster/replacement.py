@@ -31,6 +31,7 @@ from stickystats.runtime.config import (
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.operations import MOVE_PEER_METHOD, READ_PEERS_METHOD
+from stickystats.store.presence import is_present
 
 
 class Addresses(NamedTuple):
@@ -67,7 +68,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
     uvloop.run(_check_saved_peers(group_directory, name))
-    if not node.config_path.exists():
+    if not is_present(node.config_path):
         create_missing_replica(node.config_path.parent, updated)
         updated = load_node_config(node.config_path)
     changed_files = [
@@ -115,7 +116,7 @@ async def _update_remote_replicas(group_directory: Path, name: str, address: str
     async with StatusClient() as client:
         for node in list_members(group_directory):
             try:
-                if not node.config_path.exists():
+                if not is_present(node.config_path):
                     await client.call(
                         node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address))
                     )
@@ -151,7 +152,7 @@ def _update_sites(nodes: list[Node], name: str, address: str) -> list[Path]:
 
 def _update_client_config(directory: Path, old: NodeConfig, new: NodeConfig) -> list[Path]:
     path = directory / CLIENT_CONFIG_NAME
-    if not path.exists():
+    if not is_present(path):
         return []
     fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     scheme = "https" if old.api_certificate_file else "http"

@@ -12,6 +12,7 @@ from pathlib import Path
 from stickystats.runtime.files import lock_directory, write_private_file
 from stickystats.runtime.segment_files import create_directory
 from stickystats.store.manifest import sync_path
+from stickystats.store.presence import is_present
 
 STAGING_NAME = ".incomplete"
 _MOVED_LIST_NAME = "moved"  # While it exists, the entries that it lists are incomplete.
@@ -21,7 +22,7 @@ _IGNORED_NAMES = {"lost+found"}
 @contextmanager
 def stage_directory(directory: Path, must_be_empty: bool = True) -> Iterator[Path]:
     """Yield an empty directory, whose entries move durably into `directory` on success."""
-    is_new, staging = not directory.exists(), directory / STAGING_NAME
+    is_new, staging = not is_present(directory), directory / STAGING_NAME
     create_directory(directory)
     with lock_directory(directory):
         _discard_staged_files(directory)
@@ -51,17 +52,17 @@ def stage_directory(directory: Path, must_be_empty: bool = True) -> Iterator[Pat
 
 def discard_incomplete_files(directory: Path) -> None:
     """Delete what a killed `stage_directory` has left in `directory`."""
-    if (directory / STAGING_NAME).exists():
+    if is_present(directory / STAGING_NAME):
         with lock_directory(directory):
             _discard_staged_files(directory)
 
 
 def _discard_staged_files(directory: Path) -> None:
     staging = directory / STAGING_NAME
-    if (moved_list := staging / _MOVED_LIST_NAME).exists():
+    if is_present(moved_list := staging / _MOVED_LIST_NAME):
         for name in set(moved_list.read_text().splitlines()).intersection(os.listdir(directory)):
             (directory / name).rename(staging / "files" / name)
         sync_path(directory)
         moved_list.unlink()
-    if staging.exists():
+    if is_present(staging):
         shutil.rmtree(staging)

@@ -23,6 +23,7 @@ from stickystats.runtime.config import (
     parse_address,
 )
 from stickystats.runtime.net.rpc import GroupClient, RpcError
+from stickystats.store.presence import is_present
 
 STATUS_TIMEOUT_S = 5.0
 
@@ -114,7 +115,7 @@ def replace_host(address: str | None, host: str) -> str | None:
 
 def _apply_group_peers(node: Node) -> Node:
     path, config = node
-    if not (path.parents[1] / GROUP_CONFIG_NAME).exists():  # A replica's machine may lack it.
+    if not is_present(path.parents[1] / GROUP_CONFIG_NAME):  # A replica's machine may lack it.
         return node
     peers = config.peers | load_group_config(path.parents[1]).peers
     addresses = {"site_address": config.site_address, "api_address": config.api_address}

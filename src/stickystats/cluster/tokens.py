@@ -17,6 +17,7 @@ from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.runtime.files import open_private_file
 from stickystats.runtime.records.database import RecordDatabase
+from stickystats.store.presence import is_present
 
 
 def reset_token(directory: Path, name: str, client_config_path: Path | None = None) -> str:
@@ -26,7 +27,7 @@ def reset_token(directory: Path, name: str, client_config_path: Path | None = No
     if client_config_path is None:
         client.submit_command(command)
         return token
-    if client_config_path.exists():
+    if is_present(client_config_path):
         fields = _read_client_config(client_config_path)
     else:
         fields = _describe_api(directory)

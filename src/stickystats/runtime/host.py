@@ -35,6 +35,7 @@ from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.tasks import TaskOwner
 from stickystats.runtime.watchdog import BUSY_METHOD, Watchdog
+from stickystats.store.presence import is_present
 
 logger = logging.getLogger(__name__)
 
@@ -123,11 +124,11 @@ class Host(Generic[A]):
         self.is_ready: Callable[[], bool] = lambda: True
         self.comparison = self._replica.comparison
         self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
-        if not self._replica.raft.log.last_index and self._divergence_path.exists():
+        if not self._replica.raft.log.last_index and is_present(self._divergence_path):
             set_aside_file(self._divergence_path, config.data_directory / DAMAGED_DIRECTORY_NAME)
         elif overrides_quorum:
             self._divergence_path.unlink(missing_ok=True)
-        self._is_divergence_saved = self._divergence_path.exists()
+        self._is_divergence_saved = is_present(self._divergence_path)
         if self._is_divergence_saved:
             self.comparison.diverged_names.add(config.name)
         self._replica.selection.is_ready = lambda: (
@@ -348,7 +349,7 @@ class Host(Generic[A]):
         """Files are set aside only at boot. Without peers, they may hold an entry's only copy."""
         while not self._replica.is_trusted:
             await asyncio.sleep(RECHECK_DELAY_RANGE_S[0])
-        if self._replica.peer_names and (self._data_directory / DAMAGED_DIRECTORY_NAME).exists():
+        if self._replica.peer_names and is_present(self._data_directory / DAMAGED_DIRECTORY_NAME):
             await asyncio.to_thread(delete_old_copies, self._data_directory)
 
     async def _hand_over_leadership(self) -> bool:

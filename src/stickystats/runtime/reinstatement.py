@@ -20,6 +20,7 @@ from stickystats.runtime.records.database import (
 )
 from stickystats.runtime.segment_files import SEGMENT_SUFFIX, create_directory, list_set_aside_files
 from stickystats.store.manifest import sync_path
+from stickystats.store.presence import is_present
 
 LOG_DIRECTORY_NAME = "log"
 DAMAGED_DIRECTORY_NAME = "damaged"
@@ -34,17 +35,17 @@ logger = logging.getLogger(__name__)
 def reinstate_files(directory: Path) -> None:
     """Call this before the files in `directory` are opened. It can be repeated after a crash."""
     verified = directory / _VERIFIED_NAME
-    if not verified.exists():
+    if not is_present(verified):
         if not _copy_intact_files(directory):
             return
         (directory / _UNVERIFIED_NAME).rename(verified)
         sync_path(directory)
     log_directory = directory / LOG_DIRECTORY_NAME
-    if (verified / LOG_DIRECTORY_NAME).exists():
-        if log_directory.exists():
+    if is_present(verified / LOG_DIRECTORY_NAME):
+        if is_present(log_directory):
             shutil.rmtree(log_directory)
         (verified / LOG_DIRECTORY_NAME).rename(log_directory)
-    if (verified / DATABASE_NAME).exists():
+    if is_present(verified / DATABASE_NAME):
         # A kill while the empty database was created leaves a journal that would empty this one.
         for name in (f"{DATABASE_NAME}-journal", *DATABASE_NAMES):
             (directory / name).unlink(missing_ok=True)
@@ -117,7 +118,7 @@ def _list_candidates(directory: Path) -> dict[str, Path]:
     """Return the newest set-aside database and its log by name, unless they were replaced."""
     damaged_directory = directory / DAMAGED_DIRECTORY_NAME
     markers = [directory / name for name in (*MARKER_NAMES, DIVERGENCE_MARKER_NAME)]
-    if not damaged_directory.exists() or any(marker.exists() for marker in markers):
+    if not is_present(damaged_directory) or any(is_present(marker) for marker in markers):
         return {}
     segments = (directory / LOG_DIRECTORY_NAME).iterdir()
     if {_is_emptied(path, path.name) for path in segments if path.suffix == SEGMENT_SUFFIX} != {

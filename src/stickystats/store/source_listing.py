@@ -17,6 +17,7 @@ from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
 from stickystats.store.options import LoadError
+from stickystats.store.presence import is_present, list_matches
 from stickystats.store.skipped_files import BACKUP_SUFFIXES, SkipRules, is_hidden_name
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
@@ -281,11 +282,13 @@ def _check_commit_markers(files: Collection[Path]) -> None:
     """Databricks leaves the parts of failed and of overwritten writes beside the current ones."""
     for directory in {path.parent for path in files}:
         stale_paths: set[Path] = set()
-        for marker in directory.glob("_started_*"):
+        for marker in list_matches(directory, "_started_*"):
             transaction_id = marker.name.removeprefix("_started_")
-            if not (directory / f"_committed_{transaction_id}").exists():
-                stale_paths.update(directory.glob(f"*-tid-{glob.escape(transaction_id)}-*"))
-        for marker in directory.glob("_committed_*"):
+            if not is_present(directory / f"_committed_{transaction_id}"):
+                stale_paths.update(
+                    list_matches(directory, f"*-tid-{glob.escape(transaction_id)}-*")
+                )
+        for marker in list_matches(directory, "_committed_*"):
             try:
                 stale_paths.update(
                     directory / it for it in json.loads(marker.read_bytes())["removed"]
@@ -299,10 +302,19 @@ def _check_commit_markers(files: Collection[Path]) -> None:
             )
 
 
+def _has_marker(pattern: Path) -> bool:
+    try:
+        if "*" in pattern.name:
+            return bool(list_matches(pattern.parent, pattern.name))
+        return is_present(pattern)
+    except PermissionError:  # An ancestor of the source can have another user's `metadata`.
+        return False
+
+
 def _check_table_formats(parquet_files: Iterable[Path]) -> None:
     for directory in {parent for path in parquet_files for parent in path.resolve().parents}:
         for table_format, marker in _TABLE_FORMAT_MARKERS.items():
-            if glob.glob(marker, root_dir=directory):
+            if _has_marker(directory / marker):
                 raise LoadError(
                     f"{directory} is a table in the {table_format} format, whose Parquet files "
                     "also hold deleted rows; export its current rows to another directory"

@@ -12,10 +12,11 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.commands import decode_genesis
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
 from stickystats.store.manifest import sync_path
+from stickystats.store.presence import is_present
 
 
 async def confirm_restored_token(backend: Backend, data_directory: Path) -> None:
-    if not (path := data_directory / RESTORED_TOKEN_NAME).exists():
+    if not is_present(path := data_directory / RESTORED_TOKEN_NAME):
         return
     commands, backend.is_confirming_token = decode_genesis(path.read_bytes()), True
     while backend.is_confirming_token:

@@ -46,6 +46,7 @@ from stickystats.runtime.records.record_blocks import (
 from stickystats.runtime.segment_files import MEDIA_ERRORS, set_aside_file
 from stickystats.store.manifest import sync_path
 from stickystats.store.page_cache import evict_cached_pages
+from stickystats.store.presence import is_present
 
 T = TypeVar("T")
 
@@ -104,13 +105,13 @@ class RecordDatabase:
 
     def open(self) -> Checkpoint | None:
         try:
-            return self._open(verifies_records=self._suspect_marker_path.exists())
+            return self._open(verifies_records=is_present(self._suspect_marker_path))
         except DamagedState:
             # SQLite reports a failed read as corruption, so one error proves nothing.
             return self._open(verifies_records=True)
 
     def _list_files(self) -> list[Path]:
-        return [path for name in DATABASE_NAMES if (path := self._path.with_name(name)).exists()]
+        return [path for name in DATABASE_NAMES if is_present(path := self._path.with_name(name))]
 
     def _open(self, verifies_records: bool) -> Checkpoint | None:
         self.close()
@@ -124,7 +125,7 @@ class RecordDatabase:
             writer = self._writer = self._connect(cached_statements=1)
             # Checked first, so that a newer database is neither modified nor set aside.
             version = self._read_version()
-            if self._marker_path.exists():
+            if is_present(self._marker_path):
                 raise DamagedState(f"{self._path} was found damaged")
             writer.execute("PRAGMA journal_mode = WAL")
             writer.execute("PRAGMA synchronous = FULL")

@@ -15,6 +15,7 @@ from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.server.methods import Build, ListBuilds, RecordBuild, register_method
 from stickystats.site.server.stores import list_directory
+from stickystats.store.presence import is_present
 
 BUILD_DIRECTORY_PREFIX = ".publish-"
 
@@ -52,7 +53,8 @@ class BuildRecords:
 
     def _list_builds(self) -> list[Build]:
         builds = []
-        if (self._site_directory / "group.toml").is_file():  # Versions up to 0.5.0 kept no records.
+        # Versions up to 0.5.0 kept no records.
+        if is_present(self._site_directory / "group.toml"):
             builds += list_local_builds(self._site_directory)
         for path in list_directory(self._directory):
             try:

@@ -12,6 +12,7 @@ import msgspec
 
 from stickystats.protocol.messages import DECODE_ERRORS, SiteEvent, encode
 from stickystats.runtime.files import write_private_file
+from stickystats.store.presence import list_matches
 
 FILE_SUFFIX = ".unconfirmed-v1"
 
@@ -29,7 +30,7 @@ def write_unconfirmed_event(site_directory: Path, event: SiteEvent) -> None:
 def read_unconfirmed_events(site_directory: Path) -> list[SiteEvent]:
     """Return the events, oldest first."""
     events = []
-    for path in site_directory.glob(f"[!.]*{FILE_SUFFIX}"):
+    for path in list_matches(site_directory, f"[!.]*{FILE_SUFFIX}"):
         try:
             events.append(msgspec.msgpack.decode(path.read_bytes(), type=SiteEvent))
         except FileNotFoundError:

@@ -1,0 +1,17 @@
+# A failed `stat` counted as an absent file
+
+**Found by** an independent tester (a model), who ran the sweep of system calls with `open`, `stat` and `opendir`.
+
+**How it showed.** After EIO from `stat`, `site publish` loaded a Delta table, whose files hold deleted rows, and
+`cluster down` exited 0 with a replica running. On Python 3.14, a diverged replica also forgot its verdict at a start,
+a reinstatement returned the database without its log, and `certificates renew` omitted a replica.
+
+**Cause.** `glob` hides every `OSError`. From Python 3.14 so does `Path.exists`, which raised EIO before.
+
+**Fix.** `store/presence.py` raises every error except "no such file". A replica's start, the backup and certificate
+commands and the checks of table formats use it. `cluster down` checks that no unlisted peer still runs.
+
+**Test.** `tests/cluster/test_failed_lookups.py`.
+
+**Rejected.** A strict listing of a cluster's directory: one failed disk or stale mount would then block
+`cluster status`. So a command on several groups still omits a group whose directory cannot be listed.
