@@ -16,8 +16,11 @@ revocations.
 **Test.** `test_cutoff_of_a_clock_that_was_ahead_spares_later_certificates` in `tests/runtime/test_transport.py`.
 
 **Limits.** The renewal must run in a directory that has the list: where the revocation ran, or beside a replica that
-received it. For one day after such a cutoff passes, a further revocation keeps that cutoff, so it covers an exempt
-certificate only by its serial number, which the revoking directory must know.
+received it.
+
+**A regression.** A further revocation kept only the higher cutoff, so it exited 0 and missed an exempt certificate
+that another machine had issued. A list now keeps the lower cutoff too, under the key `HOLDER CUTOFF`. See
+`tests/cluster/test_revocation_cutoffs.py`.
 
 **Rejected.** Ignoring a stored list with a future cutoff loses revocations under a clock that is behind. Deleting the
 list fails once a replica has passed it on. Starting the certificate's validity at the cutoff makes it unusable until then.

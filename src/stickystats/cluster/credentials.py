@@ -203,6 +203,14 @@ def _sign_list(group_directory: Path, store: RevocationStore, revocations: Revoc
     previous_number = max((item.number for item in store.lists.get(group, ())), default=0)
     number = max(previous_number + 1, time.time_ns() // 1_000_000)
     merged = store.get_revocations(group).get_effective().merge_with(revocations)
+    # A merge keeps only a holder's highest cutoff, and a certificate can be exempt from that.
+    lower_cutoffs_s = {
+        f"{holder} {earlier_cutoff_s}": cutoff_s
+        for holder, cutoff_s in revocations.cutoffs_s.items()
+        for earlier_cutoff_s in store.list_cutoffs_s(group, holder)
+        if earlier_cutoff_s > cutoff_s
+    }
+    merged = merged.merge_with(Revocations(cutoffs_s=lower_cutoffs_s))
     store.update_list(
         group, create_revocation_list(*authority, number, merged), authority.certificate
     )

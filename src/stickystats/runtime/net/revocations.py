@@ -34,13 +34,15 @@ class Revocations(NamedTuple):
     serials: frozenset[int] = frozenset()
     # By holder: every certificate whose validity starts before this Unix time is revoked. That
     # covers those whose serial numbers the signer does not know, as after a restore.
+    # The key "HOLDER CUTOFF" applies to the holder's certificates that are exempt from CUTOFF.
     cutoffs_s: Mapping[str, int] = {}
 
     def is_revoked(self, identity: Identity) -> bool:
-        cutoff_s = self.get_effective().cutoffs_s.get(identity.name, identity.not_before_s)
-        return identity.serial in self.serials or (
-            identity.not_before_s < cutoff_s
-            and str(cutoff_s) not in identity.exempt_cutoffs.split()
+        exempt_cutoffs = identity.exempt_cutoffs.split()
+        keys = {identity.name, *(f"{identity.name} {item}" for item in exempt_cutoffs)}
+        return identity.serial in self.serials or any(
+            key in keys and identity.not_before_s < cutoff_s and str(cutoff_s) not in exempt_cutoffs
+            for key, cutoff_s in self.get_effective().cutoffs_s.items()
         )
 
     def get_effective(self) -> "Revocations":
@@ -150,8 +152,9 @@ class RevocationStore:
         return any(it.revocations.is_revoked(identity) for it in self.lists.get(identity.group, ()))
 
     def list_cutoffs_s(self, group: str, holder: str) -> list[int]:
-        cutoffs_s = (item.revocations.cutoffs_s for item in self.lists.get(group, ()))
-        return sorted({item[holder] for item in cutoffs_s if holder in item})
+        lists = self.lists.get(group, ())
+        items = (item for it in lists for item in it.revocations.cutoffs_s.items())
+        return sorted({cutoff_s for key, cutoff_s in items if key.partition(" ")[0] == holder})
 
     def get_pem(self, group: str) -> bytes:
         return b"".join(item.pem for item in self.lists.get(group, ()))
