@@ -131,17 +131,20 @@ def _infer_node(template: Node, name: str) -> Node:
     """Only the group port is certain. A coordinator's other ports are as `init` assigns them."""
     config, names = template.config, list(template.config.peers)
     host, port = parse_address(config.peers[name])
+    index_offset = names.index(name) - names.index(config.name)
+    # Not the difference of the group ports: a replacement can change those and keep the others.
+    is_same_port = port == parse_address(config.peers[config.name])[1]
 
     def move_address(address: str | None, port_offset: int) -> str | None:
-        return address and format_address(host, parse_address(address)[1] + port_offset)
+        if address is None:
+            return None
+        return format_address(host, min(max(parse_address(address)[1] + port_offset, 1), 65535))
 
     inferred = msgspec.structs.replace(
         config,
         name=name,
-        site_address=move_address(
-            config.site_address, port - parse_address(config.peers[config.name])[1]
-        ),
-        api_address=move_address(config.api_address, names.index(name) - names.index(config.name)),
+        site_address=move_address(config.site_address, 0 if is_same_port else 2 * index_offset),
+        api_address=move_address(config.api_address, index_offset),
         data_directory=template.config_path.parents[1] / name / "data",
     )
     return Node(inferred.data_directory.with_name(NODE_CONFIG_NAME), inferred)
