@@ -19,3 +19,10 @@ runs, and can still dispute the store. A leader also no longer picks a successor
 
 **Limits.** Equal copies that 0.4.0 or 0.5.0 migrated need every replica once after the upgrade, and so does
 a replica that has just fetched its copy.
+
+**Further faults,** found by a second tester (a model). Both tests are in `tests/site/test_store_comparison.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A disputed store published 700 for 1,000 after a restart without the replica that contradicted it. | The marker outlasted the dispute. | A dispute or refutation deletes it. |
+| After a restart with one replica paused, a request for the first of 8 migrated snapshots waited 50 s. | Each comparison waited 10 s for that replica. | A pass over the stores skips a peer after its first timeout. |

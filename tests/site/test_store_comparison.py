@@ -1,12 +1,17 @@
 """Stores that an earlier version's migration changed, and gave a valid checksum."""
 
+import asyncio
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from stickystats.query.schema import parse_schema
-from stickystats.site.server.store_comparison import compare_checksums
-from stickystats.site.server.stores import TRUST_MARKER_NAME
+from stickystats.runtime.net.rpc import RpcUnavailable
+from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.server import store_comparison
+from stickystats.site.server.store_comparison import StoreComparison, compare_checksums
+from stickystats.site.server.stores import TRUST_MARKER_NAME, StoreDirectory
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME
 from stickystats.store.build.row_checksum import RowChecksum
 from stickystats.store.manifest import MANIFEST_NAME, read_manifest, write_manifest
@@ -31,6 +36,36 @@ from tests.support.stores import build_store
 def test_only_independent_copies_decide_a_verdict(others, expected):
     checksums = [RowChecksum(*fields) for fields in others]
     assert compare_checksums(RowChecksum(b"own", b"a", True), checksums) == expected
+
+
+def compare_after_restart(directory, monkeypatch, peer_contents, store_count=1):
+    """Return the verdict on content b"a", and the peers called. A peer with None times out."""
+    stores, key, called_peers = StoreDirectory(directory), StoreKey("people", "s1", bytes(32)), []
+    (directory / "stores" / key.directory_name).mkdir(parents=True, exist_ok=True)
+    stores.get_verdict = Mock(return_value="pending")
+    stores.get_row_checksum = Mock(return_value=RowChecksum(b"a", b"a", True))
+
+    async def call_peer(peer, request, timeout_s):
+        called_peers.append(peer)
+        if (content := peer_contents[peer]) is None:
+            raise RpcUnavailable("timeout")
+        return RowChecksum(content, content, True)
+
+    monkeypatch.setattr(store_comparison, "call_method", call_peer)
+    asyncio.run(StoreComparison(stores, {"r2": 0, "r3": 1}).compare_stores([key] * store_count))
+    return stores.verdicts[b"a"], called_peers
+
+
+@pytest.mark.parametrize(("content", "expected"), [(b"a", "unknown"), (b"b", "incomplete")])
+def test_dispute_deletes_the_trust_marker(tmp_path, monkeypatch, content, expected):
+    for peer_contents in ([b"a", b"a"], [b"a", content]):
+        compare_after_restart(tmp_path, monkeypatch, peer_contents)
+    assert compare_after_restart(tmp_path, monkeypatch, [b"a", None])[0] == expected
+
+
+def test_unavailable_peer_costs_one_timeout_for_all_stores(tmp_path, monkeypatch):
+    result = compare_after_restart(tmp_path, monkeypatch, [None, b"a"], store_count=3)
+    assert result == ("incomplete", [0, 1, 1, 1])
 
 
 def install_migrated_stores(network, tmp_path, row_counts):

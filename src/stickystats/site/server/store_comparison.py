@@ -8,7 +8,7 @@ the sort key covers every column.
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
@@ -45,19 +45,28 @@ class StoreComparison:
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, GetRowChecksum, self._get_checksum)
 
-    async def compare_store(self, key: StoreKey) -> None:
+    async def compare_stores(self, keys: Iterable[StoreKey]) -> None:
+        """A peer that does not answer costs one timeout for all `keys`."""
+        available_peers = dict(self._peers)
+        for key in keys:
+            await self._compare_store(key, available_peers)
+
+    async def _compare_store(self, key: StoreKey, available_peers: dict[str, Channel]) -> None:
         with suppress(OSError):  # `StoreSync` reports and repairs an unreadable store.
             if (previous := self._stores.get_verdict(key)) in (None, "confirmed", "refuted"):
                 return
-            request, others, silent_count = GetRowChecksum(key), [], 0
+            request, others = GetRowChecksum(key), []
             own = await self._get_checksum(request)
-            for channel in self._peers.values():
+            for peer, channel in list(available_peers.items()):
                 try:
                     others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
                     if compare_checksums(own, others) == "confirmed":
                         break
-                except RpcError as error:  # That peer may have no copy to compare.
-                    silent_count += isinstance(error, RpcUnavailable)
+                except RpcUnavailable:
+                    del available_peers[peer]
+                except RpcError:
+                    continue  # That peer may have no copy to compare.
+            silent_count = len(self._peers) - len(available_peers)
             verdict = compare_checksums(own, others)
             if verdict == "confirmed" or (verdict == "unknown" and len(others) == len(self._peers)):
                 await asyncio.to_thread(self._stores.write_trust_marker, key, own.file)
@@ -73,6 +82,8 @@ class StoreComparison:
                 details = {"snapshot": key.snapshot, "verdict": verdict}
                 level = logging.ERROR if verdict in ("disputed", "refuted") else logging.INFO
                 logger.log(level, "compared a migrated store with its peers", extra=details)
+            if verdict in ("disputed", "refuted"):
+                await asyncio.to_thread(self._stores.delete_trust_marker, key)
 
     async def _get_checksum(self, request: GetRowChecksum) -> RowChecksum:
         async with self._lock:

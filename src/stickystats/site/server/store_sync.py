@@ -164,8 +164,8 @@ class StoreSync:
 
     async def _compare_stores(self) -> None:
         while True:
-            for key in sorted(self.copies.list_intact_keys(), key=self.copies.is_current)[::-1]:
-                await self._comparison.compare_store(key)
+            keys = sorted(self.copies.list_intact_keys(), key=self.copies.is_current)
+            await self._comparison.compare_stores(reversed(keys))
             await self._verification_event.wait()
             self._verification_event.clear()
 

@@ -166,6 +166,11 @@ class StoreDirectory:
             with suppress(OSError):  # The next start then needs every peer again.
                 write_private_file(self._get_path(key) / TRUST_MARKER_NAME, file_checksum)
 
+    def delete_trust_marker(self, key: StoreKey) -> None:
+        with suppress(FileNotFoundError):
+            (self._get_path(key) / TRUST_MARKER_NAME).unlink()
+            sync_path(self._get_path(key))
+
     def has_trust_marker(self, key: StoreKey, file_checksum: bytes) -> bool:
         with suppress(OSError):
             return (self._get_path(key) / TRUST_MARKER_NAME).read_bytes() == file_checksum
