@@ -20,8 +20,8 @@ check that found it, so no failover can come between the two.
 tested only with written mount tables, and SMB not at all.
 
 **Cost and limits.** Other cluster file systems, and one export that is mounted from two addresses,
-count as separate copies. Failover works there, but a drift or a deletion needs every holder, or
-`site unwatch --host`. A virtual machine that is cloned while it runs must get another host name.
+count as separate copies. Failover works there, but each holder must see a deletion or a drift's end, or
+be dropped with `site unwatch --host`. A virtual machine that is cloned while it runs must get another host name.
 
 **What failed.** The first fix separated two hosts if one found other files between two equal checks
 of the other. That took a second round of checks, so a leader that failed at once lost the drift. It

@@ -98,12 +98,14 @@ def test_no_release_is_served_while_the_source_is_changed(
                 network.start_all()
             wait_for_new_call(calls, 200)
 
-            # Every copy is deleted, and other rows appear on a machine whose replica is down.
+            # Every copy is deleted, and other rows appear while one holder's replica is down.
             for name in holders:
                 (tmp_path / name / "rows.csv").unlink()
             wait_for_new_call(calls, 200)
             network.kill_node(holders[0])
-            ages.write_rows(tmp_path / holders[0] / "rows.csv", 11)
+            if holder_count > 1:
+                wait_for_new_call(calls, 200)
+            write_copies(11)
             changed_s = time.monotonic()
             wait_until(lambda: sum(call[0] > changed_s for call in calls) > THREAD_COUNT)
             network.start_node(holders[0])

@@ -310,13 +310,21 @@ def test_vote_waits_for_a_host_on_which_a_deleted_source_can_be_recreated(leader
     assert leader.votes == [expected]
 
 
-@pytest.mark.parametrize(("local_state", "expected"), [(ABSENT, []), (UNCHANGED, ["yes"])])
-def test_host_with_a_deleted_file_is_replaced_only_by_one_that_holds_it(
-    leader_with_copy, local_state, expected
+@pytest.mark.parametrize(
+    ("states", "local_states", "expected"),
+    [
+        (2 * ABSENT, 2 * ABSENT, ["yes"]),
+        (UNCHANGED + ABSENT, UNCHANGED + ABSENT, ["yes"]),
+        (UNCHANGED + ABSENT, 2 * UNCHANGED, ["yes"]),
+        (UNCHANGED + ABSENT, ABSENT + UNCHANGED, []),
+    ],
+)
+def test_host_is_replaced_only_by_a_holder_of_its_remaining_files(
+    leader_with_copy, states, local_states, expected
 ):
     leader = leader_with_copy
-    leader.prompt_results["local"] = UNCHANGED + local_state
-    assert leader.get_vote(UNCHANGED + ABSENT) == "yes"
+    leader.prompt_results["local"] = local_states
+    assert leader.get_vote(states) == "yes"
     leader.prompt_results["holder"] = "unreachable"
     leader.run_jobs()
     assert leader.votes == expected
@@ -346,7 +354,7 @@ def test_directory_below_an_unmounted_copy_is_not_shared_storage():
 def test_unidentified_file_systems_are_not_shared_storage():
     leader = Leader(holder=b"", local=b"")
     leader.prompt_results["local"] = 2 * ABSENT
-    assert leader.get_vote(2 * ABSENT) == "yes"
+    assert leader.get_vote(2 * UNCHANGED) == "yes"
     leader.prompt_results["holder"] = "unreachable"
     leader.run_jobs()
     assert leader.votes == []

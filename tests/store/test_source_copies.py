@@ -3,7 +3,10 @@
 import socket
 
 import pytest
+from msgspec.structs import replace
 
+from stickystats.site.commit.source_holders import SourceHolders
+from stickystats.site.state.model import Dataset
 from stickystats.store import mounts
 from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
@@ -79,3 +82,16 @@ def test_new_file_on_a_local_mount_is_not_on_shared_storage(read_copy_id, export
     (local_directory := export_directory / "local").mkdir()
     write_csv(local_directory, "b\n", "2.csv")
     assert read_copy_id(format_mount(3, 2, local_directory), **NFS) != expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`copy_id` does not cover a link")
+def test_deleting_a_link_on_shared_storage_needs_no_dead_host(export_directory):
+    (link := export_directory.with_name("latest")).symlink_to(export_directory)
+    monitor = SourceMonitor(sources := tuple(describe_sources([link])))
+    holders = SourceHolders(Dataset(b"", (), "rho", 1, sources=sources), ["dead", "running"])
+    for host in ("dead", "running"):
+        holders.record_result(replace(monitor.read_report(), host=host))
+    link.unlink()
+    holders.record_result(result := replace(monitor.read_report(), host="running"))
+    holders.share_result(result, "dead")
+    assert holders.list_required_hosts(["running"]) == []

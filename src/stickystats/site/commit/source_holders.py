@@ -93,12 +93,13 @@ class SourceHolders:
         ]
 
     def _can_replace_host(self, checked_host: str, host: str) -> bool:
-        """A deleted file can be recreated, so its absence from another copy proves nothing."""
+        """A separate copy must have had every file of `host`, and have each that `host` has."""
         if not self.readers[host] <= self.readers.get(checked_host, set()):
             return False
         if checked_host == host or self._have_same_copy(checked_host, host):
             return True
-        return self.readers[host] <= self._held_indexes.get(checked_host, set())
+        held_indexes = self._held_indexes.get(host, self.readers[host])
+        return held_indexes <= self._held_indexes.get(checked_host, set())
 
     def _have_same_copy(self, *hosts: str) -> bool:
         copy_ids = {self.reports[it].copy_id if it in self.reports else b"" for it in hosts}
