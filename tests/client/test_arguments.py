@@ -116,6 +116,12 @@ def test_null_axes_stay_null():
         np.arange(-3, 3, 0.1),
         np.arange(-3, 3, 0.1)[30:],
         np.arange(-1, 1, 0.01)[100:],
+        np.arange(-50, 50, 0.1)[500:],
+        np.arange(-500, 5, 0.05)[9998:],
+        pytest.param(
+            np.cumsum([-100] + [0.1] * 1010)[1000:],
+            marks=pytest.mark.xfail(strict=True, reason="the slice's steps do not show its error"),
+        ),
         np.arange(3, 20, 0.1)[100::10],
         np.arange(100, 299, 0.01)[::-1000],
         np.arange(100, 299, 0.01),
@@ -127,6 +133,13 @@ def test_null_axes_stay_null():
 def test_computed_edges_have_no_rounding_error(edges):
     (axis,) = encode_statistic(Histogram(Edges("bmi", edges)))["by"]
     assert axis["edges"] == [round(float(edge), 2) for edge in edges]
+
+
+@pytest.mark.parametrize(
+    "edges", [np.linspace(np.finfo(float).eps, 1, 4), np.arange(-50, 50, 0.1)[500:] + 1e-9]
+)
+def test_deliberate_offset_from_zero_is_kept(edges):
+    assert encode_statistic(Histogram(Edges("bmi", edges)))["by"][0]["edges"][0] > 0
 
 
 def test_literal_edges_are_unchanged():

@@ -97,6 +97,18 @@ def _exceeds_digit_count(edge: Any, digit_count: int) -> bool:
     return isinstance(edge, float) and edge != float(f"{edge:.{digit_count}g}")
 
 
+def _measure_step_error(edges: list[Any]) -> float:
+    """Return the rounding error of the first step, or 0 unless that is a computed short decimal.
+
+    It depends on the start of the range, which a slice near zero does not include.
+    """
+    if len(edges) < 2 or not all(_exceeds_digit_count(it, _MAX_LITERAL_DIGITS) for it in edges[:2]):
+        return 0.0
+    step: float = edges[1] - edges[0]
+    error = max(abs(step - float(f"{step:.6g}")), 2 * math.ulp(edges[1]))
+    return error if error <= math.ulp(_MAX_START_MAGNITUDE) else 0.0
+
+
 def _round_edges(edges: list[Any]) -> list[Any]:
     """Remove the rounding error of computed floats, which the server would round up to a unit.
 
@@ -105,15 +117,15 @@ def _round_edges(edges: list[Any]) -> list[Any]:
     """
     is_computed = any(_exceeds_digit_count(edge, sys.float_info.dig) for edge in edges)
     start = edges[0] if isinstance(edges[0], float) else 0.0
-    if len(edges) > 1 and _exceeds_digit_count(edges[1], _MAX_LITERAL_DIGITS):
-        start = max(abs(start), abs(edges[1]))  # A slice can start at a computed zero.
+    measured_error = _measure_step_error(edges)
     first_magnitude = min(abs(start), _MAX_START_MAGNITUDE)
     rounded = list(edges)
     for index, edge in enumerate(edges):
         if _exceeds_digit_count(edge, _MAX_LITERAL_DIGITS):
             step_error = 2 * math.ulp(max(abs(edge), first_magnitude))
+            accumulated_error = MAX_CELLS * max(step_error, measured_error)
             for places in range(MAX_SCALE + 1):
-                slice_error = min(MAX_CELLS * step_error, _MAX_SLICE_ERROR / 10**places)
+                slice_error = min(accumulated_error, _MAX_SLICE_ERROR / 10**places)
                 tolerance = max((index + 1) * step_error, slice_error if is_computed else 0)
                 if abs(round(edge, places) - edge) <= tolerance:
                     rounded[index] = round(edge, places)
