@@ -20,3 +20,6 @@ the same member name was no drift. A deleted member must now have the published 
 wait for that. A member that is encrypted, or neither stored nor deflated, is compared by size alone, as
 before the deletion; a third tester (a model) saw an unchanged one cause drift. An archive with a
 data file's stem, such as `export.zip` for `export.csv`, is skipped by name and never compared.
+
+**What failed.** Comparing such an archive once its data file is deleted turned the deletion beside an older, skipped
+archive into drift. A publication records no skipped file, so an old archive and a new one look the same.

@@ -16,6 +16,7 @@ from stickystats.cluster.status import list_nodes
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import load_group_config
+from stickystats.runtime.net.certificates import find_oldest_issuer, list_fingerprints
 from stickystats.runtime.net.rpc import GroupClient
 from tests.support.file_faults import run_with_fault
 
@@ -93,13 +94,15 @@ def test_replica_whose_directory_is_elsewhere_gets_a_new_certificate(tmp_path):
     check_group(tmp_path / "site-01", 2)
 
 
-def test_restore_replaces_replica_certificates_without_the_old_authority_key(tmp_path):
+def test_restore_issues_no_replica_certificate_from_an_unused_authority(tmp_path):
     create_cluster(tmp_path)
     directory = tmp_path / "site-01"
-    add_authority(directory)
+    authorities = add_authority(directory).read_bytes()
     certificate = (directory / "site-01-r1" / "certificate.pem").read_bytes()
     credentials.replace_restored_certificates(directory, datetime.now(UTC), False)
-    assert (directory / "site-01-r1" / "certificate.pem").read_bytes() != certificate
+    new_certificate = (directory / "site-01-r1" / "certificate.pem").read_bytes()
+    assert new_certificate != certificate
+    assert find_oldest_issuer([new_certificate], authorities) == list_fingerprints(authorities)[1]
     check_group(directory, 2)
 
 

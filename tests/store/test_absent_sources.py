@@ -55,6 +55,23 @@ def test_archive_with_other_rows_under_a_deleted_name_is_drift(tmp_path, row):
     assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive is skipped by name")
+def test_new_archive_with_the_stem_of_a_deleted_file_is_drift(tmp_path):
+    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
+    (tmp_path / "a.csv").unlink()
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.writestr("a.csv", "id,x\n10,true")
+    assert SourceState.CHANGED in monitor.read_report().states
+
+
+def test_deleting_a_source_beside_an_older_archive_is_no_drift(tmp_path):
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.writestr("a.csv", "id,x\n10,true")
+    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
+    (tmp_path / "a.csv").unlink()
+    assert SourceState.CHANGED not in monitor.read_report().states
+
+
 @pytest.mark.parametrize("is_encrypted", [False, True])
 @pytest.mark.parametrize("row", ["1,true", "10,true"])
 def test_unreadable_member_is_compared_by_size(tmp_path, row, is_encrypted):
