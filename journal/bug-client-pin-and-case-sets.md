@@ -12,4 +12,7 @@ since the server sorts them, and the server refuses edges that do not ascend.
 
 **Tests.** `test_pinning_an_unknown_dataset_is_an_error`, `test_set_of_cases_is_refused`.
 
+A second tester found that `quota=""`, `purpose=b""` and an array as `limit` acted as absent or empty. They are refused
+too (`test_quota_must_be_a_mapping`, `test_bytes_and_array_limits_are_refused`).
+
 **Cost.** One call for each pin.

@@ -74,6 +74,20 @@ def test_set_of_cases_is_refused(create_axis):
         encode_statistic(Histogram(create_axis({"smoker", "age > 60"}), rho=1))
 
 
+@pytest.mark.parametrize("value", ["", []])
+@pytest.mark.parametrize("method", [Client.create_analyst, Client.set_quota, Client.update_quota])
+def test_quota_must_be_a_mapping(client, method, value):
+    with pytest.raises(TypeError, match="must be a mapping"):
+        method(client, "rina", value)
+
+
+def test_bytes_and_array_limits_are_refused(client):
+    with pytest.raises(InvalidRequest, match="type bytes"):
+        client.release("patients", [Count(rho=1)], purpose=b"")
+    with pytest.raises(InvalidRequest, match="limit"):
+        client.search(limit=np.array([nan]))
+
+
 def test_false_value_is_not_an_absent_one(client):
     with pytest.raises(TypeError):
         client.create_analyst("rina", 0)

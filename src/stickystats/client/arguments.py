@@ -27,6 +27,8 @@ def convert_argument(name: str, value: Any) -> Any:
         raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
     if isinstance(value, list | tuple | range | set | frozenset):
         return [convert_argument(f"{name}[{index}]", item) for index, item in enumerate(value)]
+    if isinstance(value, bytes | bytearray | memoryview):  # The encoder would write base64.
+        raise InvalidRequest(f"{name} must not have type {type(value).__name__}")
     try:
         if value != value or value in (math.inf, -math.inf):  # The first is true for NaT too.
             raise InvalidRequest(f"{name} must not be {value}")
@@ -37,6 +39,13 @@ def convert_argument(name: str, value: Any) -> Any:
         return msgspec.to_builtins(scalar)
     except (TypeError, ValueError, ArithmeticError):
         raise InvalidRequest(f"{name} must not have type {type(value).__name__}") from None
+
+
+def convert_mapping(name: str, value: Any) -> dict[str, Any]:
+    """`dict` alone would take an empty string or list for an empty mapping."""
+    if not hasattr(value, "keys"):
+        raise TypeError(f"{name} must be a mapping, got {value!r}")
+    return dict(value)
 
 
 def check_text(name: str, value: object) -> None:

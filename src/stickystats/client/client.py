@@ -8,13 +8,19 @@ import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
+from numbers import Integral
 from pathlib import Path
-from typing import Any, Self, SupportsIndex, TypeVar, Unpack
+from typing import Any, Self, TypeVar, Unpack
 from urllib.parse import quote, urlencode
 
 import msgspec
 
-from stickystats.client.arguments import check_duration, check_text, convert_argument
+from stickystats.client.arguments import (
+    check_duration,
+    check_text,
+    convert_argument,
+    convert_mapping,
+)
 from stickystats.client.columns import format_value
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.endpoint import Response
@@ -228,7 +234,7 @@ class Client:
             raise InvalidRequest(f"text must be a string, got {text!r}")
         if dataset is not None:
             check_text("dataset", dataset)
-        if not isinstance(limit, SupportsIndex) or limit < 0:
+        if not isinstance(limit, int | Integral) or limit < 0:
             raise InvalidRequest(f"limit must be a non-negative integer, got {limit!r}")
         entries: list[CatalogueEntry] = []
         before: int | None = None
@@ -269,7 +275,7 @@ class Client:
         """A dataset that `quota` omits has the default quota, and one with `None` has no limit."""
         fields = {
             "name": name,
-            "quota": {} if quota is None else dict(quota),
+            "quota": {} if quota is None else convert_mapping("quota", quota),
             "is_administrator": is_administrator,
             "expires_at": expires_at,
         }
@@ -285,13 +291,13 @@ class Client:
 
     def set_quota(self, name: str, quota: Mapping[str, Number | None]) -> Analyst:
         """Replace all quotas of `name`. `quota` is as in `create_analyst`."""
-        return self._call_api("PUT", _build_path("analysts", name, "quota"), Analyst, dict(quota))
+        body = convert_mapping("quota", quota)
+        return self._call_api("PUT", _build_path("analysts", name, "quota"), Analyst, body)
 
     def update_quota(self, name: str, changes: Mapping[str, Number | None]) -> Analyst:
         """Atomically change the quotas of the datasets in `changes`. `None` removes a limit."""
-        return self._call_api(
-            "PATCH", _build_path("analysts", name, "quota"), Analyst, dict(changes)
-        )
+        body = convert_mapping("changes", changes)
+        return self._call_api("PATCH", _build_path("analysts", name, "quota"), Analyst, body)
 
     def set_default_quota(self, dataset: str, total: Number | None) -> DefaultQuota:
         """`None` is no limit, and "default" is 1% of the smallest site budget."""
