@@ -97,6 +97,7 @@ class SiteModel:
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
         self.accounted_ms = -inf  # When the steward last accounted for lost time.
+        self.account_count = 0
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
     def record_rollback(self, backup_ms):
@@ -204,6 +205,7 @@ class Model:
         self.quota_charges = defaultdict(Decimal)  # By analyst: the most at any one site.
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
+        self.settled_numbers = set()  # Of the attempts whose abort was sent to a dropped site.
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
         self._replies_by_sizes = defaultdict(dict)  # By release ids and site.
         self._networks = {}  # By digest.
@@ -249,6 +251,7 @@ class Model:
             key: item for key, item in self.releases.items() if key not in attributes["releases"]
         }
         self.lost_closed_numbers = self.closed_numbers | self.superseded_numbers
+        self.lost_closed_numbers |= self.settled_numbers
         self.lost_closed_numbers -= attributes["closed_numbers"]
         self.lost_roster_version = self.active_rosters[-1].version
         vars(self).update(attributes)
@@ -301,6 +304,7 @@ class Model:
                 self.sites[site].unpublished_draws |= attempt.get_draws(site)
             is_dropped = any(site not in roster.site_names for roster in self.active_rosters)
             if is_dropped and (attempt is None or site in self._get_dropped_sites(attempt.roster)):
+                self.settled_numbers.add(call.attempt)
                 return self._counters.update(["settlement requested"])
             has_lost_site = any(
                 site in roster.site_names and self._get_dropped_sites(roster)

@@ -10,7 +10,7 @@ from stickystats.site.commit.participant import LeadershipLost
 from stickystats.site.state import commands
 from stickystats.steward.restore import repair_coordinator
 from tests.simulation.fixtures import DATASET, create_join_commands, create_publish_command
-from tests.simulation.lost_time import may_have_lost_time
+from tests.simulation.lost_time import count_permitted_accounts
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
@@ -232,7 +232,9 @@ class Steward:
 
     def _account_for_lost_time(self):
         group, model = self._group, self._model
-        require(may_have_lost_time(group), f"P7: {group.name} asks for an account without cause")
+        model.account_count += 1
+        has_cause = model.account_count <= count_permitted_accounts(group)
+        require(has_cause, f"P7: {group.name} asks for an account without cause")
         model.accounted_ms = inf
         yield from self.apply_command(commands.AccountForLostTime(self._dataset, model.unit, "0"))
         model.accounted_ms = self._scheduler.now_ms
