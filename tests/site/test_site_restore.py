@@ -371,10 +371,12 @@ def test_steward_is_asked_before_a_retirement_refuses_a_saved_release(
     vote_and_roll_back(coordinator, site)
     run_network(coordinator, silent_site=SITE)
     publications = lose_rows(site)
-    restore_site(coordinator, site)
+    run_network(coordinator)
     client = nullcontext(DirectStewardClient(coordinator, site, None))
     monkeypatch.setattr("stickystats.steward.client.StewardClient", lambda *_, **__: client)
     arguments = [options[0], "directory", "--dataset", DATASET, "--snapshot", *options[1:]]
+    assert "Retire anyway?" in CliRunner().invoke(site_app, arguments, input="n\n").output
+    restore_site(coordinator, site)
     result = CliRunner().invoke(site_app, arguments, input="n\n")
     assert "Retire anyway?" in result.output and "nothing was changed" in str(result.exception)
     publications.append("s0")
@@ -508,3 +510,22 @@ def test_unconfirmed_withdrawal_between_two_rollbacks_retires_a_lost_snapshot(co
     assert f"{DATASET}: bind snapshot 's1', retired" in restore_site(coordinator, site)
     assert site.dataset.current_snapshot == "s2"
     assert [name for name, item in site.dataset.snapshots.items() if not item.is_retired] == ["s2"]
+
+
+@pytest.mark.parametrize("retire_previous", [False, True])
+def test_unconfirmed_publication_does_not_replace_a_later_one(coordinator, site, retire_previous):
+    backup = save_site(site)
+    site.submit(replace(create_publish_command(SITE, "s1"), retire_previous=retire_previous))
+    event = site.application.machine.create_event()
+    roll_back_site(site, backup)
+    run_network(coordinator)
+    site.application._get_time_ms = lambda: 60_000
+    site.submit(create_publish_command(SITE, "s2"))
+    run_network(coordinator)
+    roll_back_site(site, backup)
+    site.application.unconfirmed_events = [event]
+    changes = restore_site(coordinator, site)
+    assert site.dataset.current_snapshot == "s2"
+    assert f"{DATASET}: make snapshot 's2' current" in changes
+    retired = [name for name, item in site.dataset.snapshots.items() if item.is_retired]
+    assert retired == ["s0"] * retire_previous

@@ -70,8 +70,15 @@ def confirm_retirement(
     from stickystats.steward.client import StewardClient
 
     with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:
-        awaited = client.call_leader(GetLocalState()).awaited_snapshots.get(dataset, [])
-    if snapshots := ", ".join(filter(is_retired, awaited)):
+        local = client.call_leader(GetLocalState())
+    if local.missing_position is not None:
+        print_warning(
+            "the site's ledger was rolled back, and a saved release may need these rows. Retiring "
+            "refuses it, and the sites keep their charges. Unless the rows are gone or withdrawn, "
+            "run `stickystats site restore` first"
+        )
+        confirm_action("Retire anyway?", is_confirmed)
+    elif snapshots := ", ".join(filter(is_retired, local.awaited_snapshots.get(dataset, []))):
         print_warning(
             f"a rollback lost the draws of saved releases, which wait for the rows of {snapshots}. "
             "Retiring refuses them, and the sites keep their charges. Unless those rows are gone "

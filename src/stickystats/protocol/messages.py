@@ -121,6 +121,7 @@ class DatasetView(Message, frozen=True):
     withdrawal_id: bytes = b""
     total_signature: bytes = b""
     lost_spending: Amount = "0"
+    published_ms: Number = 0
 
 
 class SchemaRange(Message, frozen=True):

@@ -24,7 +24,7 @@ from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
 from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
 from stickystats.site.state.policy_update import merge_policies
-from stickystats.site.state.restore import merge_snapshots
+from stickystats.site.state.restore import merge_snapshots, sort_views
 from stickystats.steward.audit_report import iterate_events
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import Comparison, Difference, Source
@@ -151,10 +151,14 @@ class RestorePlan:
         self.changes: list[str] = []
         # A higher sequence at the coordinator may be on another chain, which lacks these events.
         self._plan_unconfirmed_views(lost_events)
+        views = {} if self._position is None else self._views
+        for name in views:
+            self.changes += [f"{name}: {line}" for line in self._plan_approvals(name)]
+        for name, view in sort_views([*self._unconfirmed_views, *views.items()]):
+            lines = [f"{name}: {line}" for line in self._describe_view(name, view)]
+            self.changes += [line for line in lines if line not in self.changes]
+            self._local_views[name] = _merge_view(self._local_views.get(name, view), view)
         if self._position is not None:
-            for name, view in self._views.items():
-                descriptions = [*self._plan_approvals(name), *self._describe_view(name, view)]
-                self.changes += [f"{name}: {description}" for description in descriptions]
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
         comparison.read_audited_releases()
@@ -209,9 +213,6 @@ class RestorePlan:
         for name, view in (item for event in events for item in event.datasets.items()):
             if name in known_views and known_views[name].lineage == view.lineage:
                 self._unconfirmed_views.append((name, view))
-                lines = [f"{name}: {line}" for line in self._describe_view(name, view)]
-                self.changes += [line for line in lines if line not in self.changes]
-                self._local_views[name] = _merge_view(self._local_views.get(name, view), view)
 
     def _sum_charges(self) -> dict[str, str]:
         """Return what each dataset has charged once the restore is complete."""

@@ -292,6 +292,7 @@ class Administration:
             fields = (self._state.chain_hash, binding, str(self._state.time_ms).encode())
             publication_id = hash_fields("publication", *fields)[:PUBLICATION_ID_BYTES]
             dataset.publication_ids.append(publication_id)
+            dataset.published_ms = max(dataset.published_ms + 1, self._state.time_ms)
             if command.retire_previous:
                 dataset.withdrawal_id = publication_id
         dataset.sources, dataset.is_unwatched = command.sources, command.is_unwatched

@@ -138,7 +138,7 @@ class Resume(Message, frozen=True, tag=9):
     # By dataset. A second rollback, during the restore, must not resume with fewer charges.
     expected_charged: dict[str, str] = msgspec.field(default_factory=dict)
     closed_ranges: dict[str, NumberRanges] = msgspec.field(default_factory=dict)  # By dataset.
-    # Views that the coordinator may not have logged, oldest first. Merged before `datasets`.
+    # Views that the coordinator may not have logged, oldest first. See `sort_views`.
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
 
 

@@ -107,6 +107,7 @@ class Dataset(msgspec.Struct):
     spending_times: dict[int, SpendingTime] = {}  # By key of `spending_by_day`; see `spending`.
     total_excess: int = 0  # What `lower_total` could not subtract yet. Each refund goes to it.
     coordinator_day: int = 0  # Of the latest `PrepareAttempt`.
+    published_ms: int = 0  # Of the latest publication. It ascends even if the clock steps back.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""

@@ -41,6 +41,7 @@ class Proofs:
             erasure_count=dataset.erasure_count,
             publication_ids=tuple(dataset.publication_ids),
             withdrawal_id=dataset.withdrawal_id,
+            published_ms=dataset.published_ms,
             total_signature=self._sign_total(view),
         )
 

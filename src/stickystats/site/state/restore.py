@@ -60,6 +60,11 @@ def merge_snapshots(local: DatasetView, remote: DatasetView) -> MergedSnapshots:
     return MergedSnapshots(retired, current, keeps_sources, has_later_withdrawal)
 
 
+def sort_views(views: Iterable[tuple[str, DatasetView]]) -> list[tuple[str, DatasetView]]:
+    """Latest publication first: of two diverged chains, `merge_snapshots` prefers the first."""
+    return sorted(views, key=lambda item: -item[1].published_ms)
+
+
 class Restoration:
     """Every method raises `ValueError` before it changes anything, or not at all."""
 
@@ -188,7 +193,7 @@ class Restoration:
 
     def _merge_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
         state = self._state
-        for name, view in views:
+        for name, view in sort_views(views):
             if state.rules_version:
                 self._restore_total(name, view)
                 self._set_policy(name, merge_policies(state.datasets[name].policy, view.policy))
@@ -270,6 +275,7 @@ class Restoration:
             dataset.withdrawal_id = view.withdrawal_id or dataset.withdrawal_id
         publication_ids = (*view.publication_ids, *dataset.publication_ids)
         dataset.publication_ids = list(dict.fromkeys(publication_ids))
+        dataset.published_ms = max(dataset.published_ms, view.published_ms)
         if not merged.keeps_sources:
             dataset.set_current_snapshot(merged.current_snapshot)
             dataset.are_sources_lost = merged.current_snapshot is not None
