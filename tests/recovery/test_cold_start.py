@@ -11,6 +11,7 @@ from stickystats.cluster.status import list_nodes
 from tests.recovery.test_backup import PASSPHRASE, restore_group
 from tests.support import ages
 from tests.support.network import run_command, wait_until
+from tests.support.organisations import approve_all
 from tests.support.recovery import start_ages_network
 
 
@@ -154,3 +155,24 @@ def test_second_rollback_keeps_a_change_to_the_stopped_site(network, tmp_path, i
     policy = json.loads(run_command(*policy_command, "--json").stdout)
     assert policy["is_paused"] and policy["requires_purpose"] == is_copied_late
     assert not list(site.glob("*.unconfirmed-v1"))
+
+
+def test_release_waits_for_an_absent_site_whose_drop_needs_confirmation(network):
+    coordinator, site = network.directory / "coordinator", network.directory / "site-01"
+    processes.stop_cluster(network.directory)
+    processes.remove_witnesses(network.directory)
+    for directory in (coordinator, site):
+        processes.start_cluster(directory)
+    body = {"dataset": "people", "statistics": [ages.create_new_count()]}
+    response = network.call_api("POST", "/v1/releases?wait=0", body, node="coordinator-r1")
+    assert response.status == 202 and "site-02" in response.json()["waiting_for"]
+    drop_command = ("network", "roster", coordinator, "--dataset", "people", "--drop", "site-02")
+    for command in (drop_command, ("network", "remove", coordinator, "site-02", "--force")):
+        result = run_command(*command, check=False)
+        assert result.returncode == 1 and "confirm-sites" in result.stderr
+    run_command("network", "confirm-sites", coordinator)
+    run_command(*drop_command)
+    approve_all(site)
+    path = f"/v1/releases/{response.json()['id']}?wait=60"
+    assert network.call_api("GET", path).status == 308
+    assert network.call_api("POST", "/v1/releases?wait=60", body).status == 200

@@ -29,6 +29,7 @@ from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
+from stickystats.coordinator.state.cold_start import SKIPPED_SITES_MESSAGE, list_skipped_sites
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,
@@ -138,6 +139,10 @@ class CoordinatorService:
             raise RpcError("a release is requested through the HTTP API, which validates it")
         try:
             await self._backend.wait_for_read_barrier()
+            if list_skipped_sites(self._backend.machine.state, command):
+                await self._backend.wait_for_revocations()
+            if sites := ", ".join(list_skipped_sites(self._backend.machine.state, command)):
+                raise RpcError(SKIPPED_SITES_MESSAGE.format(sites=sites))
             outcome = await self._backend.submit_command(command, call)
         except Problem as problem:
             raise NotLeader(problem.detail) from None

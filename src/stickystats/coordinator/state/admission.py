@@ -14,6 +14,7 @@ from stickystats.coordinator.state.archive import (
     get_idempotency_id,
 )
 from stickystats.coordinator.state.budgets import SiteAmounts
+from stickystats.coordinator.state.cold_start import confirm_requesters
 from stickystats.coordinator.state.commands import (
     Admit,
     CloseAttempt,
@@ -125,6 +126,7 @@ class Admission:
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
         source_digest = get_source_digest(command.source)
+        rollback_id = self._state.rollback_id if command.is_provisional else None
         network = self._archive.get_network(network_snapshot_id)
         return Request(
             follow_source(
@@ -134,7 +136,7 @@ class Admission:
             network_snapshot_id,
             command.definitions,
             costs,
-            [Requester(command.analyst, command.purpose)],
+            [Requester(command.analyst, command.purpose, rollback_id)],
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
             sources={command.source: command.analyst} if command.source else {},
@@ -433,13 +435,18 @@ class Admission:
         A request that only reservations block waits. If it were refused, and those reservations
         were then refunded, fewer requests would succeed than fit.
         """
+        is_confirmed = True
+        if any(item.rollback_id is not None for item in request.requesters):
+            sites = self._archive.get_network(request.network_snapshot_id).record.sites
+            is_confirmed = confirm_requesters(self._state, request, sites)
         self._registry.check_snapshots_are_live(request.network_snapshot_id)
         self.mechanisms.check_request(request)
         demand = self.ledger.get_demand(request)
         fits = self.check_budgets(request, demand)
         payer = self.select_payer(request, demand)
         dataset = self._state.datasets[request.dataset]
-        if not fits or payer is None or dataset.is_settling or dataset.supersession_sweep:
+        is_blocked = not is_confirmed or dataset.is_settling or dataset.supersession_sweep
+        if not fits or payer is None or is_blocked:
             return False
         others = [item for item in request.requesters if item != payer]
         request.requesters = [payer, *others] if self._state.rules_version else [payer]

@@ -2,13 +2,26 @@
 
 Their disks may be old copies, which lack revocations and charges. Until each site has reported
 what it knows, or the operator's `ConfirmSites`, no administrator's write or invitation is accepted.
-A new release needs only the reports of its own sites. A read or a revocation waits only briefly.
+A new request is *provisional*: it is logged, but gets no attempt until its own sites have reported.
+A read or a revocation waits only briefly.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from stickystats.coordinator.state.commands import CheckSite, RecordColdStart
-from stickystats.coordinator.state.model import ColdStart, CoordinatorState
+from stickystats.coordinator.state.commands import (
+    ChangeRoster,
+    CheckSite,
+    Command,
+    RecordColdStart,
+    RemoveSite,
+)
+from stickystats.coordinator.state.model import (
+    ColdStart,
+    CoordinatorState,
+    Refused,
+    Request,
+    Requester,
+)
 from stickystats.coordinator.state.rollback import record_lost_attempt
 from stickystats.protocol.roster import Roster
 
@@ -16,6 +29,14 @@ COLD_START_MESSAGE = (
     "the coordinator has rebooted, so administrators' changes, invitations and new releases wait "
     "until sites have confirmed that it lost no revocation, or the operator runs "
     "`stickystats network confirm-sites`"
+)
+INVALIDATED_REQUEST_MESSAGE = (
+    "while the request waited after a reboot, its token was revoked or the coordinator's disks "
+    "proved to be old; send the request again"
+)
+SKIPPED_SITES_MESSAGE = (
+    "the coordinator has rebooted, and has no report from {sites} to show that it lost no charge "
+    "or revocation; if its disks are current, run `stickystats network confirm-sites` first"
 )
 
 
@@ -28,6 +49,43 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
 
 def is_site_unchecked(state: CoordinatorState, site: str) -> bool:
     return state.cold_start is not None and site in state.cold_start.unchecked_sites
+
+
+def list_skipped_sites(state: CoordinatorState, command: Command) -> list[str]:
+    """Return the unchecked sites whose reports `command` would make the coordinator skip."""
+    sites = command.dropped_sites if isinstance(command, ChangeRoster) else ()
+    if isinstance(command, RemoveSite):
+        sites = (command.site,)
+    return [site for site in sites if is_site_unchecked(state, site)]
+
+
+def confirm_requesters(state: CoordinatorState, request: Request, sites: Iterable[str]) -> bool:
+    """Return whether the waiting `request` needs no further report of its `sites`.
+
+    Remove each provisional requester whom a revocation or a rollback has invalidated. Raise
+    `Refused` if no requester remains.
+    """
+    requesters = [
+        item
+        for item in request.requesters
+        if item.rollback_id is None
+        or (
+            item.rollback_id == state.rollback_id
+            and state.analysts[item.analyst].token_hash is not None
+            and not state.analysts[item.analyst].is_token_suspended
+        )
+    ]
+    if not requesters:
+        raise Refused("site_policy", INVALIDATED_REQUEST_MESSAGE)
+    is_confirmed = not any(is_site_unchecked(state, site) for site in sites)
+    if is_confirmed:
+        requesters = [Requester(item.analyst, item.purpose) for item in requesters]
+    request.requesters = list(dict.fromkeys(requesters))
+    return is_confirmed
+
+
+def count_unchecked_sites(state: CoordinatorState) -> int:
+    return 0 if state.cold_start is None else len(state.cold_start.unchecked_sites)
 
 
 def get_cold_start_id(state: CoordinatorState) -> bytes:

@@ -53,6 +53,7 @@ class Admit(Message, frozen=True, tag=1):
     # The schemas that `restricted_ids` were computed for. `None` if no schema needs that.
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
+    is_provisional: bool = False  # See `cold_start`.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):

@@ -76,8 +76,11 @@ class CoordinatorMachine:
 
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
+        unchecked_count = cold_start.count_unchecked_sites(self.state)
         self._apply_entry(entry)
         cold_start.update_cold_start(self.state, self.archive.get_roster)
+        if cold_start.count_unchecked_sites(self.state) < unchecked_count:
+            self.admission.retry_waiting()
         if self.state.rules_version and not rules_version:
             upgrade_state(self.state, self.admission)
         if isinstance(entry, commands.Submission) and isinstance(

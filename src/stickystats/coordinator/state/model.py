@@ -143,9 +143,10 @@ class Dataset(msgspec.Struct):
         return [self.proposed_roster_id, *dict.fromkeys(self.transitional_roster_ids.values())]
 
 
-class Requester(msgspec.Struct, frozen=True):
+class Requester(msgspec.Struct, frozen=True, omit_defaults=True):
     analyst: str
     purpose: str
+    rollback_id: bytes | None = None  # At admission. Set while provisional; see `cold_start`.
 
     @property
     def size_bytes(self) -> int:

@@ -193,7 +193,7 @@ class ReleaseHandlers:
         return BindIdempotencyKey(*new_key, machine.admission.resolve_network(command))
 
     def _require_site_reports(self, command: Admit, parsed: ParsedBody) -> None:
-        """A new release would spend once its site returns, even if that revokes the token."""
+        """After a rollback, the logged snapshot of a site that has not reported may be outdated."""
         machine = self._backend.machine
         network_id = machine.admission.resolve_network(command)
         if not machine.admission.is_admitted(parsed.get_release_id(network_id)):
@@ -203,8 +203,10 @@ class ReleaseHandlers:
         self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
-        if self._backend.machine.state.cold_start is not None:
-            self._require_site_reports(command, parsed)
+        if (cold_start := self._backend.machine.state.cold_start) is not None:
+            command = replace(command, is_provisional=True)
+            if cold_start.has_rollback_id:
+                self._require_site_reports(command, parsed)
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
         rejection = self._shedder.find_rejection(caller) or self._check_capacity(command)
         if rejection is not None and not self._is_saved_or_open(command, parsed):
