@@ -13,5 +13,10 @@ commands and the checks of table formats use it. `cluster down` checks that no u
 
 **Test.** `tests/cluster/test_failed_lookups.py`.
 
+**Regressions**, found by another tester (a model). `site publish` failed for a readable file in a directory without
+read permission, so the search for markers again ignores that error, and a symbolic link loop. One unreadable replica
+directory blocked `cluster status`, `cluster up --node`, `backup create` and the revocation of another holder. These
+now treat that replica as remote. A plain `cluster up` starts the others, and still reports the error.
+
 **Rejected.** A strict listing of a cluster's directory: one failed disk or stale mount would then block
 `cluster status`. So a command on several groups still omits a group whose directory cannot be listed.

@@ -3,10 +3,11 @@
 import errno
 import os
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
-from stickystats.cluster import processes
+from stickystats.cluster import processes, status
 from stickystats.cluster.credentials import renew_certificates
 from stickystats.runtime.reinstatement import reinstate_files
 from stickystats.site.server.unconfirmed_changes import read_unconfirmed_events
@@ -63,3 +64,36 @@ def test_commands_omit_no_replica(tmp_path, monkeypatch):
     monkeypatch.setattr(processes, "get_node_pid", {config_path: os.getpid()}.get)
     with pytest.raises(processes.ClusterError, match="cannot read"):
         processes.stop_cluster(tmp_path)
+
+
+@pytest.mark.parametrize(("name", "error_number"), [("", errno.EACCES), ("metadata", errno.ELOOP)])
+def test_named_source_needs_no_listable_directory(tmp_path, monkeypatch, name, error_number):
+    (source := tmp_path / "part.parquet").touch()
+
+    def list_directory(path, original=os.listdir):
+        if path == tmp_path / name:
+            raise OSError(error_number, "injected")
+        return original(path)
+
+    monkeypatch.setattr(os, "listdir", list_directory)
+    assert list_data_files([source]) == [source]
+
+
+def test_failed_disk_blocks_neither_status_nor_renewal_of_admin(tmp_path, monkeypatch):
+    create_cluster(tmp_path)
+    config_path = tmp_path / "site-01/site-01-r2/node.toml"
+
+    def get_node_pid(path):
+        if path == config_path:
+            raise OSError(errno.EIO, "injected")
+
+    monkeypatch.setattr(status, "get_node_pid", get_node_pid)
+    with pytest.raises(OSError, match="injected"):
+        status.get_cluster_status(tmp_path / "site-01")
+    fail_lookups(monkeypatch, config_path)
+    assert "site-01-r2" in [item.name for item in status.get_cluster_status(tmp_path / "site-01")]
+    assert [leaf.holder for leaf in renew_certificates(tmp_path / "site-01", "admin")] == ["admin"]
+    monkeypatch.setattr(processes, "get_node_pid", get_node_pid)
+    monkeypatch.setattr(processes, "_start_nodes", AsyncMock())
+    with pytest.raises(OSError, match="injected"):
+        processes.start_cluster(tmp_path)

@@ -28,12 +28,13 @@ from stickystats.cluster.groups import (
     read_authority,
 )
 from stickystats.cluster.network import check_removed_sites
-from stickystats.cluster.node import check_node_files, get_node_pid
+from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.staging import stage_directory
 from stickystats.cluster.status import (
     Node,
     StatusClient,
+    get_member_pid,
     get_running_addresses,
     list_members,
     list_nodes,
@@ -239,7 +240,7 @@ async def _request_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
         candidates = [
             node
             for node, status in zip(nodes, statuses, strict=True)
-            if status.is_trusted and get_node_pid(node.config_path)
+            if status.is_trusted and get_member_pid(node)
         ]
         if leader is None or not candidates:
             raise ClusterError(

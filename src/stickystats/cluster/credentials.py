@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -75,7 +76,9 @@ def list_leaves(group_directory: Path, holder: str | None = None) -> list[Leaf]:
     config = load_group_config(group_directory)
     leaves = [Leaf(ADMIN_NAME, ADMIN_NAME, config.certificate_file, config.key_file)]
     for config_path, node in list_members(group_directory):
-        if not is_present(config_path):
+        # One replica's failed disk must not block the revocation of another holder.
+        is_local = is_present if holder in (None, node.name) else os.path.exists
+        if not is_local(config_path):
             continue
         leaves.append(Leaf(node.name, node.name, node.certificate_file, node.key_file))
         if node.api_certificate_file and node.api_key_file and node.api_address:

@@ -59,7 +59,10 @@ def start_cluster(
     if timeout_s is None:
         timeout_s = START_TIMEOUT_S + START_TIMEOUT_PER_NODE_S * len(selected)
     members = list_members(directory) if is_whole_cluster else None
-    return uvloop.run(_start_nodes(selected, members, timeout_s))
+    started_names = uvloop.run(_start_nodes(selected, members, timeout_s))
+    for item in members or ():
+        get_node_pid(item.config_path)  # Raises if `list_nodes` omitted an unreadable directory.
+    return started_names
 
 
 def wait_for_recovery(

@@ -1,6 +1,7 @@
 """Finds the replicas under a directory and asks them for their state."""
 
 import asyncio
+import os
 from collections.abc import Sequence
 from glob import glob
 from itertools import groupby
@@ -150,6 +151,16 @@ def _infer_node(template: Node, name: str) -> Node:
     return Node(inferred.data_directory.with_name(NODE_CONFIG_NAME), inferred)
 
 
+def get_member_pid(node: Node) -> int | None:
+    """As `get_node_pid`, but a replica whose directory is unreadable counts as remote."""
+    try:
+        return get_node_pid(node.config_path)
+    except OSError:
+        if os.path.exists(node.config_path):
+            raise
+        return None
+
+
 def is_paused(pid: int) -> bool:
     """Return whether the process `pid` is stopped by a signal."""
     try:
@@ -257,7 +268,7 @@ class StatusClient:
         return msgspec.msgpack.decode(response)
 
     async def _get_status(self, node: Node) -> NodeStatus:
-        pid = get_node_pid(node.config_path)
+        pid = get_member_pid(node)
         details: dict[str, Any]
         if pid is not None and is_paused(pid):
             details = {"error": "the process is paused"}
@@ -265,7 +276,7 @@ class StatusClient:
             try:
                 details = await self.call(node, "status")
             except RpcError as error:
-                details, pid = {"error": str(error)}, get_node_pid(node.config_path)
+                details, pid = {"error": str(error)}, get_member_pid(node)
         config, state = node.config, details.pop("state", "down")
         return NodeStatus(
             name=config.name,

@@ -282,13 +282,13 @@ def _check_commit_markers(files: Collection[Path]) -> None:
     """Databricks leaves the parts of failed and of overwritten writes beside the current ones."""
     for directory in {path.parent for path in files}:
         stale_paths: set[Path] = set()
-        for marker in list_matches(directory, "_started_*"):
+        for marker in _list_markers(directory / "_started_*"):
             transaction_id = marker.name.removeprefix("_started_")
             if not is_present(directory / f"_committed_{transaction_id}"):
                 stale_paths.update(
                     list_matches(directory, f"*-tid-{glob.escape(transaction_id)}-*")
                 )
-        for marker in list_matches(directory, "_committed_*"):
+        for marker in _list_markers(directory / "_committed_*"):
             try:
                 stale_paths.update(
                     directory / it for it in json.loads(marker.read_bytes())["removed"]
@@ -302,19 +302,22 @@ def _check_commit_markers(files: Collection[Path]) -> None:
             )
 
 
-def _has_marker(pattern: Path) -> bool:
+def _list_markers(pattern: Path) -> list[Path]:
     try:
         if "*" in pattern.name:
-            return bool(list_matches(pattern.parent, pattern.name))
-        return is_present(pattern)
-    except PermissionError:  # An ancestor of the source can have another user's `metadata`.
-        return False
+            return list_matches(pattern.parent, pattern.name)
+        return [pattern] if is_present(pattern) else []
+    except OSError as error:
+        # A source's directory can lack read permission, and an ancestor can have any `metadata`.
+        if error.errno not in (errno.EACCES, errno.EPERM, errno.ELOOP):
+            raise
+        return []
 
 
 def _check_table_formats(parquet_files: Iterable[Path]) -> None:
     for directory in {parent for path in parquet_files for parent in path.resolve().parents}:
         for table_format, marker in _TABLE_FORMAT_MARKERS.items():
-            if _has_marker(directory / marker):
+            if _list_markers(directory / marker):
                 raise LoadError(
                     f"{directory} is a table in the {table_format} format, whose Parquet files "
                     "also hold deleted rows; export its current rows to another directory"
