@@ -34,6 +34,9 @@ canonicalized twice.
 it. Only its rows show that, and refusing `E11.9` in every older dataset would break the reference schema's
 requests. `site validate` reports such a source. `N02A` is accepted as ATC, although ICD-10-CM has `N02.A`.
 
-**Open.** An independent tester (a model) declared the pattern that one site's load suggested, while another site had
-`E11.9`. `E119` then counted nobody there. The message now asks for the other sites' spelling first. Refusing
-filters until every site has a snapshot with the pattern was not attempted: it would stop correct requests too.
+**A new pattern.** An independent tester (a model) declared the pattern that one site's load suggested, while another
+site had `E11.9`. `E119` then counted nobody there. A site whose snapshot has an older schema than the request now
+applies that schema's spelling rules before it charges (`tests/coordinator/test_older_code_spelling.py`). Checking the
+rows instead would reveal them. The cost is that a correct `E119` is refused too until every site has published again,
+and that the check, which runs on the event loop, refuses over 2,000 such codes. Once all sites have published under
+a pattern that allows both spellings, a filter still counts only the one that it names.

@@ -9,7 +9,7 @@ import pytest
 
 from stickystats.query.comparisons import build_code_test
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.schema import Column, InvalidSchema, check_schema_extension, parse_schema
+from stickystats.query.schema import Column, parse_schema
 from stickystats.store.options import LoadError
 from tests.support.loading import create_schema, load_column, validate_csv
 
@@ -127,12 +127,3 @@ def test_filter_with_the_point_does_not_miss_an_older_snapshot_without_it(tmp_pa
 def test_pattern_that_allows_the_point_is_not_extended_for_icd(tmp_path):
     with pytest.raises(LoadError, match=r"export the point\. Only if the codes are not ICD"):
         load_column(tmp_path, PLAIN + ', pattern = "[0-9A-Z.]+"', ["E119"])
-
-
-@pytest.mark.xfail(strict=True, reason="a first pattern is not checked against current snapshots")
-def test_first_pattern_cannot_exclude_a_loaded_code(tmp_path):
-    assert load_column(tmp_path, PLAIN, ["E11.9"]) == [["E11.9"]]
-    extended = create_schema(PLAIN + ', pattern = "[0-9A-Z]+"')
-    with pytest.raises((InvalidSchema, InvalidRequest)):
-        check_schema_extension(create_schema(PLAIN), extended)
-        build_code_test(extended.columns[0], ["E119"])

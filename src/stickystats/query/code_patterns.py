@@ -55,6 +55,24 @@ def classify_patterns(
     return codes, prefixes
 
 
+def find_ambiguous_pattern(column: Column, patterns: set[str], listed: set[str]) -> str | None:
+    """Return one of `patterns` that `column` may spell in a way that `listed` does not cover."""
+    for pattern in sorted(patterns):
+        spellings = _list_other_spellings(column, pattern)
+        if not spellings and _describe_pattern_error(column, pattern):
+            spellings = list(filter(None, [_find_valid_spelling(column, pattern)]))
+        if spellings and not _is_any_listed(spellings, listed):
+            return pattern
+    return None
+
+
+def _is_any_listed(spellings: list[str], listed: set[str]) -> bool:
+    return not all(
+        listed.isdisjoint([text, *(f"{text[:end]}*" for end in range(len(text) + 1))])
+        for text in spellings
+    )
+
+
 def _list_other_spellings(column: Column, pattern: str) -> list[str]:
     stem, star, _ = normalize_code(column, pattern).partition("*")
     return [it + star for it in list_dotted_spellings(column, stem, is_prefix=bool(star))]
@@ -64,9 +82,8 @@ def _check_listed_spellings(
     column: Column, pattern: str, spellings: list[str], listed: set[str]
 ) -> None:
     """A list with both E119 and E11.9 selects the intended rows, whichever a site has."""
-    for text in spellings:
-        if not listed.isdisjoint([text, *(f"{text[:end]}*" for end in range(len(text) + 1))]):
-            return
+    if _is_any_listed(spellings, listed):
+        return
     arguments = ", ".join(map(quote_input, [*spellings, pattern]))
     raise UnmatchableCode(
         f"code {quote_input(pattern)} can match no code of column {column.name!r} if that has ICD "

@@ -153,12 +153,12 @@ _ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | M
 
 def get_columns(statistic: Statistic) -> set[str]:
     """Return the names of all columns that the statistic reads."""
-    return {reference.column for reference in _iterate_references(statistic)}
+    return {reference.column for reference in iterate_references(statistic)}
 
 
 def check_statistic(statistic: Statistic, schema: Schema) -> None:
     """Raise InvalidRequest if a decoded statistic cannot be evaluated on `schema`."""
-    check_references(_iterate_references(statistic), schema)
+    check_references(iterate_references(statistic), schema)
 
 
 def check_references(references: Iterable[_ColumnReference], schema: Schema) -> None:
@@ -216,7 +216,7 @@ def _check_measure(measure: Measure, max_width: int) -> None:
         )
 
 
-def _iterate_references(statistic: Statistic) -> Iterator[_ColumnReference]:
+def iterate_references(statistic: Statistic) -> Iterator[_ColumnReference]:
     yield from iterate_leaves(statistic.where)
     for axis in statistic.axes:
         if isinstance(axis, CasesAxis):

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
+from stickystats.site.commit.code_spelling import check_code_spelling
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.requests import RequestValidator, ValidationPostponed, get_validator
 from stickystats.site.commit.sealing import ReplySealer
@@ -120,6 +121,8 @@ class PreparePlanner:
             entry = self._find_lost_vote(dataset, entry, request.vote_signatures) or entry
         # Checked again when the entry is applied. Here it only saves a scan.
         refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
+        if refusal is None and added_cost and not entry.signed_attempt:
+            refusal = check_code_spelling(dataset, entry.snapshot, call, request, statistics)
         if refusal is not None:
             return replace(entry, refusal=refusal)
         fingerprint = snapshot.fingerprint

@@ -1,0 +1,82 @@
+"""A site refuses a code that its snapshot's schema may spell in another way."""
+
+import numpy as np
+import pytest
+
+from stickystats.query.schema import decode_schema
+from stickystats.query.statistic_codec import encode_statistic
+from stickystats.site.commit import code_spelling, planning
+from tests.coordinator.test_schemas import create_schema, extend_schema
+from tests.simulation import fixtures
+from tests.support.rollbacks import RestorableCoordinator
+
+DOTTED, UNDOTTED = "[A-Z][0-9]{2}([.][0-9]+)?", "[0-9A-Z]+"
+
+
+@pytest.fixture(autouse=True)
+def evaluate_any_count(monkeypatch):
+    monkeypatch.setattr(
+        fixtures.Table, "evaluate", lambda _, items: [np.zeros(1, np.int64) for _ in items]
+    )
+
+
+def create_network(old_pattern, new_pattern, approving_sites=()):
+    """Only site-a publishes under `new_pattern`. By default, every site approves it."""
+    coordinator = RestorableCoordinator()
+    for snapshot, pattern in (("s1", old_pattern), ("s2", new_pattern)):
+        field = pattern and f", pattern = {pattern!r}"
+        extend_schema(coordinator, create_schema("a", f'columns.dx = {{ type = "codes"{field} }}'))
+        coordinator.approve_offers(*(approving_sites if snapshot == "s2" else ()))
+        for site in ["site-a"] if snapshot == "s2" else coordinator.sites:
+            coordinator.publish_snapshot(site, snapshot)
+    return coordinator
+
+
+def request_codes(coordinator, codes):
+    fields = {"kind": "count", "where": f"has_code(dx, {codes})", "epsilon": "0.1"}
+    statistic = fixtures.canonicalize_statistic(
+        fields, decode_schema(coordinator.dataset.schemas[-1])
+    )
+    query = fixtures.PROBE_QUERIES[0]
+    return coordinator.request_release(
+        query._replace(statistic=statistic, definition=encode_statistic(statistic))
+    )
+
+
+@pytest.mark.parametrize("approving_sites", [(), ("site-a",)])
+@pytest.mark.parametrize(
+    ("old_pattern", "new_pattern", "codes"),
+    [
+        ("", UNDOTTED, "'E119'"),
+        ("", "[0-9A-Za-z.]+", "'e11.9'"),
+        (DOTTED, f"{DOTTED}|{UNDOTTED}", "'E119*'"),
+        (UNDOTTED, f"{UNDOTTED}|{DOTTED}", "'E11.9'"),
+    ],
+)
+def test_ambiguous_code_is_refused_at_no_cost(old_pattern, new_pattern, codes, approving_sites):
+    coordinator = create_network(old_pattern, new_pattern, approving_sites)
+    accounts = coordinator.get_site_accounts()
+    refusal = coordinator.machine.get_release(request_codes(coordinator, codes)).refusal
+    assert "site-a" not in refusal.sites and "another spelling" in refusal.detail
+    assert coordinator.get_site_accounts() == accounts
+    assert coordinator.read_document(request_codes(coordinator, "'E11*', 'I10'"))
+    coordinator.approve_offers()
+    for site in coordinator.sites:
+        coordinator.publish_snapshot(site, "s3")
+    assert coordinator.read_document(request_codes(coordinator, codes))
+
+
+def test_list_with_both_spellings_is_accepted_up_to_a_limit(monkeypatch):
+    monkeypatch.setattr(code_spelling, "MAX_CHECKED_PATTERNS", 2)
+    coordinator = create_network(DOTTED, f"{DOTTED}|{UNDOTTED}")
+    assert coordinator.read_document(request_codes(coordinator, "'E119', 'E11.9'"))
+    assert not coordinator.read_document(request_codes(coordinator, "'E119', 'E11.9', 'I10'"))
+
+
+def test_charged_draw_is_still_served(monkeypatch):
+    coordinator = create_network("", UNDOTTED)
+    with monkeypatch.context() as patch:
+        patch.setattr(planning, "check_code_spelling", lambda *_: None)
+        request_codes(coordinator, "'E119'")
+    coordinator.publish_snapshot("site-a", "s3")
+    assert coordinator.read_document(request_codes(coordinator, "'E119'"))
