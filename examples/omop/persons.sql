@@ -8,7 +8,11 @@ CREATE MACRO parse_event_date(x) AS parse_date(x, '1930-01-01', '2029-12-31');
 
 -- The column `source_tables` tells analysts which tables this site exported.
 CREATE TABLE exported AS
-SELECT list(view_name) AS source_tables FROM duckdb_views() WHERE NOT internal;
+SELECT list(view_name) AS source_tables FROM duckdb_views()
+WHERE view_name IN (  -- The export's directory can be a view too.
+    'person', 'concept_ancestor', 'condition_era', 'drug_era', 'condition_occurrence',
+    'drug_exposure', 'visit_occurrence', 'device_exposure', 'procedure_occurrence', 'measurement',
+    'observation', 'observation_period');
 CREATE MACRO is_exported(name) AS (SELECT list_contains(source_tables, name) FROM exported);
 
 -- A table that the site did not export has no rows.

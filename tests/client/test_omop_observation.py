@@ -2,6 +2,7 @@
 
 import datetime
 import random
+from contextlib import suppress
 
 import pytest
 
@@ -20,12 +21,12 @@ PERSON_COUNT = 120
 ANY_VISIT_RULE = cohorts.INPATIENT_RULE | {"IgnoreObservationPeriod": True}
 
 
-def load_export(directory, schema=SCHEMA, **rows):
+def load_export(directory, schema=SCHEMA, directory_name="export", **rows):
     """Return a function that lists the persons of a filter. Person n is n years old."""
     defaults = {name: TABLES[name][1:] for name in ("CONCEPT", "concept_ancestor")}
     persons = [f"{it},{2018 - it},8507,0,0" for it in range(PERSON_COUNT)]
     defaults |= {"person": persons, "condition_era": [], "drug_era": []}
-    (export_directory := directory / "export").mkdir()
+    (export_directory := directory / directory_name).mkdir()
     for name, lines in (defaults | rows).items():
         write_csv(export_directory, "\n".join([TABLES[name][0], *lines, ""]), f"{name}.csv")
     options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql")
@@ -154,3 +155,16 @@ def test_late_events_are_joined_with_their_ancestors_once(tmp_path, monkeypatch)
     monkeypatch.setitem(globals(), "RECIPE_DIRECTORY", tmp_path)
     rows = {"observation_period": ["1,2010-01-01,2018-12-31"], "drug_exposure": ["1,4,2018-05-01,"]}
     assert load_export(tmp_path, **rows)("has_code(drugs, '4')") == [1]
+
+
+def test_name_of_the_directory_is_no_source_table(tmp_path):
+    select_persons = load_export(tmp_path, directory_name="events")
+    assert select_persons("has_code(source_tables, 'events')") == []
+    assert len(select_persons("has_code(source_tables, 'drug_era')")) == PERSON_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few concepts may be deprecated")
+def test_vocabulary_without_one_concept_is_refused_or_counted(tmp_path):
+    rows = {"concept_ancestor": ["1,1", "1,2", "2,2"], "drug_exposure": ["1,3,2018-05-01,"]}
+    with suppress(LoadError):  # The complete vocabulary also has `1,3` and `3,3`.
+        assert load_export(tmp_path, **rows)("has_code(drugs, '1')") == [1]
