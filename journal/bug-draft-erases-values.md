@@ -28,3 +28,6 @@ as 999 as a high value, and a confirmation would be answered by the `--yes` of e
 
 **Other codes.** An independent tester (a model) found that the warning missed 888, and 999 beside 998. It now lists
 each such code above 1.5 times the largest other value. A code within the real tail still loads as a number.
+
+Another tester (a model) then got that warning for each temperature from 97.0 to 99.4, and a maximum of 25 million for a
+score with a frequent 999. A code must now exceed 1.5 times the codes that count as real too, and no tail continues from nines.

@@ -19,3 +19,7 @@ the query tests that column for `NULL` without naming the token, or if it become
 
 **Third fix.** An independent tester (a model) found that `md5(id)` or a prefix hid the token, so events without a
 key became a patient. A query that computes the key must now name the token. A parser reads it as null.
+
+**Fourth fix.** Differential loads by another tester (a model) found that `as_text`, `hash(parse_integer(id))` and an
+unrelated constant `'NA'` each hid the token again. The key is now traced through values of every type, and the query
+must compare that column with the token, or test its parsed value for null (`test_sql_misreads.py`).

@@ -15,10 +15,11 @@ Skipping the rules is not enough under `--invalid null`: 0.3.0 removed `NA` and 
 the binding matches.
 
 A later tester found that a date order with one proving date, and the OMOP recipe of 0.3.0, still failed. For a
-bound id, one value is proof again, and the checks of titles, totals and uses of text are off. If a query does
-not bind on text, its inputs get the types that their values have, as DuckDB chose them in 0.3.0.
+bound id, one value is proof again, and the checks of titles, totals and uses of text are off. If a query fails
+or gives other rows, as `max(dose)` does on text, it runs again with the types that DuckDB chose in 0.3.0.
 
 **Test.** `tests/integration/test_rebinding.py`, and `test_misreads.py` and `test_sql_misreads.py` in `tests/store`.
 
-**Cost.** Up to four loads for a bound id, if `--invalid null` removes codes. A source that now gives other
+**Cost.** Up to four loads for a bound id, if `--invalid null` removes codes, and twice as many with `--sql`.
+A source that now gives other
 rows, such as decimal codes with a scale, needs a new id, or an export with the old spelling as text.

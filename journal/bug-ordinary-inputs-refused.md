@@ -33,3 +33,7 @@ An independent tester (a model) then found two wrong counts. A ward's `Total` ma
 value, so both loaded as patients. The last key is now compared only with those of unlabelled rows. A row above
 the header was skipped if its GUID had three adjacent letters, so a key with a digit and no space is never a word.
 Also, one `1.02` made `1.015` ambiguous in a comma-separated file, which needs no proof (`test_misreads.py`).
+
+Differential loads by another tester (a model) found more totals that loaded as patients: `30.0` among float keys, a
+word with a hash's length, and totals per ward if the query renamed the key. A count's format is now removed first, and a
+query repeats the check with its traced key. A row with the state `ID` is no header if its key has its neighbour's letters.

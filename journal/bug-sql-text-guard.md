@@ -39,4 +39,4 @@ substring, and `Y` equalled `Yes` only in a column without a word such as `Unkno
 
 **ICD constants.** An independent tester (a model) selected nobody with the other spelling in a range, an ICD-9
 list and `LIKE '%E119%'`. These are now refused. Ordering ICD-10-CM, which `M1A` beside `M10` had prevented, is
-accepted again (`test_sql_misreads.py`). `left(code, 4) = 'E119'` still misses `E11.9`.
+accepted again (`test_sql_misreads.py`). `left(code, 4) = 'E119'` is refused too if a substring starts with `E11.`.

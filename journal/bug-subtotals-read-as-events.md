@@ -25,3 +25,7 @@ a constant there, the check fetched 3 million rows into 1,880 MiB. It also refus
 ordinary events, and missed `Total charges`. The key is now traced through the query, and at most 100,000 rows
 are fetched. A mean no longer has a sum's tolerance, constants and serial numbers match nothing, and phrases count
 on stronger evidence. One of the 120 tables is still refused.
+
+**Third fix.** Independent testers (models) found that any constant `'total'` disabled the check, and that a key
+which the query only joins was not traced. A constant now counts only for the column that it is compared with, and a
+joined column groups the rows. A row with one named label is exempt in its other columns, as in `Total,All`.

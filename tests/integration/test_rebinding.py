@@ -30,3 +30,22 @@ def test_bound_id_accepts_the_spellings_of_earlier_versions(create_network, tmp_
         network.publish("site-01", markers, path, options=options)
         with pytest.raises(RpcError, match="bound to other rows"):
             network.publish("site-01", markers, other_path, options=options)
+
+
+def test_bound_id_accepts_a_query_on_detected_types(create_network, tmp_path):
+    schema = 'dataset = "patients"\nkey = "id"\ncolumns.x = { type = "integer", min = 0, max = 99 }'
+    schema_path = write_csv(tmp_path, schema, "schema.toml")
+    network = create_network(
+        site_count=1, replica_count=1, coordinator_count=1, schema_path=schema_path
+    )
+    path = write_csv(tmp_path, "id,v\n1,9\n1,10\n", "t.csv")
+
+    def publish_expression(expression):
+        sql_file = write_csv(tmp_path, f"SELECT id, {expression} AS x FROM t GROUP BY 1", "q.sql")
+        network.publish("site-01", "s1", path, options=LoadOptions(sql_file=sql_file))
+
+    for expression in ("max(parse_integer(v))", "max(v)", "min(v) + 1"):
+        publish_expression(expression)
+    for expression in ("count(v)", "max(length(v))"):
+        with pytest.raises(RpcError, match="bound to other rows"):
+            publish_expression(expression)

@@ -209,3 +209,13 @@ def test_each_missing_value_code_within_a_long_tail_is_reported(tmp_path, marker
     values[-len(markers) :] = markers
     draft = draft_schema([write_table(tmp_path, "id,crp", lambda i: f"{i},{values[i]}")])
     assert [it.split()[-1] for it in draft.warnings] == [f"'crp={it}'" for it in markers]
+
+
+def test_body_temperatures_are_no_missing_value_codes(tmp_path):
+    path = write_table(tmp_path, "id,temperature", lambda i: f"{i},{97 + i % 25 / 10:.1f}")
+    assert not draft_schema([path]).warnings
+
+
+def test_frequent_missing_value_code_is_no_long_tail(tmp_path):
+    path = write_table(tmp_path, "id,score", lambda i: f"{i},{i % 10 or 999}")
+    assert parse_schema(draft_schema([path]).text).columns[0].maximum == 1500

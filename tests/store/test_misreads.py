@@ -318,6 +318,8 @@ def test_bound_id_accepts_the_weak_proofs_of_earlier_versions(tmp_path):
         ([1, 12, 13, 14, 15], [3, 2]),
         ([11, 12, 13, 14, 15], [None, 7]),
         ([11, 12, 13, 14, 15], ["n=3", "n=2"]),
+        ([11.0, 12.0, 13.0, 14.0, 15.0], [None, 5.0]),
+        ([f"0f8fad5{it}" for it in range(5)], [None, "patients"]),
         (["P1", "P2", "P3", "P4", "P5"], [3, 2]),
     ],
 )
@@ -339,7 +341,11 @@ def test_one_proof_does_not_make_the_default_separator_ambiguous(tmp_path):
     assert load_column(tmp_path, DOSE, ["1.015", "1.025", "1.02"]) == [1015, 1025, 1020]
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="the row names the key and a column")
 def test_row_without_numbers_can_have_the_name_of_the_key(tmp_path):
     text = "id,state,x,asthma\nP1,ID,,asthma\nP2,WA,,\n"
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2
+
+
+def test_second_header_can_start_with_a_name_like_a_key(tmp_path):
+    with pytest.raises(LoadError, match="is a header that differs"):
+        validate_csv(tmp_path, "id,q1,x\nP1,7,1\nP99,ID,x\n8,P2,1\n", create_schema(DOSE))

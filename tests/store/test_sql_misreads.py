@@ -362,7 +362,7 @@ def test_token_does_not_erase_an_alphabetic_key(load_query, other_key):
 def test_bound_id_accepts_a_query_that_relies_on_detected_types(load_query):
     sql = "SELECT id, max(v) + 1 AS x FROM t WHERE v > 1 GROUP BY id"
     files = {"t.csv": "id,v\n1,9.5\n1,10\n"}
-    assert load_query(sql, files, rebinding_markers="none") == [110]
+    assert load_query(sql, files, rebinding_markers="none", detects_csv_types=True) == [110]
     with pytest.raises(LoadError, match="parse_number"):
         load_query(sql, files)
 
@@ -502,7 +502,10 @@ def test_codes_can_be_collected_in_any_order(load_query, codes):
     assert load_query(sql, create_table(names), 'type = "codes", pattern = ".+"') == [names]
 
 
-@pytest.mark.parametrize("key", ["'7' || id", "reverse(id)", "lpad(id, 6, '0')"])
+@pytest.mark.parametrize(
+    "key",
+    ["'7' || id", "reverse(id)", "as_text(id) || 7", "hash(parse_integer(id))", "lpad(id, 6, '0')"],
+)
 def test_token_does_not_become_a_computed_key(load_query, key):
     sql = f"SELECT {key} AS id, count(v) AS x FROM t {{}} GROUP BY 1"
     load = partial(load_query, files={"t.csv": "id,v\n1,a\nNULL,b\n"}, null_tokens=("NULL",))
@@ -558,6 +561,9 @@ def test_icd_10_cm_can_be_ordered(load_query):
         ("v BETWEEN 'E11.0' AND 'E11.9'", "E11.5", "E115"),
         ("v BETWEEN 'E10' AND 'E14'", "E11.5", "e11.5"),
         ("v IN ('25000', '4019')", "25000", "250.00"),
+        ("left(v, 4) = 'E119'", "E119", "E11.9"),
+        ("substr(v, 1, 5) = 'E11.6'", "E11.65", "E1165"),
+        ("left(v, 4) = '2500'", "25001", "250.01"),
         ("v = '401.9'", "401.9", "4019"),
         ("v LIKE '%E119%'", "I10 E119", "I10 E11.9"),
     ],
@@ -569,7 +575,40 @@ def test_code_in_the_other_spelling_is_refused(load_query, condition, matching, 
         load_query(sql, create_table([other]))
 
 
-@pytest.mark.xfail(strict=True, reason="the check sees only the substring E11.")
-def test_substring_of_a_code_in_the_other_spelling_is_refused(load_query):
-    with pytest.raises(LoadError, match="is text"):
-        load_query("SELECT id, (left(v, 4) = 'E119')::INT AS x FROM t", create_table(["E11.9"]))
+@pytest.mark.parametrize("condition", ["v <> 'NA'", "v <> 'NA' AND id IS NOT NULL"])
+def test_unrelated_constant_does_not_name_a_token(load_query, condition):
+    sql = f"SELECT '7' || id AS id, count(v) AS x FROM t WHERE {condition} GROUP BY 1"
+    with pytest.raises(LoadError, match="never applies to the key"):
+        load_query(sql, {"t.csv": "id,v\n1,a\nNA,b\n"}, null_tokens=("NA",))
+
+
+@pytest.mark.parametrize(
+    "item", ["'total'", "max(extent = 'total')", "sum((extent = 'total' AND ward = 'a')::INT) > 0"]
+)
+def test_unrelated_constant_does_not_name_a_subtotal(load_query, item):
+    files = {"t.csv": "id,ward,extent,cost\n1,a,total,2\n1,b,partial,3\n1,Total,All,5\n"}
+    sql = f"SELECT id, count(cost) AS x, {item} FROM t {{}} GROUP BY 1"
+    with pytest.raises(LoadError, match="'Total' marks a summary row"):
+        load_query(sql.format(""), files)
+    assert load_query(sql.format("WHERE ward <> 'Total'"), files) == [20]
+
+
+@pytest.mark.parametrize("joined_name", ["id", "visit"])
+def test_subtotal_of_a_joined_key_is_refused(load_query, joined_name):
+    events = "ward,cost,owner\na,2,70\nb,3,70\nTotal,5,70\na,4,80\nb,5,80\nTotal,9,80\n"
+    sql = f"SELECT id, count(cost) AS x FROM p JOIN t ON {joined_name} = owner GROUP BY 1"
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(sql, {"p.csv": "id,visit\n70,80\n80,70\n", "t.csv": events})
+
+
+def test_totals_of_groups_with_a_renamed_key_are_no_patients(load_query):
+    files = {"t.csv": "ward,person,x\nA,11,1\nA,12,1\nTotal,2,2\nB,13,1\nTotal,1,1\n"}
+    with pytest.raises(LoadError, match="summary row"):
+        load_query("SELECT person AS id, x FROM t", files)
+    assert load_query("SELECT person AS id, x FROM t WHERE ward <> 'Total'", files) == [10] * 3
+
+
+def test_join_omits_subtotals_without_a_key(load_query):
+    events = "ward,cost,owner\na,2,70\nTotal,2,\nb,3,70\nTotal,3,\n"
+    sql = "SELECT id, count(cost) AS x FROM p JOIN t ON id = owner GROUP BY 1"
+    assert load_query(sql, {"p.csv": "id,sex\n70,f\n", "t.csv": events}) == [20]

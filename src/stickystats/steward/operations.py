@@ -9,13 +9,14 @@ from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
 
 import msgspec
 
 from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema import Schema, decode_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
@@ -29,7 +30,7 @@ from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
-from stickystats.store.options import CodeMarkers, LoadOptions, ProgressCallback
+from stickystats.store.options import CodeMarkers, LoadError, LoadOptions, ProgressCallback
 
 if TYPE_CHECKING:
     from stickystats.store.ingest.load import LoadReport
@@ -77,10 +78,6 @@ def publish_snapshot(
     An earlier snapshot whose rows were lost only gets them back, unless `makes_current` or
     `retire_previous` is set.
     """
-    from stickystats.store.ingest.load import (
-        load_snapshot,  # Imports Arrow, which nothing else needs.
-    )
-
     check_snapshot_id(snapshot)
     as_of = None if as_of is None else _normalize_date(as_of)
     with StewardClient(site_directory, timeout_s) as client:
@@ -91,17 +88,17 @@ def publish_snapshot(
         with create_build_directory(client, Path(site_directory)) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
-            for options in candidates:
-                _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
-                key = StoreKey(dataset, snapshot, report.fingerprint)
-                try:
-                    client.call_leader(methods.CheckPublish(key))
-                    break
-                except RpcError:
-                    names = {column.name for column in schema.columns if column.type == "codes"}
-                    if options is candidates[-1] or names.isdisjoint(report.invalid_counts):
-                        raise
-                    shutil.rmtree(store_directory)
+            report = _load_accepted_rows(
+                schema,
+                paths,
+                store_directory,
+                candidates,
+                on_load_progress,
+                lambda it: client.call_leader(
+                    methods.CheckPublish(StoreKey(dataset, snapshot, it))
+                ),
+            )
+            key = StoreKey(dataset, snapshot, report.fingerprint)
             on_progress = on_upload_progress or (lambda *_: None)
             upload_store = partial(
                 client.upload_store, store_directory, key, status.erasure_count, on_progress
@@ -227,6 +224,39 @@ def read_ledger(
         yield from client.read_ledger()
 
 
+def _load_accepted_rows(
+    schema: Schema,
+    paths: list[Path],
+    store_directory: Path,
+    candidates: list[LoadOptions],
+    on_progress: ProgressCallback | None,
+    check_fingerprint: Callable[[bytes], object],
+) -> "LoadReport":
+    """Load with each of `candidates` until `check_fingerprint` passes, or raise the first error."""
+    from stickystats.store.ingest.load import (
+        load_snapshot,  # Imports Arrow, which nothing else needs.
+    )
+
+    code_names = {column.name for column in schema.columns if column.type == "codes"}
+    errors: list[Exception] = []
+    for _, group in groupby(candidates, lambda it: it.detects_csv_types):
+        for options in group:
+            try:
+                _, report = load_snapshot(schema, paths, store_directory, options, on_progress)
+            except LoadError as error:
+                errors.append(error)
+                break
+            try:
+                check_fingerprint(report.fingerprint)
+                return report
+            except RpcError as error:
+                errors.append(error)
+            shutil.rmtree(store_directory)
+            if code_names.isdisjoint(report.invalid_counts):  # Other markers give the same rows.
+                break
+    raise errors[0]
+
+
 def _list_load_options(options: LoadOptions, is_bound: bool) -> list[LoadOptions]:
     """Return the options to try, until the rows match the binding of the snapshot id.
 
@@ -235,7 +265,10 @@ def _list_load_options(options: LoadOptions, is_bound: bool) -> list[LoadOptions
     if not is_bound:
         return [msgspec.structs.replace(options, limits_row_codes=True, rebinding_markers=None)]
     return [
-        msgspec.structs.replace(options, limits_row_codes=False, rebinding_markers=markers)
+        msgspec.structs.replace(
+            options, limits_row_codes=False, rebinding_markers=markers, detects_csv_types=is_typed
+        )
+        for is_typed in ([False, True] if options.sql_file else [False])
         for markers in (get_args(CodeMarkers) if options.invalid == "null" else ["none"])
     ]
 

@@ -35,6 +35,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     # Set only for a snapshot id that is already bound. Spellings, titles, totals and uses of text
     # are then accepted, as an earlier version may have done. The caller checks the fingerprint.
     rebinding_markers: CodeMarkers | None = None
+    detects_csv_types: bool = False  # For a bound id: a query gets typed columns, as in 0.3.0.
 
     def __post_init__(self) -> None:
         if self.threads < 1:

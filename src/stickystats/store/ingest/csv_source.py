@@ -31,7 +31,7 @@ from stickystats.store.ingest.csv_header import (
 )
 from stickystats.store.ingest.keys import TOTAL_LABEL
 from stickystats.store.ingest.source import Source, SourceBatch
-from stickystats.store.ingest.spelling import fold_case, fold_name
+from stickystats.store.ingest.spelling import fold_case, fold_name, has_digit
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
@@ -42,6 +42,7 @@ TAIL_ROW_COUNT = 1000  # Of the rows with which a possible summary row is compar
 _FOOTER = re.compile(r"\((\d+) row(?:s|\(s\))?(?: affected)?\)|(\d+) rows? selected\.")
 _DECORATION = re.compile(r"[-+\s]*|Completion time: \S+")
 _FOOTER_LINE = rf"^\s*({_FOOTER.pattern}|Completion time: \S+)\s*$"
+_FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:[\s,.']\d{3})+|\d+)(?:[.,]0+)?")
 
 
 class CsvSource(Source):
@@ -59,6 +60,8 @@ class CsvSource(Source):
         self._delimiter, self._header_line, header = find_header(self.name, lines, hints, options)
         self.column_names = [name.strip() for name in header]
         self._key_index = hints.find_key_index(header)
+        self._tail: pa.Table | None = None  # Kept if the last row starts with a label like Total.
+        self._row_count = 0
 
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
@@ -68,8 +71,8 @@ class CsvSource(Source):
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated
-        last_rows: list[dict[str, str]] = []
-        last_index, tail_names = 0, list({"0", str(self._key_index or 0)})
+        tails: list[pa.Table] = []
+        last_index = 0
 
         def skip_line(text: str) -> str:
             nonlocal needs_check
@@ -101,9 +104,8 @@ class CsvSource(Source):
                     yield SourceBatch(table, record_indexes)
                     if table.num_rows:
                         tail = batch.take(np.flatnonzero(is_row)[-TAIL_ROW_COUNT:])
-                        last_rows = (
-                            last_rows[-TAIL_ROW_COUNT:] + tail.select(tail_names).to_pylist()
-                        )
+                        rows = pa.concat_tables([*tails, pa.Table.from_batches([tail])])
+                        tails = [rows[-2 * TAIL_ROW_COUNT :]]
                         last_index = int(record_indexes[-1])
                     record_count += batch.num_rows
                     row_count += table.num_rows
@@ -112,7 +114,9 @@ class CsvSource(Source):
                 raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
         if needs_check:
             self._check_records()
-        if last_rows and self._ends_with_total(last_rows, row_count):
+        if row_count > 1 and self._is_total_label(tails[0][0][-1].as_py().strip()):
+            self._tail, self._row_count = tails[0], row_count
+        if self.find_total_label(self._key_index):
             raise LoadError(
                 f"{self.locate_records([last_index])[last_index]}: the first field marks a "
                 "summary row; remove the row, or if it is a record, pass --exact-spelling "
@@ -136,19 +140,27 @@ class CsvSource(Source):
                 locations[index] += f" (line {line})"
         return locations
 
-    def _ends_with_total(self, last_rows: list[dict[str, str]], row_count: int) -> bool:
+    def find_total_label(self, key_index: int | None, requires_key: bool = False) -> str | None:
+        """Return the first field of the last row that was read, if that row is a summary."""
+        if self._tail is None:
+            return None
+        labels: list[str] = [it.strip() for it in self._tail[0].to_pylist()]
+        if key_index is None:
+            return None if labels[-1] in labels[:-1] else labels[-1]
+        keys = [_remove_number_format(it.strip()) for it in self._tail[key_index].to_pylist()]
+        if requires_key and not keys[-1]:
+            return None
+        return labels[-1] if self._ends_with_total(labels, keys) else None
+
+    def _ends_with_total(self, last_labels: list[str], last_keys: list[str]) -> bool:
         """A summary has no key of its own, but at most a count or the sum of the others."""
-        *labels, label = (row["0"].strip() for row in last_rows)
-        if not labels or not self._is_total_label(label):
-            return False
-        if self._key_index is None:
-            return label not in labels
-        *keys, key = (row[str(self._key_index)].strip() for row in last_rows)
+        (*labels, label), (*keys, key), row_count = last_labels, last_keys, self._row_count
         # An earlier row with such a label may be the summary of a group, so its key shows nothing.
         is_labelled = list(map(self._is_total_label, labels))
         keys = [it for it, flag in zip(keys, is_labelled, strict=True) if not flag] or keys
         if not key.isdecimal():
             is_hash = len(key) >= MIN_HASH_LENGTH and set(map(len, keys)) == {len(key)}
+            is_hash &= " " not in key and (has_digit(key) or not any(map(has_digit, keys)))
             return not (is_hash or any(has_key_shape(key, it) for it in keys))
         number, numbers = Decimal(key), [Decimal(it) for it in keys if it.isdecimal()]
         if not numbers or number > 2 * max(numbers) + 1:
@@ -159,7 +171,7 @@ class CsvSource(Source):
             return number < row_count or number == sum(numbers)
         group_size, label_count = is_labelled[::-1].index(True), sum(is_labelled)
         totals = (sum(numbers), row_count - 1, row_count - 1 - label_count, group_size)
-        return number in totals and str(number - 1) != last_rows[-2][str(self._key_index)].strip()
+        return number in totals and str(number - 1) != last_keys[-2]
 
     def _is_total_label(self, first_field: str) -> bool:
         """A declared category value is no label. A draft validates later, with its schema."""
@@ -176,16 +188,17 @@ class CsvSource(Source):
 
     def _has_key(self, batch: pa.RecordBatch, index: int) -> bool:
         """Return whether the record at `index` has a key like that of an adjacent record."""
-        if self._schema is None or batch.num_rows < 2:
+        if self._key_index is None or batch.num_rows < 2:
             return False
-        key_name = fold_name(self._schema.key)
-        if any(fold_name(array[index].as_py()) == key_name for array in batch.columns):
+        key, other_key = (batch[self._key_index][it].as_py() for it in (index, abs(index - 1)))
+        names = list(map(fold_name, self.column_names))
+        matches = {fold_name(it[index].as_py()) for it in batch.columns}.intersection(names)
+        # In a header with another order, a name such as `q1` has the shape of the key `P1`.
+        if names[self._key_index] in matches and (
+            2 * len(matches) > len(names) or re.sub(r"\d", "", key) != re.sub(r"\d", "", other_key)
+        ):
             return False
-        return any(
-            has_key_shape(array[index].as_py(), array[abs(index - 1)].as_py())
-            for name, array in zip(self.column_names, batch.columns, strict=True)
-            if fold_name(name) == key_name
-        )
+        return has_key_shape(key, other_key)
 
     @cached_property
     def _may_be_truncated(self) -> bool:
@@ -350,6 +363,11 @@ class CsvSource(Source):
                 "separate rows with stray quotes or one row with a quoted field; pass "
                 "--quoting none for separate rows, or --quoting double for one"
             )
+
+
+def _remove_number_format(text: str) -> str:
+    match = _FORMATTED_INTEGER.fullmatch(text)
+    return re.sub(r"\D", "", match[1]) if match else text
 
 
 def _fold_fields(fields: pa.Array) -> pa.Array:

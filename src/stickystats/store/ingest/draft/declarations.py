@@ -106,7 +106,7 @@ def _extrapolate_tail(numbers: Counter[Decimal]) -> int:
         return 0
     low, high = _get_inner_range(positive)
     median, inner = (_get_inner_range(positive, it)[1] for it in (positive.total() // 2, rank))
-    if high - median <= 2 * (median - low):
+    if high - median <= 2 * (median - low) or re.fullmatch("99+", str(int(high))):
         return 0
     exponent = math.log(10 * MIN_PUBLIC_COUNT, rank / MIN_PUBLIC_COUNT)
     bound = high * (high / inner) ** Decimal(exponent)

@@ -172,8 +172,11 @@ def _list_marker_warnings(
         numbers = {min(it.values()) for it in readings}
         numbers -= get_null_tokens(options, column.name, None).get_numbers()
         markers = {it for it in numbers if _MISSING_VALUE_CODE.fullmatch(str(int(it)))}
-        largest = max(numbers - markers, default=0)
-        for marker in sorted(it for it in markers if 2 * it > 3 * largest):
+        largest = max(numbers - markers, default=min(numbers, default=0))
+        for marker in sorted(markers):
+            if 2 * marker <= 3 * largest:  # Such as a temperature of 98.6 beside 97.9.
+                largest = max(largest, marker)
+                continue
             yield (
                 f"column {column.name!r}: the extreme value {marker} will load as a number; if "
                 f"it marks a missing value, pass --null {_quote_token(f'{column.name}={marker}')}"

@@ -1,6 +1,7 @@
 """Checking each statement of a query before it runs, and deciding how its text is parsed."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from copy import deepcopy
 
 from stickystats.query.schema import Column, Schema
@@ -13,6 +14,7 @@ from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
 from stickystats.store.ingest.sql.origins import (
     Computed,
+    InputColumn,
     Node,
     Origins,
     get_input_columns,
@@ -20,7 +22,12 @@ from stickystats.store.ingest.sql.origins import (
 )
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.text_check import TextChecker
-from stickystats.store.ingest.sql.text_uses import PARSED_TYPES, DependencyTracer, PlanTracer
+from stickystats.store.ingest.sql.text_uses import (
+    PARSED_TYPES,
+    DependencyTracer,
+    PlanTracer,
+    TextUse,
+)
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
 
@@ -32,9 +39,10 @@ class QueryAnalysis:
         facts: InputFacts,
         schema: Schema | None,
         options: LoadOptions,
-        constants: Collection[str],
     ) -> None:
-        self._constants = constants
+        self._constants: dict[InputColumn, set[str]] = defaultdict(set)
+        self._joins: list[list[InputColumn]] = []
+        self._null_tested_texts = self._null_tested_values = Origins()
         self._views = views
         self._schema = schema
         self._options = options
@@ -56,7 +64,8 @@ class QueryAnalysis:
         """Raise LoadError if the statement uses an unreadable column, or misuses text."""
         uses = []
         for plan in plans:
-            self._dependency_tracer.find_text_uses(deepcopy(plan))
+            for use in self._dependency_tracer.find_text_uses(deepcopy(plan)):
+                self._record_dependency(use)
             uses += self._text_tracer.find_text_uses(plan)
         for view in self.scanned_views:
             if error := self._views[view].error:
@@ -66,7 +75,7 @@ class QueryAnalysis:
         for use in () if self._options.rebinding_markers else uses:
             self._checker.check_use(use)
             if use.kind == "null":
-                self._check_null_test(use.origins)
+                self._null_tested_texts |= use.origins
         for type_name in PARSED_TYPES.values():
             column = get_unbounded_column("", type_name)
             origins = Origins().union(*(use.origins for use in uses if use.kind == type_name))
@@ -84,10 +93,24 @@ class QueryAnalysis:
         """Return the error of an input that the result's column at `index` depends on."""
         return self._find_input_error(self._dependency_tracer.get_result_origins(index))
 
+    def get_constants(self, view: str) -> dict[str, set[str]]:
+        """Return, by the name of a column of `view`, the texts that the query compares it with."""
+        return {it.name: texts for it, texts in self._constants.items() if it.view == view}
+
     def list_input_names(self, index: int) -> list[str]:
         """Return the names of the inputs that the result's column at `index` depends on."""
         origins = self._dependency_tracer.get_result_origins(index)
         return [it.name for it in get_input_columns(origins)]
+
+    def list_joined_names(self, view: str, key_names: Sequence[str]) -> list[str]:
+        """Return the columns of `view` that the query joins, first those joined with a key."""
+        key_joins = [join for join in self._joins if any(it.name in key_names for it in join)]
+        return [
+            name
+            for joins in (key_joins, self._joins)
+            for name in self._views[view].types
+            if any(InputColumn(view, name) in join for join in joins)
+        ]
 
     def list_key_tokens(self, index: int) -> set[str]:
         """Return the tokens that can reach the result's key at `index`, and are unlike a key.
@@ -95,13 +118,26 @@ class QueryAnalysis:
         Raises LoadError if the query changes their text, which hides them from a later check.
         """
         origins = self._text_tracer.get_result_origins(index)
-        cleaners = self._get_cleaners(origins)
+        dependencies = self._dependency_tracer.get_result_origins(index)
+        cleaners = self._get_cleaners(dependencies)
         lengths = {length for it in cleaners for length in it.alphabetic_key_lengths}
         tokens = {text for it in cleaners for text in it.key_tokens if len(text) not in lengths}
-        if is_computed(origins) or any(it.steps for it in get_input_columns(origins)):
-            for text in sorted(tokens.difference(self._constants)):
+        is_changed = is_computed(origins) or any(it.steps for it in get_input_columns(origins))
+        hidden = dependencies if is_changed else dependencies - origins
+        if not origins:  # The key is typed, and a parser reads a token as null.
+            hidden -= self._null_tested_values
+        for _, text in self._list_unnamed_tokens(hidden):
+            if text in tokens:
                 raise LoadError(f"the query computes the key, but {describe_key_token(text)}")
         return tokens
+
+    def check_null_tests(self) -> None:
+        """No token applies to a column of the key's name, so `IS NULL` would miss it."""
+        for cleaner, text in self._list_unnamed_tokens(self._null_tested_texts):
+            raise LoadError(
+                f"{cleaner.source.name}, column {cleaner.header!r}: the query tests it for "
+                f"NULL, but {describe_key_token(text)}"
+            )
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""
@@ -155,14 +191,23 @@ class QueryAnalysis:
                         "which it means null, or use nullif in the query"
                     )
 
-    def _check_null_test(self, origins: Origins) -> None:
-        """No token applies to a column of the key's name, so `IS NULL` would miss it."""
-        for cleaner in self._get_cleaners(origins):
-            for text in sorted(cleaner.key_tokens.difference(self._constants)):
-                raise LoadError(
-                    f"{cleaner.source.name}, column {cleaner.header!r}: the query tests it for "
-                    f"NULL, but {describe_key_token(text)}"
-                )
+    def _record_dependency(self, use: TextUse) -> None:
+        columns = get_input_columns(use.origins)
+        if use.kind == "null":
+            self._null_tested_values |= use.origins
+        for column in columns if use.is_comparison or use.kind == "pattern" else ():
+            self._constants[column] |= use.literals
+        if use.is_comparison and use.kind == "equality" and len({it.view for it in columns}) > 1:
+            self._joins.append(columns)
+
+    def _list_unnamed_tokens(self, origins: Origins) -> list[tuple[ColumnCleaner, str]]:
+        """Return the tokens among keys that the query never compares their column with."""
+        return [
+            (cleaner, text)
+            for it in get_input_columns(origins)
+            for cleaner in self._views[it.view].cleaners[it.name]
+            for text in sorted(cleaner.key_tokens - self._constants[InputColumn(it.view, it.name)])
+        ]
 
     def _find_input_error(self, origins: Origins) -> str | None:
         errors = (

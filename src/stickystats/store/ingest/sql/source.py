@@ -17,6 +17,7 @@ from stickystats.query.schema import Column, Schema
 from stickystats.store.disk_space import get_usable_bytes
 from stickystats.store.ingest.arrays import is_text_type
 from stickystats.store.ingest.csv_header import HeaderHints
+from stickystats.store.ingest.csv_source import CsvSource
 from stickystats.store.ingest.files import open_file
 from stickystats.store.ingest.source import (
     Source,
@@ -32,7 +33,7 @@ from stickystats.store.ingest.sql.analysis import QueryAnalysis
 from stickystats.store.ingest.sql.cleaning import describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.functions import ParseFunctions
-from stickystats.store.ingest.sql.origins import InputColumn, Node
+from stickystats.store.ingest.sql.origins import InputColumn
 from stickystats.store.ingest.sql.plans import get_plans
 from stickystats.store.ingest.sql.staging import Stager
 from stickystats.store.ingest.sql.subtotals import check_subtotals
@@ -140,53 +141,49 @@ class SqlSource(Source):
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
         staged_views = self._stager.views
         facts = InputFacts(self._facts_cursor, staged_views)
-        analysis = QueryAnalysis(
-            staged_views, facts, self._schema, self._options, self._query.constants
-        )
+        analysis = QueryAnalysis(staged_views, facts, self._schema, self._options)
+        if self._options.detects_csv_types:
+            self._detect_csv_types(facts)
         for statement in statements:
-            analysis.check_statement(self._get_plans(statement.query, facts))
+            analysis.check_statement(get_plans(connection, statement.query, staged_views))
             if statement is not statements[-1]:
                 self._functions.conventions = analysis.infer_parser_conventions()
                 connection.execute(statement)
+        analysis.check_null_tests()
         result = connection.sql(statements[-1])
         if self._options.rebinding_markers is None:
             key_names = [self._key_name]
             for index, name in enumerate(result.columns):
                 if fold_name(name) == fold_name(self._key_name):
                     key_names += analysis.list_input_names(index)
-            self._check_files(analysis.scanned_views, key_names)
+            self._check_files(analysis, key_names)
         self._check_result(analysis, result.columns)
         self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
 
-    def _get_plans(self, statement: str, facts: InputFacts) -> list[Node]:
-        staged_views = self._stager.views
-        try:
-            return get_plans(self._connection, statement, staged_views)
-        except duckdb.BinderException:
-            if self._options.rebinding_markers is None:
-                raise
-        # Version 0.3.0 let DuckDB choose the types of a CSV file's columns.
-        for view, staged in staged_views.items():
+    def _detect_csv_types(self, facts: InputFacts) -> None:
+        for view, staged in self._stager.views.items():
+            if staged.error or not all(isinstance(it, CsvSource) for it in staged.sources):
+                continue
             casts = (facts.format_detected_cast(InputColumn(view, it)) for it in staged.types)
             self._connection.execute(
                 f"CREATE OR REPLACE VIEW {quote_identifier(view)} AS SELECT {', '.join(casts)} "
                 f"FROM {quote_identifier(get_input_name(view))}()"
             )
-        return get_plans(self._connection, statement, staged_views)
 
-    def _check_files(self, scanned_views: list[str], key_names: list[str]) -> None:
+    def _check_files(self, analysis: QueryAnalysis, key_names: list[str]) -> None:
         sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
             sorted(self._query.fallback_names - self._files_by_view.keys()), ()
         )
-        for view in scanned_views:
+        for view in analysis.scanned_views:
             views.check_copies(view, self._files_by_view[view])
             sources_by_view[view] = self._stager.views[view].sources
             check_subtotals(
                 self._facts_cursor,
                 self._stager.views[view],
                 key_names,
-                self._query.constants,
+                analysis.list_joined_names(view, key_names),
+                analysis.get_constants(view),
                 self._options.exact_spelling_columns,
             )
         views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)

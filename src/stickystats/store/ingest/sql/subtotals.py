@@ -5,7 +5,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from decimal import Decimal
 from itertools import accumulate
 
@@ -13,9 +13,11 @@ import duckdb
 import pyarrow as pa
 
 from stickystats.store.ingest import spelling
+from stickystats.store.ingest.csv_source import CsvSource
 from stickystats.store.ingest.keys import TOTAL_LABEL
 from stickystats.store.ingest.problems import quote_value
 from stickystats.store.ingest.spelling import fold_case, fold_name
+from stickystats.store.ingest.sql.origins import format_argument
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.options import DecimalSeparator, LoadError
@@ -40,24 +42,31 @@ def check_subtotals(
     cursor: duckdb.DuckDBPyConnection,
     view: StagedView,
     key_names: Sequence[str],
-    constants: Collection[str],
+    joined_names: Sequence[str],
+    constants: Mapping[str, set[str]],
     exact_names: Collection[str],
 ) -> None:
-    """Raise LoadError for subtotals, unless one of the query's `constants` names their label.
+    """Raise LoadError for subtotals, unless the `constants` of a column name their label in it.
 
-    The key is the first of `key_names` that `view` has, or else its first column.
+    The key is the first of `key_names` that `view` has, or of `joined_names`, or its first column.
     """
     names = {fold_name(it): it for it in view.types}
     key = next(filter(None, map(names.get, map(fold_name, key_names))), None)
     for name, cleaners in view.cleaners.items():
-        others = sorted(view.types, key=lambda it: it != key)
+        group_name = key or next((it for it in joined_names if it != name), None)
+        others = sorted(view.types, key=(group_name or "").__ne__)
         others.remove(name)
         is_exempt = name == key or fold_name(name) in map(fold_name, exact_names)
         if view.types[name] != pa.string() or is_exempt or not (others and cleaners):
             continue
         declared = cleaners[0].column.values if cleaners[0].column else ()
-        if label := _find_subtotal_label(
-            cursor, view.scan, [name, *others], {*constants, *declared}, key is not None
+        known_texts = {*constants.get(name, ()), *declared}
+        condition = _format_unnamed_condition(view, constants)
+        if group_name and not key:  # The join omits a row without a key.
+            condition += f" AND {quote_identifier(group_name)} IS NOT NULL"
+        label = group_name and _find_last_total(view, name, group_name, known_texts, not key)
+        if label := label or _find_subtotal_label(
+            cursor, view.scan, [name, *others], known_texts, condition, group_name is not None
         ):
             raise LoadError(
                 f"{', '.join(it.name for it in view.sources[:3])}, column {name!r}: "
@@ -67,18 +76,45 @@ def check_subtotals(
             )
 
 
+def _find_last_total(
+    view: StagedView, name: str, key: str, known_texts: set[str], requires_key: bool
+) -> str | None:
+    """A CSV file's reader does not know a key that the query renames."""
+    for source in (it for it in view.sources if isinstance(it, CsvSource)):
+        names = list(map(fold_name, source.column_names))
+        if names[0] == fold_name(name) and fold_name(key) in names:
+            label = source.find_total_label(names.index(fold_name(key)), requires_key)
+            if label and not any(_is_named(label, text) for text in known_texts):
+                return label
+    return None
+
+
+def _format_unnamed_condition(view: StagedView, constants: Mapping[str, set[str]]) -> str:
+    """Return SQL that is false for the row `Total,All` if the query names either label."""
+    return (
+        " AND ".join(
+            f"({quote_identifier(name)} ILIKE {format_argument(text)}) IS NOT TRUE"
+            for name, texts in constants.items()
+            for text in filter(_PHRASE.match, texts)
+            if view.types[name] == pa.string()
+        )
+        or "true"
+    )
+
+
 def _find_subtotal_label(
     cursor: duckdb.DuckDBPyConnection,
     scan: str,
     names: list[str],
     known_texts: set[str],
+    condition: str,
     has_key: bool,
 ) -> str | None:
     """`names` has the column of the labels, the key, and then the other columns."""
     fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
     candidates = cursor.execute(
         f"SELECT {fields[0]}, list_sort(list(DISTINCT {fields[1]}))[:{MAX_EXAMINED_KEYS}] "
-        f"FROM {scan} WHERE regexp_matches({fields[0]}, ?) "
+        f"FROM {scan} WHERE regexp_matches({fields[0]}, ?) AND {condition} "
         f"GROUP BY 1 ORDER BY regexp_matches({fields[0]}, ?) DESC, count(*) DESC, 1",
         [_PHRASE.pattern, _LABEL.pattern],
     ).fetchmany(MAX_EXAMINED_LABELS)

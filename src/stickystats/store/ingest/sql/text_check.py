@@ -41,6 +41,8 @@ _FOLDED_TEXT = r"""if(regexp_matches(pattern, '^%\pL\d\d\.?\d'), replace(lower({
         '^([a-z\d]\d\d)(\d\w{{0,3}}%?)$',
         if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2')))"""
 _ICD_9_CODE = re.compile(r"\d{3}\.?\d\d?")
+_ICD_SUBCATEGORY = re.compile(r"([A-Za-z\d]\d\d)(\.?)\d\w{0,3}")
+_SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
@@ -159,6 +161,8 @@ class TextChecker:
                 return (
                     f"matches values in different formats, such as {min(texts)!r} and {literal!r}"
                 )
+        if problem := self._describe_code_prefix_problem(literals, columns):
+            return problem
         codes = frozenset(filter(_ICD_9_CODE.fullmatch, literals))
         if codes and not self._has_dates(columns):
             like = TextUse("pattern", use.origins, literals=codes, function="~~")
@@ -191,6 +195,21 @@ class TextChecker:
                 columns, constants, literals, [separator, *filter(rules.get, rules)]
             )
         return pair and f"matches values in different formats, such as {pair[0]!r} and {pair[1]!r}"
+
+    def _describe_code_prefix_problem(
+        self, literals: frozenset[str], columns: list[InputColumn]
+    ) -> str | None:
+        """The point shifts a code's digits, so `left('E11.9', 4)` is no spelling of `E119`."""
+        columns = [it for it in columns if any(map(_SUBSTRING_STEP.match, it.steps))]
+        matches = filter(None, map(_ICD_SUBCATEGORY.fullmatch, literals))
+        pattern = "|".join(sorted({it[1] + (r"\d" if it[2] else r"\.") for it in matches}))
+        if (
+            columns
+            and pattern
+            and self._facts.has_match(columns, "regexp_matches", f"(?i)^({pattern})")
+        ):
+            return "compares a part of a code with a constant that differs in its use of the point"
+        return None
 
     def _describe_substring_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]

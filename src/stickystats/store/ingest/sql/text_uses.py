@@ -350,6 +350,11 @@ class DependencyTracer(PlanTracer):
     def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
         if self._operator_kind != "PROJECTION":
             self.used_columns |= origins
+        # Only text can pass a constant on to a comparison.
+        if _PREDICATE_NODE.match(str(node.get("type"))) or (
+            "return_type" in node and not _has_text(node)
+        ):
+            return Origins(it for it in origins if not isinstance(it, str))
         return origins
 
 

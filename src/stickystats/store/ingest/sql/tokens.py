@@ -33,7 +33,6 @@ class Query:
     union_views: set[str]  # With `union_by_name`: a column that a file lacks is null in its rows.
     created_names: set[str]  # Of the tables and views that the query always creates.
     fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
-    constants: set[str]
 
 
 def quote_identifier(name: str) -> str:
@@ -50,16 +49,13 @@ def analyze_query(sql: str) -> Query:
     union_views: set[str] = set()
     created_names: set[str] = set()
     fallback_names: set[str] = set()
-    constants: set[str] = set()
     parts, copied_length = [], 0
     encoded = sql.encode()
     for byte_offset, _ in duckdb.tokenize(sql):
         offset = len(encoded[:byte_offset].decode(errors="ignore"))
         if offset < copied_length or not (token := _TOKEN.match(sql, offset)):
             continue
-        if token[0].startswith("'"):
-            constants.add(_unquote(token[0]))
-        else:
+        if not token[0].startswith("'"):
             names.add(_unquote(token[0]).lower())
         if create := _CREATE_STATEMENT.match(sql, offset):
             name = _unquote(create["name"]).lower()
@@ -86,7 +82,6 @@ def analyze_query(sql: str) -> Query:
         union_views,
         created_names,
         fallback_names,
-        constants,
     )
 
 
