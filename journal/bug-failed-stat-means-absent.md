@@ -16,7 +16,8 @@ commands and the checks of table formats use it. `cluster down` checks that no u
 **Regressions**, found by another tester (a model). `site publish` failed for a readable file in a directory without
 read permission, so the search for markers again ignores that error, and a symbolic link loop. One unreadable replica
 directory blocked `cluster status`, `cluster up --node`, `backup create` and the revocation of another holder. These
-now treat that replica as remote. A plain `cluster up` starts the others, and still reports the error.
+now treat that replica as remote. A plain `cluster up` starts the others, and still reports the error. A replica did
+not start without read permission for its site's directory. It now logs a warning, as for an unreadable unconfirmed change.
 
 **Rejected.** A strict listing of a cluster's directory: one failed disk or stale mount would then block
 `cluster status`. So a command on several groups still omits a group whose directory cannot be listed.

@@ -3,7 +3,7 @@
 import errno
 import os
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -97,3 +97,10 @@ def test_failed_disk_blocks_neither_status_nor_renewal_of_admin(tmp_path, monkey
     monkeypatch.setattr(processes, "_start_nodes", AsyncMock())
     with pytest.raises(OSError, match="injected"):
         processes.start_cluster(tmp_path)
+
+
+def test_site_directory_without_read_permission_logs_a_warning(tmp_path, monkeypatch, caplog):
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "listdir", Mock(side_effect=PermissionError(errno.EACCES, "injected")))
+        assert read_unconfirmed_events(tmp_path) == []
+    assert f"cannot list {tmp_path}" in caplog.text

@@ -29,8 +29,13 @@ def write_unconfirmed_event(site_directory: Path, event: SiteEvent) -> None:
 
 def read_unconfirmed_events(site_directory: Path) -> list[SiteEvent]:
     """Return the events, oldest first."""
+    try:
+        paths = list_matches(site_directory, f"[!.]*{FILE_SUFFIX}")
+    except PermissionError as error:  # A replica needs only search permission for its other files.
+        logger.warning("cannot list %s for unconfirmed changes: %s", site_directory, error)
+        return []
     events = []
-    for path in list_matches(site_directory, f"[!.]*{FILE_SUFFIX}"):
+    for path in paths:
         try:
             events.append(msgspec.msgpack.decode(path.read_bytes(), type=SiteEvent))
         except FileNotFoundError:
