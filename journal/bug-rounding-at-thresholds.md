@@ -12,7 +12,8 @@
 A second tester (a model) sliced `np.arange(-3, 3, 0.1)` at its computed zero, 2.7e-15, which still excluded the rows
 with value 0. A bound that followed the second edge was too small for `np.arange(-50, 50, 0.1)[500:]`, and turned the
 first edge of `np.linspace(eps, 1, 4)` into 0 (a third tester, a model). The bound now follows the measured error of the
-first step.
+first step, and of the steps adjacent to each edge: with the first alone, `[-999, *np.arange(-3, 3, 0.1)[30:]]` kept its
+error (a fourth tester, a model).
 
 **Open.** A slice near zero can keep its error after about 1,000 steps of a running sum, or 10,000 of `np.arange`.
 Rounding every slice that is near decimals of one scale fixed all 1,152 generated cases, but removed the deliberate offset

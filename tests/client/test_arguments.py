@@ -132,6 +132,8 @@ def test_null_axes_stay_null():
         np.arange(-1, 1, 0.01)[100:],
         np.arange(-50, 50, 0.1)[500:],
         np.arange(-500, 5, 0.05)[9998:],
+        [-999, *np.arange(-3, 3, 0.1)[30:]],
+        [-999, *np.arange(-3, 3, 0.1)],
         pytest.param(
             np.cumsum([-100] + [0.1] * 1010)[1000:],
             marks=pytest.mark.xfail(strict=True, reason="the slice's steps do not show its error"),

@@ -105,7 +105,7 @@ def _measure_step_error(edges: list[Any]) -> float:
     if len(edges) < 2 or not all(_exceeds_digit_count(it, _MAX_LITERAL_DIGITS) for it in edges[:2]):
         return 0.0
     step: float = edges[1] - edges[0]
-    error = max(abs(step - float(f"{step:.6g}")), 2 * math.ulp(edges[1]))
+    error = max(abs(step - float(f"{step:.6g}")), 2 * max(map(math.ulp, edges[:2])))
     return error if error <= math.ulp(_MAX_START_MAGNITUDE) else 0.0
 
 
@@ -117,12 +117,15 @@ def _round_edges(edges: list[Any]) -> list[Any]:
     """
     is_computed = any(_exceeds_digit_count(edge, sys.float_info.dig) for edge in edges)
     start = edges[0] if isinstance(edges[0], float) else 0.0
-    measured_error = _measure_step_error(edges)
+    first_error = _measure_step_error(edges)
     first_magnitude = min(abs(start), _MAX_START_MAGNITUDE)
     rounded = list(edges)
     for index, edge in enumerate(edges):
         if _exceeds_digit_count(edge, _MAX_LITERAL_DIGITS):
             step_error = 2 * math.ulp(max(abs(edge), first_magnitude))
+            # Literal edges can precede the computed ones, so the adjacent steps count too.
+            steps = edges[max(index - 1, 0) : index + 1], edges[index : index + 2]
+            measured_error = max(first_error, *map(_measure_step_error, steps))
             accumulated_error = MAX_CELLS * max(step_error, measured_error)
             for places in range(MAX_SCALE + 1):
                 slice_error = min(accumulated_error, _MAX_SLICE_ERROR / 10**places)
