@@ -17,8 +17,8 @@ device, and compares vocabularies, zones and an order-independent hash of the ro
 the old one.
 
 Stores that earlier versions migrated may already be wrong, so replicas compare that hash before
-they scan a migrated store. Two independent copies, or one built from the source, decide. Without a
-decision the store is not scanned, and publishing it again replaces it.
+they scan a migrated store. If they differ, only a copy built from the source decides. Without
+one the store is not scanned, and publishing it again replaces it.
 
 ## Test
 
@@ -36,3 +36,17 @@ synthetic rows (a store of 112 MiB). A migration takes 18.1 to 19.3 s instead of
 A plain majority of replicas was rejected: a peer may have fetched the wrong store, and the two
 would overwrite the only right one. A site with one replica, or whose copies all descend from one
 migration, has nothing to compare.
+
+A majority of copies with different bytes failed too, as a second tester (a model) showed with the
+released versions. A peer fetched a wrong store of 0.4.0, and the next migration gave each copy its
+own layout. The two overwrote the correct one, and the site published 46,034 for 70,381. Version 0.5.0
+recorded no origin, so any difference is now a dispute, and two equal copies are compared with the third
+until it answers. The cost: one wrong copy of three needs a new publication too, and a paused peer
+delays the first scan after a start by its 10 s timeout.
+
+Two cases are open, each with a test that is expected to fail:
+
+- Two such copies are scanned if they start while the third replica is down, even after a dispute.
+- A peer that is still migrating counts as having no copy. So the first replica to finish can scan a
+  store that 0.4.0 migrated wrongly, until a peer with the correct rows finishes. Waiting for that peer
+  would stop releases while its disk is too full for the migration.

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from stickystats.query.schema import parse_schema
-from stickystats.runtime.net.rpc import RpcUnavailable
+from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import store_comparison
 from stickystats.site.server.store_comparison import StoreComparison, compare_checksums
@@ -27,13 +27,15 @@ from tests.support.stores import build_store
     [
         ([], "unknown"),
         ([(b"own", b"a", True)], "unknown"),
-        ([(b"1", b"a", True), (b"2", b"b", True)], "confirmed"),
-        ([(b"1", b"b", True), (b"2", b"b", True)], "refuted"),
+        ([(b"1", b"a", True)], "confirmed"),
+        ([(b"1", b"b", True), (b"2", b"a", False)], "confirmed"),
+        ([(b"1", b"a", True), (b"2", b"b", True)], "disputed"),
+        ([(b"1", b"b", True), (b"2", b"b", True)], "disputed"),
         ([(b"1", b"b", False), (b"own", b"a", True)], "refuted"),
         ([(b"1", b"b", True), (b"1", b"b", True)], "disputed"),
     ],
 )
-def test_only_independent_copies_decide_a_verdict(others, expected):
+def test_only_a_build_from_the_source_decides_a_dispute(others, expected):
     checksums = [RowChecksum(*fields) for fields in others]
     assert compare_checksums(RowChecksum(b"own", b"a", True), checksums) == expected
 
@@ -66,6 +68,46 @@ def test_dispute_deletes_the_trust_marker(tmp_path, monkeypatch, content, expect
 def test_unavailable_peer_costs_one_timeout_for_all_stores(tmp_path, monkeypatch):
     result = compare_after_restart(tmp_path, monkeypatch, [None, b"a"], store_count=3)
     assert result == ("incomplete", [0, 1, 1, 1])
+
+
+def list_verdicts(directory, monkeypatch, *passes):
+    """Compare rows b"a" once per pass. Each peer raises an error, or has rows in its own layout."""
+    stores, key, verdicts = StoreDirectory(directory), StoreKey("people", "s1", bytes(32)), []
+    (directory / "stores" / key.directory_name).mkdir(parents=True, exist_ok=True)
+    stores.get_verdict = lambda _: stores.verdicts.get(b"own", "pending")
+    stores.get_row_checksum = Mock(return_value=RowChecksum(b"own", b"a", True))
+
+    async def call_peer(peer, request, timeout_s):
+        if isinstance(response := passes[len(verdicts)][peer], RpcError):
+            raise response
+        return RowChecksum(bytes([peer]), response, True)
+
+    monkeypatch.setattr(store_comparison, "call_method", call_peer)
+    for _ in passes:
+        asyncio.run(StoreComparison(stores, {"r2": 0, "r3": 1}).compare_stores([key]))
+        verdicts.append(stores.get_verdict(key))
+    return verdicts
+
+
+@pytest.mark.parametrize(("rows", "expected"), [(b"a", "confirmed"), (b"b", "disputed")])
+def test_two_equal_rewrites_are_compared_with_the_third(tmp_path, monkeypatch, rows, expected):
+    assert list_verdicts(tmp_path, monkeypatch, [b"a", rows]) == [expected]
+    passes = [b"a", RpcUnavailable("timeout")], [b"a", rows]
+    assert list_verdicts(tmp_path / "late", monkeypatch, *passes) == ["unknown", expected]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rewrite records its origin")
+def test_dispute_of_two_equal_rewrites_persists_through_a_restart(tmp_path, monkeypatch):
+    list_verdicts(tmp_path, monkeypatch, [b"a", b"b"])
+    assert list_verdicts(tmp_path, monkeypatch, [b"a", RpcUnavailable("timeout")]) == ["incomplete"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such a peer counts as having no copy"
+)
+def test_unconfirmed_store_waits_for_the_migrations_of_its_peers(tmp_path, monkeypatch):
+    errors = 2 * [RpcError("the store still has format 3")]
+    assert list_verdicts(tmp_path, monkeypatch, errors)[0] in ("pending", "incomplete")
 
 
 def install_migrated_stores(network, tmp_path, row_counts):

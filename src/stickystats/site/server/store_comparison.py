@@ -3,7 +3,8 @@
 Versions 0.4.0 and 0.5.0 could lose data in a migration, and give the result a valid checksum. Each
 replica migrated its own copy, so only a comparison between them can find that. A fetched copy has
 the bytes of its origin, and is no further evidence. Independent migrations have equal bytes too if
-the sort key covers every column.
+the sort key covers every column. A second migration gives a fetched copy other bytes, so no
+majority of migrated copies decides a dispute.
 """
 
 import asyncio
@@ -24,15 +25,11 @@ logger = logging.getLogger(__name__)
 
 
 def compare_checksums(own: RowChecksum, others: Collection[RowChecksum]) -> Verdict:
-    def is_confirmed(checksum: RowChecksum) -> bool:
-        equals = {item for item in (own, *others) if item.rows == checksum.rows}
-        return len(equals) > 1 or not checksum.is_migrated
-
-    if is_confirmed(own):
-        return "confirmed"
-    if any(map(is_confirmed, others)):
-        return "refuted"
-    return "disputed" if any(item.rows != own.rows for item in others) else "unknown"
+    if source_rows := {item.rows for item in (own, *others) if not item.is_migrated}:
+        return "confirmed" if own.rows in source_rows else "refuted"
+    if any(item.rows != own.rows for item in others):
+        return "disputed"
+    return "confirmed" if any(item.file != own.file for item in others) else "unknown"
 
 
 class StoreComparison:
@@ -60,7 +57,7 @@ class StoreComparison:
             for peer, channel in list(available_peers.items()):
                 try:
                     others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
-                    if compare_checksums(own, others) == "confirmed":
+                    if not others[-1].is_migrated:
                         break
                 except RpcUnavailable:
                     del available_peers[peer]
@@ -70,6 +67,8 @@ class StoreComparison:
             verdict = compare_checksums(own, others)
             if verdict == "confirmed" or (verdict == "unknown" and len(others) == len(self._peers)):
                 await asyncio.to_thread(self._stores.write_trust_marker, key, own.file)
+                if len(others) < len(self._peers) and all(it.is_migrated for it in others):
+                    verdict = "unknown"  # The remaining peers can still dispute it.
             elif verdict == "unknown" and silent_count == len(self._peers):
                 verdict = previous
             elif verdict == "unknown" and silent_count:
