@@ -12,3 +12,7 @@
 **Test.** `test_unconfirmed_publication_does_not_replace_a_later_one` in `tests/site/test_site_restore.py`.
 
 **Cost.** The order of two diverged chains relies on the site's clock. The command lists the result and asks.
+
+**A regression of this fix**, found by another independent tester (a model). The view that was merged last set a snapshot's `as_of`, so an old
+copy replaced the date that saved documents state. Only the coordinator's view now changes the date of a bound snapshot. The test is
+`test_unconfirmed_publication_does_not_replace_a_confirmed_as_of`.

@@ -529,3 +529,18 @@ def test_unconfirmed_publication_does_not_replace_a_later_one(coordinator, site,
     assert f"{DATASET}: make snapshot 's2' current" in changes
     retired = [name for name, item in site.dataset.snapshots.items() if item.is_retired]
     assert retired == ["s0"] * retire_previous
+
+
+def test_unconfirmed_publication_does_not_replace_a_confirmed_as_of(coordinator, site):
+    backup, command = save_site(site), create_publish_command(SITE, "s1")
+    site.submit(replace(command, as_of="2020-01-01"))
+    event = site.application.machine.create_event()
+    roll_back_site(site, backup)
+    run_network(coordinator)
+    site.application._get_time_ms = lambda: 60_000
+    site.submit(replace(command, as_of="2021-02-02"))
+    run_network(coordinator)
+    roll_back_site(site, backup)
+    site.application.unconfirmed_events = [event]
+    restore_site(coordinator, site)
+    assert site.dataset.snapshots["s1"].as_of == "2021-02-02"

@@ -185,6 +185,9 @@ class Restoration:
         detail = f"restored through ledger sequence {state.restored_sequence}"
         self._audit.append_steward_event("resume", "", detail)
         self._merge_views(views)
+        for name, view in command.datasets.items():  # Saved documents state these dates.
+            for snapshot, remote in view.snapshots.items():
+                state.datasets[name].snapshots[snapshot].as_of = remote.as_of
 
     def _check_lineages(self, views: Iterable[tuple[str, DatasetView]]) -> None:
         for name, view in views:
@@ -262,7 +265,6 @@ class Restoration:
                     local.schema_version, local.missing_schema_digest = 0, digest
                 dataset.snapshots[name] = local
                 changes.append(f"bound {name}")
-            local.as_of = remote.as_of  # Saved documents state it.
             if not local.fingerprint and local.binding == remote.binding:
                 local.fingerprint = self._proofs.decrypt_fingerprint(dataset.lineage, name, remote)
             if name in merged.retired_snapshots and not local.is_retired:
