@@ -14,3 +14,6 @@ A requester is removed if its token is revoked or suspended meanwhile, or if the
 
 **Rejected.** Before there is a roster, a site that never started still blocks administrators' changes until `network confirm-sites`.
 Disks from before a site's first start look the same. On a running cluster, only this wait kept a replaced administrator's token from creating an analyst.
+
+**Open.** If a backup holds a provisional request that was saved later, a restore refuses it until the repair, and that releases its idempotency key.
+After a rotation, a retry with that key is then a new, charged release. `test_rollback_keeps_the_idempotency_key_of_a_saved_release` shows it.

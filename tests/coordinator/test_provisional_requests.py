@@ -81,3 +81,15 @@ def test_override_refuses_the_request(coordinator):
     release_id = admit_after_reboot(coordinator, "ada")
     coordinator.submit(commands.ConfirmSites((), b"override"))
     assert_refused_at_no_cost(coordinator, release_id)
+
+
+@pytest.mark.xfail(strict=True, reason="a rollback refuses the request, which releases its key")
+def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator):
+    apply_entry(coordinator, commands.RecordColdStart(b"id"))
+    command = create_admit_command("ada", PROBE_QUERIES[:1], idempotency_key="key")
+    release_id = coordinator.submit(replace(command, is_provisional=True)).release_id
+    with coordinator.roll_back_on_exit():
+        coordinator.settle_messages()
+        coordinator.publish_snapshot("site-a", "next")
+    coordinator.recover_history()
+    assert coordinator.apply_command(command).release_id == release_id
