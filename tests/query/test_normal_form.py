@@ -128,3 +128,11 @@ def test_form_does_not_repeat_a_long_list():
     where = f"age >= 65 AND smoker OR age BETWEEN 40 AND 80 AND zip IN ({values})"
     statistic = normalize_where(where, create_schema())
     assert normalize_where(format_where(statistic), create_schema()) == statistic
+
+
+def test_mean_omits_a_null_test_that_results_from_merging_two_leaves():
+    where = (
+        "sex <> 'male' AND (hba1c < 7 OR "
+        "(hba1c >= 7 OR hba1c IS NULL AND age < 80) AND (age > 64 OR hba1c IS NOT NULL))"
+    )
+    assert normalize_where(where, **MEAN) == normalize_where("sex <> 'male'", **MEAN)

@@ -36,9 +36,12 @@ class Normalizer:
 
     def normalize_predicate(self, predicate: Predicate, non_null_name: str | None) -> Predicate:
         """`predicate` is simplified. Rows with a null in column `non_null_name` do not matter."""
-        if non_null_name is not None:
+        while non_null_name is not None:
             column = self._simplifier.schema.get_column(non_null_name)
-            predicate = self._simplifier.assume_not_null(predicate, column)
+            previous, predicate = predicate, self._simplifier.assume_not_null(predicate, column)
+            # A pass can merge two leaves into `IS NOT NULL`, which the next pass removes.
+            if predicate == previous or self._form_version == ORIGINAL_FORM_VERSION:
+                break
         if self._form_version == ORIGINAL_FORM_VERSION:
             return predicate
         result = self._normalize_node(predicate, non_null_name)
