@@ -136,6 +136,16 @@ def test_rotation_to_another_older_schema_makes_a_command_stale(coordinator):
     assert_draw_counts(coordinator, 2, 1, 1)
 
 
+def test_rotation_makes_the_repeat_of_a_saved_release_stale(coordinator):
+    publish_values(coordinator, "abc", "site-a")
+    request_counts(coordinator, NOT_A)
+    coordinator.apply_command(command := build_command(coordinator, NOT_A))
+    coordinator.publish_snapshot("site-a", "next")
+    assert coordinator.submit(command).refusal.code == STALE_SCHEMA
+    request_counts(coordinator, NOT_A)
+    assert_draw_counts(coordinator, 2, 1, 1)
+
+
 @pytest.mark.parametrize("lineage", [fixtures.LINEAGE], ids=["original"])
 class TestOriginalLineage:
     def test_draw_has_the_identity_of_version_0_5_0(self, coordinator, lineage):
@@ -270,3 +280,26 @@ def test_light_release_does_not_wait_for_the_check_of_a_heavy_one(coordinator, m
     heavy_id = coordinator.apply_command(build_command(coordinator, *filters)).release_id
     coordinator.apply_command(build_command(coordinator, NOT_A))
     assert list(coordinator.machine.state.requests) == [heavy_id]
+
+
+@pytest.mark.parametrize("axis", [{"column": "smoker"}, {"cases": ["smoker"]}])
+def test_small_release_does_not_wait_for_the_check_of_a_large_one(coordinator, monkeypatch, axis):
+    def request_histograms(*filters):
+        fields = {"kind": "histogram", "epsilon": "0.001", "by": [axis]}
+        body = {"dataset": DATASET, "statistics": [fields | {"where": item} for item in filters]}
+        return coordinator.apply_command(build_admit_command(coordinator, body)).release_id
+
+    publish_values(coordinator, "abc", "site-a")
+    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 100)
+    large_id = request_histograms(*(f"{NOT_A} AND age IN ({age}, 20, 30, 40)" for age in range(8)))
+    request_histograms(NOT_A)
+    assert list(coordinator.machine.state.requests) == [large_id]
+
+
+@pytest.mark.parametrize(("statistic_count", "expected"), [(1, True), (9, False)])
+def test_light_release_is_restricted_in_its_own_queue(coordinator, statistic_count, expected):
+    publish_values(coordinator, "abc", "site-a")
+    statistics = [{"kind": "count", "epsilon": "0.001", "where": NOT_A}] * statistic_count
+    body, job_options = {"dataset": DATASET, "statistics": statistics}, []
+    build_admit_command(coordinator, body, on_job=job_options.append)
+    assert job_options[-1] == {"is_light_release": expected}

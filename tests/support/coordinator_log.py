@@ -31,10 +31,12 @@ def create_schema(sex_values=("female", "male"), extra_text=""):
     return encode_schema(parse_schema(text + extra_text))
 
 
-def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None):
+def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None):
     """Run the API's parser on the state of `backend.machine`."""
 
-    async def run_job(analyst, size_bytes, job):
+    async def run_job(analyst, size_bytes, job, **options):
+        if on_job:
+            on_job(options)
         return job()
 
     request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())

@@ -61,3 +61,19 @@ def test_job_that_fails_after_a_disconnect_logs_nothing(caplog):
 
     asyncio.run(run_scenario())
     assert caplog.records == []
+
+
+def test_job_of_a_light_release_does_not_wait_for_other_jobs():
+    async def run_scenario():
+        queues = AnalystQueues(SimpleNamespace(run_job=lambda job, is_heavy: job()))
+        can_finish = asyncio.Event()
+        heavy = asyncio.create_task(queues.run_job("a", 0, can_finish.wait))
+        light = asyncio.create_task(
+            queues.run_job("a", 0, lambda: asyncio.sleep(0), is_light_release=True)
+        )
+        await run_ready_callbacks()
+        assert light.done()
+        can_finish.set()
+        await heavy
+
+    asyncio.run(run_scenario())

@@ -1,4 +1,4 @@
-"""Keeps one analyst from occupying more than one worker process of a replica."""
+"""Keeps one analyst from occupying the worker processes of a replica."""
 
 import asyncio
 from collections.abc import Callable
@@ -23,20 +23,29 @@ class _Queue:
 
 
 class AnalystQueues:
-    """Runs each analyst's jobs one at a time, so the pool serves analysts in rotation."""
+    """Runs each analyst's jobs one at a time, so the pool serves analysts in rotation.
+
+    The restrictions of light releases have a second queue, so that they wait for no heavy job.
+    """
 
     def __init__(self, pool: WorkerPool) -> None:
         self._pool = pool
-        self._queues: dict[str, _Queue] = {}
+        self._queues: dict[tuple[str, bool], _Queue] = {}
         self._size_bytes = 0
 
     async def run_job(
-        self, analyst: str, size_bytes: int, job: Callable[[], T], *, is_heavy: bool = False
+        self,
+        analyst: str,
+        size_bytes: int,
+        job: Callable[[], T],
+        *,
+        is_heavy: bool = False,
+        is_light_release: bool = False,
     ) -> T:
         """As `WorkerPool.run_job`. `size_bytes` is that of the input; a large job is heavy."""
         is_heavy |= size_bytes > HEAVY_JOB_BYTES
         size_bytes += JOB_OVERHEAD_BYTES
-        queue = self._queues.setdefault(analyst, _Queue())
+        queue = self._queues.setdefault((analyst, is_light_release), _Queue())
         if queue.size_bytes and queue.size_bytes + size_bytes > MAX_QUEUED_BYTES_PER_ANALYST:
             detail = (
                 f"analyst {analyst!r} has {queue.size_bytes:,} bytes of requests waiting for a "

@@ -30,6 +30,7 @@ from stickystats.query.form_version import get_form_version
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.restriction import has_category, restrict_definitions
+from stickystats.query.weight import is_heavy_release
 
 
 class _Target(msgspec.Struct):
@@ -179,13 +180,15 @@ class BodyParser:
             or not has_category(definitions)
         ):
             return command
-        if not (older_schemas := list_older_schemas(machine.registry, network)):
+        if not (older_schemas := list_older_schemas(machine.registry, network)) or isinstance(
+            machine.archive.get_release(parsed.get_release_id(network_id)), Saved
+        ):
             return replace(command, older_schema_digests=())
-        if isinstance(machine.archive.get_release(parsed.get_release_id(network_id)), Saved):
-            return command
         schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
         job = partial(restrict_definitions, definitions, schema, older_schemas)
-        ids = await self._queues.run_job(caller.name, sum(map(len, definitions)), job)
+        size_bytes = sum(map(len, definitions))
+        is_light = not is_heavy_release(definitions, command.value_count)
+        ids = await self._queues.run_job(caller.name, size_bytes, job, is_light_release=is_light)
         return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
 
     async def _find_inherited_form(

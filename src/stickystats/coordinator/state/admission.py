@@ -90,11 +90,10 @@ class Admission:
 
     def is_stale(self, command: Admit, network_snapshot_id: bytes) -> bool:
         """Return whether `command` was canonicalised for another schema, roster or mechanism."""
-        network = self._archive.get_network(network_snapshot_id)
-        if (record := network.record).dataset != command.dataset:
+        record = self._archive.get_network(network_snapshot_id).record
+        if record.dataset != command.dataset:
             return False
-        digests = command.older_schema_digests
-        if digests is not None and list_older_schemas(self._registry, network).keys() - digests:
+        if self._lacks_restrictions(command, network_snapshot_id):
             return True
         context = (command.schema_version, command.site_count or len(record.sites))
         if context == record.context:
@@ -341,6 +340,14 @@ class Admission:
         return command.inherited_release_count not in (None, count) and self._has_other_forms(
             command
         )
+
+    def _lacks_restrictions(self, command: Admit, network_id: bytes) -> bool:
+        """A repeat of a saved release makes no draw, so it needs none."""
+        digests, network = command.older_schema_digests, self._archive.get_network(network_id)
+        if digests is None or not list_older_schemas(self._registry, network).keys() - digests:
+            return False
+        release_id = get_release_id(network_id, list(map(get_statistic_id, command.definitions)))
+        return not isinstance(self._archive.get_release(release_id), Saved)
 
     def _has_stale_mechanism(self, command: Admit, network_id: bytes) -> bool:
         """A release that was admitted before a steward's change keeps its `max_colluding`."""

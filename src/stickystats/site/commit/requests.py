@@ -1,5 +1,6 @@
 """Validation of a coordinator's prepare call. Nothing in it is taken on trust."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import lru_cache
 
@@ -38,6 +39,7 @@ MAX_DETAIL_LENGTH = 1000
 # Restrictions are checked on the event loop, and a step takes about a microsecond.
 RESTRICTION_INTERVAL_MS = 200
 RESTRICTION_STEPS_PER_INTERVAL = 20_000
+MAX_SMALL_RELEASE_BYTES = 2048  # Of definitions. Such releases have step allowances of their own.
 
 
 class ValidationPostponed(Exception):
@@ -85,8 +87,10 @@ class RequestValidator:
         self._get_roster = get_roster
         self._decode_network_snapshot = lru_cache(maxsize=16)(decode_network_snapshot)
         self._resolve_snapshot = lru_cache(maxsize=16)(self._resolve_uncached_snapshot)
-        # By `is_heavy_release`, so that a light release never waits for a heavy one.
-        self._checkers = {False: _RestrictionChecker(), True: _RestrictionChecker()}
+        # By (is_heavy, is_small). A release waits only for the checks of its own class.
+        self._checkers: dict[tuple[bool, bool], _RestrictionChecker] = defaultdict(
+            _RestrictionChecker
+        )
 
     def create_entry(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
@@ -109,7 +113,9 @@ class RequestValidator:
                 raise InvalidRequest("the release id does not match the request")
             if restricted_ids := get_restricted_ids(request.restrictions, self._site_name):
                 value_count = sum(result.statistic.value_count for result in results)
-                checker = self._checkers[is_heavy_release(request.definitions, value_count)]
+                is_heavy = is_heavy_release(request.definitions, value_count)
+                is_small = sum(map(len, request.definitions)) <= MAX_SMALL_RELEASE_BYTES
+                checker = self._checkers[is_heavy, is_small]
                 checker.check_ids(dataset, snapshot, request.definitions, restricted_ids, time_ms)
             draw_ids = get_draw_ids(dataset.lineage, snapshot, restricted_ids or statistic_ids)
             draws, statistics = [], []
