@@ -10,6 +10,7 @@ from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.model import MAX_SOURCES, Refused
 from tests.coordinator.test_supersession import FEMALE, NEW_SITES, NOT_MALE, create_extended_log
+from tests.support.coordinator_log import SITES
 
 REWORDED = NOT_MALE | {"where": "NOT sex = 'male'"}
 
@@ -26,16 +27,20 @@ def admit_pooled_count(log, statistic, analyst, key="key", **fields):
     return log.admit_count(statistic, analyst, key, output="pooled", **fields).release_id
 
 
-def replace_site(log):
+def replace_site(log, has_earlier_drop=False):
+    if has_earlier_drop:  # It supersedes the release without splitting it.
+        log.change_roster(SITES[1:])
+        log.finish_roster_change()
     log.change_roster(NEW_SITES)
     log.restart_replica()
     log.finish_roster_change()
 
 
-def test_each_analyst_gets_and_pays_for_its_own_release(log):
+@pytest.mark.parametrize("has_earlier_drop", [False, True])
+def test_each_analyst_gets_and_pays_for_its_own_release(log, has_earlier_drop):
     statistics = {"ada": NOT_MALE, "bob": FEMALE}
     [old_id] = {admit_pooled_count(log, item, name) for name, item in statistics.items()}
-    replace_site(log)
+    replace_site(log, has_earlier_drop)
     for name, statistic in statistics.items():
         request = log.get_final_release(old_id, name)
         assert request.attempt and [item.analyst for item in request.requesters] == [name]
@@ -44,10 +49,11 @@ def test_each_analyst_gets_and_pays_for_its_own_release(log):
             assert admit_pooled_count(log, statistic, name, key) == request.release_id
 
 
-def test_refusal_releases_only_the_keys_of_its_own_request(log):
+@pytest.mark.parametrize("has_earlier_drop", [False, True])
+def test_refusal_releases_only_the_keys_of_its_own_request(log, has_earlier_drop):
     old_id = admit_pooled_count(log, NOT_MALE, "ada")
     admit_pooled_count(log, FEMALE, "bob")
-    replace_site(log)
+    replace_site(log, has_earlier_drop)
     kept_id, refused_id = (log.get_final_release(old_id, it).release_id for it in ("ada", "bob"))
     log.refuse_release(refused_id)
     log.rotate_snapshot("site-a", "s1")

@@ -22,6 +22,7 @@ from stickystats.coordinator.state.model import (
     UNSTORED_SOURCE,
     CoordinatorState,
     Request,
+    Senders,
     get_source_digest,
 )
 from stickystats.coordinator.state.open_requests import OpenRequests
@@ -333,4 +334,5 @@ def _create_successor(
         value_count=old.value_count,
         is_quota_per_site=old.is_quota_per_site,
         sources=old.sources,
+        senders=dict.fromkeys(old.senders, Senders()),  # `merge_requesters` adds those of `old`.
     )
