@@ -57,3 +57,17 @@ def test_proposal_that_every_steward_has_approved_earlier_waits_too(is_published
     assert drain.may_activate_rosters(attempts, DRAIN_TIMEOUT_MS - is_published)
     log.apply_entry(ActivateRosters())
     assert log.dataset.roster_id == roster_ids[1] and not log.dataset.is_draining
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any late site ends the drain")
+def test_drain_waits_for_a_failed_site_that_stays():
+    log = CoordinatorLog()
+    request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
+    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
+    log.dataset.is_draining = True
+    links = [SimpleNamespace(name=name, is_up=lambda now_ms: True) for name in SITES]
+    links[1].is_up = lambda now_ms: False
+    drain = PooledDrain(log.machine, lambda request: links)
+    attempts = [Attempt(request, False, "recording")]
+    times_ms = (0, DRAIN_TIMEOUT_MS / 2, DRAIN_TIMEOUT_MS)
+    assert not any(drain.may_activate_rosters(attempts, now_ms) for now_ms in times_ms)
