@@ -142,3 +142,14 @@ def test_refusal_releases_the_key_of_an_unstored_spelling(log):
     log.rotate_snapshot("site-a", "s1")
     request = log.requests[admit_pooled_count(log, REWORDED, "bob")]
     assert request.network_snapshot_id == log.dataset.network_snapshot_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another release has its key group")
+def test_own_refusal_releases_the_key_of_an_unstored_spelling(log):
+    admit_max_spellings(log)
+    admit_pooled_count(log, FEMALE, "bob")
+    replace_site(log)
+    log.refuse_release(admit_pooled_count(log, FEMALE, "bob"))
+    log.rotate_snapshot("site-a", "s1")
+    request = log.requests[admit_pooled_count(log, FEMALE, "bob")]
+    assert request.network_snapshot_id == log.dataset.network_snapshot_id
