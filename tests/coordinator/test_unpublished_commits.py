@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.rollback import record_rollback
+from stickystats.protocol.messages import Refusal
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit
 from tests.simulation.direct import create_prepare
@@ -29,20 +30,29 @@ def test_commit_that_a_drop_superseded_costs_no_quota_after_a_repair(is_aborted)
     assert len(list_audit_records(site, "unpublished")) == is_aborted
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the settlement charges the draw without an analyst"
-)
-def test_recovered_release_costs_quota_although_a_drop_has_settled_its_attempt():
-    log = CoordinatorLog()
-    log.create_analyst("ada", "5")
-    old = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
-    record_rollback(log.machine.state)  # The lost entries have published `old`.
+def settle_attempt(log, request):
     log.change_roster(SITES[:2])
     for site in SITES:
-        log.apply_entry(commands.SettleAttempts(site, POSITION, {old.attempt: True}))
+        log.apply_entry(commands.SettleAttempts(site, POSITION, {request.attempt: True}))
     log.finish_sweeps()
-    log.publish_release(log.get_final_release(old.release_id).release_id)
-    fields = (old.network_snapshot_id, old.definitions, ("1",), "ada", b"x")
-    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
-    account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
-    assert account.charged == log.dataset.accounts[SITES[0]].charged
+    log.publish_release(log.get_final_release(request.release_id).release_id)
+
+
+def refuse_attempt(log, request):
+    refusal = Refusal("site_policy", "")
+    log.apply_entry(commands.Refuse(request.release_id, request.attempt, {}, refusal, SITES))
+
+
+@pytest.mark.parametrize("output", ["pooled", "sites"])
+@pytest.mark.parametrize("end_attempt", [settle_attempt, refuse_attempt])
+def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(end_attempt, output):
+    log = CoordinatorLog()
+    log.create_analyst("ada", "5")
+    old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
+    record_rollback(log.machine.state)  # The lost entries have published `old`.
+    end_attempt(log, old)
+    for count in (1, 2):  # The second release has the same draw.
+        fields = (old.network_snapshot_id, old.definitions * count, ("1",) * count, "ada", b"x")
+        log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+        account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
+        assert account.charged == log.dataset.accounts[SITES[0]].charged

@@ -206,6 +206,7 @@ class Admission:
         """Save a release that every site had committed, and that a rollback lost here."""
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if not is_saved and request.release_id not in self._state.requests:
+            self.ledger.charge_deferred_quota(request)
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
@@ -217,7 +218,7 @@ class Admission:
             request.document_part_keys.append(entry.key)
             self._archive.put_document_part(entry.key, entry.content)
 
-    def record_site_charges(self, entry: RecordSiteCharges) -> None:
+    def record_site_charges(self, entry: RecordSiteCharges, *, is_settlement: bool = False) -> None:
         """They cost quota only if `entry.origin` names an analyst."""
         site, snapshot = entry.site, entry.snapshot
         dataset = self._registry.get_dataset(entry.dataset)
@@ -230,6 +231,9 @@ class Admission:
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)
+        if is_settlement:
+            request = Request(b"", entry.dataset, network_id, (), costs, [])
+            self.ledger.defer_quota(request, network_id)
         new_ids = tuple(
             statistic_id
             for statistic_id, cost in costs.items()
@@ -493,6 +497,7 @@ class Admission:
     def _charge_sites(self, request: Request, sites: tuple[str, ...]) -> None:
         """Record charges that only `sites` made, under a network snapshot of those sites alone."""
         partial_id = self._archive.put_partial_network(request.network_snapshot_id, sites)
+        self.ledger.defer_quota(request, partial_id)
         self.ledger.charge(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)
 

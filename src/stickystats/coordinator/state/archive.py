@@ -29,7 +29,7 @@ _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
-_ADMISSION_ORDER = b"A"
+_ADMISSION_ORDER, _DEFERRED_QUOTA = b"A", b"Q"
 _POOLED_SUFFIX = b"p"
 
 
@@ -130,6 +130,11 @@ def _omit_empty_end(*fields: object) -> tuple[object, ...]:
 
 def _get_snapshot_index_key(*names: str) -> bytes:
     return _SNAPSHOT_INDEX + hash_fields("snapshot index", *map(str.encode, names))
+
+
+def _get_deferred_quota_key(dataset: str, site: str, snapshot: str, statistic_id: bytes) -> bytes:
+    names = map(str.encode, (dataset, site, snapshot))
+    return _DEFERRED_QUOTA + hash_fields("deferred quota", *names, statistic_id)
 
 
 @lru_cache(maxsize=64)
@@ -329,6 +334,16 @@ class Archive:
 
     def put_quota_charges(self, analyst: str, dataset: str, charges: dict[str, int]) -> None:
         self._records.put(_get_quota_charges_key(analyst, dataset), msgspec.json.encode(charges))
+
+    def put_deferred_quota(self, draw: tuple[str, str, str, bytes]) -> None:
+        """Mark a charge that cost no quota. `draw` is (dataset, site, snapshot, statistic id)."""
+        self._records.put(_get_deferred_quota_key(*draw), b"\x01")
+
+    def clear_deferred_quota(self, draw: tuple[str, str, str, bytes]) -> bool:
+        """Return whether `draw` was marked."""
+        if is_marked := bool(self._records.get(key := _get_deferred_quota_key(*draw))):
+            self._records.put(key, b"")
+        return is_marked
 
     def get_latest_release(self, request_key: bytes) -> tuple[bytes, bytes] | None:
         """Return the release id and the network snapshot id."""

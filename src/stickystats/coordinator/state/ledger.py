@@ -5,6 +5,7 @@ network snapshot with the same site snapshot, and otherwise reserved while a res
 needs it. So requests that share a draw hold its budget once, exactly as at the site.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -144,6 +145,33 @@ class Ledger:
         self.budgets.add_amounts(request.dataset, unreserved, reserved_sign=1)
         amounts = self.charge(request, request.network_snapshot_id)
         self._charge_quota(request, amounts)
+
+    def defer_quota(self, request: Request, network_snapshot_id: bytes) -> None:
+        """Call before a charge that costs no quota because its attempt ended unpublished.
+
+        The entries that a rollback lost can have published it. Its recovery then charges the quota.
+        """
+        if self._state.rollback is None:
+            return
+        network = self._archive.get_network(network_snapshot_id)
+        for key, (sites, _) in self._list_uncharged_costs(request, network).items():
+            for site in sites:
+                snapshot = network.snapshots_by_site[site]
+                self._archive.put_deferred_quota((request.dataset, site, snapshot, key))
+
+    def charge_deferred_quota(self, request: Request) -> None:
+        """Call for a recovered release, before its other draws are charged."""
+        network = self._archive.get_network(request.network_snapshot_id)
+        costs: Counter[str] = Counter()
+        for key, (sites, cost) in list_draws(request, network.record.sites).items():
+            if not self._archive.list_charged_network_ids(request.dataset, key):
+                continue  # Avoids one read per site.
+            for site in sites:
+                snapshot = network.snapshots_by_site[site]
+                if self._archive.clear_deferred_quota((request.dataset, site, snapshot, key)):
+                    costs[site] += cost
+        if costs:
+            self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))
 
     def publish(self, request: Request) -> None:
         amounts = self.charge(request, request.network_snapshot_id)

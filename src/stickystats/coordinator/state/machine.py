@@ -121,7 +121,7 @@ class CoordinatorMachine:
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
                 for charges in settle_attempts(self.state, self.archive, entry):
-                    self.admission.record_site_charges(charges)
+                    self.admission.record_site_charges(charges, is_settlement=True)
                 for name in self.state.datasets:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
