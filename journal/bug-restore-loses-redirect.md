@@ -9,3 +9,5 @@ snapshot, and is charged if it needs new draws there.
 
 **Cause.** The restored coordinator prepares the requests on the old roster, which the sites have unpinned. No site holds
 a redirect, and a refusal stores no definitions, so a repair cannot match it with a recovered release. No fix was built.
+
+**Test.** The expected failure in `tests/coordinator/test_unpublished_commits.py`.
