@@ -29,3 +29,7 @@ on stronger evidence. One of the 120 tables is still refused.
 **Third fix.** Independent testers (models) found that any constant `'total'` disabled the check, and that a key
 which the query only joins was not traced. A constant now counts only for the column that it is compared with, and a
 joined column groups the rows. A row with one named label is exempt in its other columns, as in `Total,All`.
+
+**Fourth fix.** Another tester (a model) found that the joined column had replaced the first one, so subtotals per
+visit loaded again if they preceded their events, or followed those of all visits. Both columns now group the rows,
+at the cost of one more scan per text column (`test_sql_misreads.py`). A table with the key is still grouped only by it.

@@ -31,6 +31,11 @@ def load_tables(directory, sql, **texts):
     [
         ("id,ward,cost|1,a,2|1,b,3|1,Summe,5", COUNT_QUERY, [2]),
         ("id,ward,cost|1,a,2|1,b,3|1,Total charges,5", COUNT_QUERY, [2]),
+        (
+            "id,ward,unit,cost|1,a,u,2|1,b,u,3|1,Total,All,5",
+            "SELECT id, count(*) AS x, max(unit = 'All') FROM t GROUP BY id",
+            [2],
+        ),
         ("ward,id|a,101|Total,101|a,102|Total,102", COUNT_QUERY, [1, 1]),
         ("id,v|1,E11.9", CONDITION_QUERY.format("regexp_matches(v, '^E119')"), [1]),
         ("id,v|1,250.01", CONDITION_QUERY.format("v LIKE '%25001%'"), [1]),
@@ -64,6 +69,7 @@ def test_filter_without_the_point_is_refused_or_matches(tmp_path, pattern_field,
         ({"t": "Q1-report,2024|id,x|1,1|2,2"}, "FROM t"),
         ({"t": "id,extent,nodes|1,Partial,2|1,Partial,3|1,Total,5"}, COUNT_QUERY),
         ({"t": "id,v|1,E11.9"}, CONDITION_QUERY.format("v = 'E11.9' OR v = 'E119'")),
+        ({"t": "id,v|1,E11.9"}, CONDITION_QUERY.format("left(v, 5) IN ('E11.9', 'E119')")),
     ],
 )
 def test_ordinary_input_loads(tmp_path, texts, sql):
@@ -74,3 +80,10 @@ def test_ordinary_input_loads(tmp_path, texts, sql):
 def test_source_with_an_outlier_loads_under_its_draft(tmp_path):
     path = write_csv(tmp_path, "id,x\n0,5000\n" + "".join(f"{it},{it}\n" for it in range(1, 100)))
     assert validate_sources(parse_schema(draft_schema([path]).text), [path]).row_count == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the key groups the rows")
+def test_subtotal_above_each_visit_is_refused_or_omitted(tmp_path):
+    rows = [f"{visit},{event},70" for visit in range(10) for event in ("Total,12", "a,5", "b,7")]
+    with suppress(LoadError):
+        assert load_tables(tmp_path, COUNT_QUERY, t="|".join(["visit,ward,cost,id", *rows])) == [20]

@@ -612,3 +612,18 @@ def test_join_omits_subtotals_without_a_key(load_query):
     events = "ward,cost,owner\na,2,70\nTotal,2,\nb,3,70\nTotal,3,\n"
     sql = "SELECT id, count(cost) AS x FROM p JOIN t ON id = owner GROUP BY 1"
     assert load_query(sql, {"p.csv": "id,sex\n70,f\n", "t.csv": events}) == [20]
+
+
+def test_subtotal_per_visit_is_refused_in_a_join_by_patient(load_query):
+    events = ("Total,12", "a,5", "b,7")
+    rows = "".join(f"{visit},{event},70\n" for visit in range(10) for event in events)
+    sql = "SELECT id, count(cost) AS x FROM p JOIN t ON id = owner GROUP BY 1"
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(sql, {"p.csv": "id,sex\n70,f\n", "t.csv": "visit,ward,cost,owner\n" + rows})
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the check ignores what a join omits")
+def test_join_omits_the_token_of_a_parsed_key(load_query):
+    sql = "SELECT parse_integer(id) AS id, count(v) AS x FROM t JOIN p USING (id) GROUP BY 1"
+    files = {"p.csv": "id,sex\n1,f\n", "t.csv": "id,v\n1,a\nNULL,b\n"}
+    assert load_query(sql, files, null_tokens=("NULL",)) == [10]

@@ -65,9 +65,15 @@ def check_subtotals(
         if group_name and not key:  # The join omits a row without a key.
             condition += f" AND {quote_identifier(group_name)} IS NOT NULL"
         label = group_name and _find_last_total(view, name, group_name, known_texts, not key)
-        if label := label or _find_subtotal_label(
+        label = label or _find_subtotal_label(
             cursor, view.scan, [name, *others], known_texts, condition, group_name is not None
-        ):
+        )
+        file_order = sorted(view.types, key=name.__ne__)
+        if not (label or key) and file_order[1] != others[0]:  # Such as subtotals per visit.
+            label = _find_subtotal_label(
+                cursor, view.scan, file_order, known_texts, condition, has_key=False
+            )
+        if label:
             raise LoadError(
                 f"{', '.join(it.name for it in view.sources[:3])}, column {name!r}: "
                 f"{quote_value(label)} marks a summary row, which the query would read as an "
