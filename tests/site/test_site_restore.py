@@ -167,6 +167,16 @@ def test_site_with_old_disks_asks_after_a_restore_of_the_coordinator(coordinator
     assert request_release(coordinator, SECOND) == "site_policy"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no evidence reaches the site")
+def test_concealed_rollback_does_not_reset_the_budget():
+    site = HonestSite(SITE, total="0.1")
+    backup = save_site(site)
+    site.send_calls(create_prepare(1, [FIRST]))
+    site.send_calls(Commit(DATASET, 1))
+    roll_back_site(site, backup)
+    assert all(vote.refusal for vote in site.send_calls(create_prepare(2, [SECOND])))
+
+
 def test_restore_never_leaves_a_retired_snapshot_current(coordinator, site):
     backup = save_site(site)
     publish_snapshot(site, "s1")
