@@ -44,9 +44,9 @@ recorded no origin, so any difference is now a dispute, and two equal copies are
 until it answers. The cost: one wrong copy of three needs a new publication too, and a paused peer
 delays the first scan after a start by its 10 s timeout.
 
-Two cases are open, each with a test that is expected to fail:
+A peer that was still migrating counted as having no copy. A store that had lost rows finished first,
+got the leadership, and was scanned until the next comparison. A store without a trust marker now waits
+for each running peer's first attempt to migrate, so a full disk there does not stop releases.
 
-- Two such copies are scanned if they start while the third replica is down, even after a dispute.
-- A peer that is still migrating counts as having no copy. So the first replica to finish can scan a
-  store that 0.4.0 migrated wrongly, until a peer with the correct rows finishes. Waiting for that peer
-  would stop releases while its disk is too full for the migration.
+Open, with a test that is expected to fail: two copies of one wrong migration are scanned if they start
+while the third replica is down, even after a dispute.

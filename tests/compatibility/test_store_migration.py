@@ -146,11 +146,14 @@ def test_replica_keeps_an_old_store_until_there_is_space(stores_directory, monke
     shutil.copytree(stores_directory / "default", stores_directory / "stores" / key.directory_name)
     stores = StoreDirectory(stores_directory)
     store_sync = StoreSync(None, stores, SimpleNamespace(), {}, None)
+    assert stores.get_row_checksum(key) is None
     with monkeypatch.context() as patch:
         patch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=10**9, free=10**6))
         store_sync._check_store(key, is_full_read=False, is_current=True)
     assert "MiB free" in store_sync.migration_statuses[key]
     assert "rows.bin" in stores.list_files(key)
+    with pytest.raises(OSError, match="still has format"):
+        stores.get_row_checksum(key)
     store_sync._check_store(key, is_full_read=False, is_current=True)
     assert not store_sync.migration_statuses
     assert MIGRATED_ROWS_NAME in stores.list_files(key)

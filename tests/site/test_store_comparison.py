@@ -80,7 +80,7 @@ def list_verdicts(directory, monkeypatch, *passes):
     async def call_peer(peer, request, timeout_s):
         if isinstance(response := passes[len(verdicts)][peer], RpcError):
             raise response
-        return RowChecksum(bytes([peer]), response, True)
+        return response and RowChecksum(bytes([peer]), response, True)
 
     monkeypatch.setattr(store_comparison, "call_method", call_peer)
     for _ in passes:
@@ -102,12 +102,19 @@ def test_dispute_of_two_equal_rewrites_persists_through_a_restart(tmp_path, monk
     assert list_verdicts(tmp_path, monkeypatch, [b"a", RpcUnavailable("timeout")]) == ["incomplete"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="such a peer counts as having no copy"
+@pytest.mark.parametrize(
+    ("response", "expected"),
+    [
+        (b"a", "confirmed"),
+        (b"b", "disputed"),
+        (RpcError("the store still has format 3"), "unknown"),
+    ],
 )
-def test_unconfirmed_store_waits_for_the_migrations_of_its_peers(tmp_path, monkeypatch):
-    errors = 2 * [RpcError("the store still has format 3")]
-    assert list_verdicts(tmp_path, monkeypatch, errors)[0] in ("pending", "incomplete")
+def test_untrusted_store_waits_for_running_migrations(tmp_path, monkeypatch, response, expected):
+    verdicts = list_verdicts(tmp_path, monkeypatch, [None, None], [b"a", None], [b"a", response])
+    assert verdicts == ["pending", "pending", expected]
+    verdicts = list_verdicts(tmp_path, monkeypatch, [None, None])
+    assert verdicts == ["pending" if expected == "disputed" else "unknown"]
 
 
 def install_migrated_stores(network, tmp_path, row_counts):

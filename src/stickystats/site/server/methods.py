@@ -136,7 +136,9 @@ class CanServeStore(Request[bool], frozen=True):
     key: StoreKey
 
 
-class GetRowChecksum(Request[RowChecksum], frozen=True):
+class GetRowChecksum(Request[RowChecksum | None], frozen=True):
+    """Return None while the store's migration is queued or running."""
+
     key: StoreKey
 
 

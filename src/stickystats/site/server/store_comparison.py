@@ -53,12 +53,17 @@ class StoreComparison:
             if (previous := self._stores.get_verdict(key)) in (None, "confirmed", "refuted"):
                 return
             request, others = GetRowChecksum(key), []
-            own = await self._get_checksum(request)
+            if (own := await self._get_checksum(request)) is None:
+                return
+            is_trusted = await asyncio.to_thread(self._stores.has_trust_marker, key, own.file)
             for peer, channel in list(available_peers.items()):
                 try:
-                    others.append(await call_method(channel, request, CHECKSUM_TIMEOUT_S))
-                    if not others[-1].is_migrated:
-                        break
+                    if other := await call_method(channel, request, CHECKSUM_TIMEOUT_S):
+                        others.append(other)
+                        if not other.is_migrated:
+                            break
+                    elif previous in ("pending", "incomplete") and not is_trusted:
+                        return  # That peer can dispute the store once it has migrated its copy.
                 except RpcUnavailable:
                     del available_peers[peer]
                 except RpcError:
@@ -72,7 +77,6 @@ class StoreComparison:
             elif verdict == "unknown" and silent_count == len(self._peers):
                 verdict = previous
             elif verdict == "unknown" and silent_count:
-                is_trusted = await asyncio.to_thread(self._stores.has_trust_marker, key, own.file)
                 verdict = "unknown" if is_trusted else "incomplete"
             is_conclusive = verdict not in ("unknown", "incomplete")
             is_news = is_conclusive or previous in ("pending", "incomplete")
@@ -84,6 +88,6 @@ class StoreComparison:
             if verdict in ("disputed", "refuted"):
                 await asyncio.to_thread(self._stores.delete_trust_marker, key)
 
-    async def _get_checksum(self, request: GetRowChecksum) -> RowChecksum:
+    async def _get_checksum(self, request: GetRowChecksum) -> RowChecksum | None:
         async with self._lock:
             return await asyncio.to_thread(self._stores.get_row_checksum, request.key)

@@ -176,11 +176,17 @@ class StoreDirectory:
             return (self._get_path(key) / TRUST_MARKER_NAME).read_bytes() == file_checksum
         return False
 
-    def get_row_checksum(self, key: StoreKey) -> RowChecksum:
-        """The first call for a store decodes every row. Raises StoreUnavailable."""
+    def get_row_checksum(self, key: StoreKey) -> RowChecksum | None:
+        """Return None until the first attempt to migrate the store ends.
+
+        The first call after that decodes every row. Raises StoreUnavailable.
+        """
         try:
             manifest = _read_bound_manifest(self._get_path(key), key)
             if manifest.format != STORE_FORMAT:
+                entry = self._get_entry(key.directory_name)
+                if not entry.migration_size_bytes and not entry.is_migration_input_damaged:
+                    return None
                 raise StoreUnavailable(f"the store still has format {manifest.format}")
             return read_row_checksum(self._get_path(key), manifest)
         except DamagedStore as error:
