@@ -40,3 +40,7 @@ applies that schema's spelling rules before it charges (`tests/coordinator/test_
 rows instead would reveal them. The cost is that a correct `E119` is refused too until every site has published again,
 and that the check, which runs on the event loop, refuses over 2,000 such codes. Once all sites have published under
 a pattern that allows both spellings, a filter still counts only the one that it names.
+
+**Open.** Another tester (a model) found two gaps, which have strict xfails in that file. A lost schema that a repair
+records as an alias of a version with a new pattern has the request's version, so the site skips the check. A request
+with one new statistic is refused for the code of another that is already charged.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic_codec import encode_statistic
@@ -32,15 +33,17 @@ def create_network(old_pattern, new_pattern, approving_sites=()):
     return coordinator
 
 
-def request_codes(coordinator, codes):
+def create_query(coordinator, codes):
     fields = {"kind": "count", "where": f"has_code(dx, {codes})", "epsilon": "0.1"}
     statistic = fixtures.canonicalize_statistic(
         fields, decode_schema(coordinator.dataset.schemas[-1])
     )
     query = fixtures.PROBE_QUERIES[0]
-    return coordinator.request_release(
-        query._replace(statistic=statistic, definition=encode_statistic(statistic))
-    )
+    return query._replace(statistic=statistic, definition=encode_statistic(statistic))
+
+
+def request_codes(coordinator, codes):
+    return coordinator.request_release(create_query(coordinator, codes))
 
 
 @pytest.mark.parametrize("approving_sites", [(), ("site-a",)])
@@ -80,3 +83,29 @@ def test_charged_draw_is_still_served(monkeypatch):
         request_codes(coordinator, "'E119'")
     coordinator.publish_snapshot("site-a", "s3")
     assert coordinator.read_document(request_codes(coordinator, "'E119'"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="charged draws are checked too")
+def test_charged_draw_is_served_with_a_new_one(monkeypatch):
+    coordinator = create_network("", UNDOTTED)
+    with monkeypatch.context() as patch:
+        patch.setattr(planning, "check_code_spelling", lambda *_: None)
+        request_codes(coordinator, "'E119'")
+    queries = [create_query(coordinator, codes) for codes in ("'E119'", "'I10'")]
+    command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, queries)
+    outcome = coordinator.apply_command(replace(command, schema_version=3))
+    assert coordinator.read_document(outcome.release_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias has the request's version")
+def test_ambiguous_code_is_refused_under_a_recovered_schema():
+    coordinator = RestorableCoordinator()
+    with coordinator.roll_back_on_exit():
+        extend_schema(coordinator, create_schema("a", 'columns.dx = { type = "codes" }'))
+        coordinator.approve_offers()
+        for site in coordinator.sites:
+            coordinator.publish_snapshot(site, "s1")
+    column = f'columns.dx = {{ type = "codes", pattern = {UNDOTTED!r} }}'
+    extend_schema(coordinator, create_schema("a", column))
+    coordinator.recover_history()
+    assert not coordinator.read_document(request_codes(coordinator, "'E119'"))
