@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stickystats.query.schema import decode_schema
+from stickystats.query import code_patterns
+from stickystats.query.schema import Column, decode_schema
 from stickystats.query.statistic_codec import encode_statistic
 from stickystats.site.commit import code_spelling, planning
 from tests.coordinator.test_schemas import create_schema, extend_schema
@@ -109,3 +110,17 @@ def test_ambiguous_code_is_refused_under_a_recovered_schema():
     extend_schema(coordinator, create_schema("a", column))
     coordinator.recover_history()
     assert not coordinator.read_document(request_codes(coordinator, "'E119'"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10 checks block the event loop")
+def test_each_spelling_of_a_code_is_checked_once(monkeypatch):
+    checked_texts = []
+    describe_code_error = code_patterns.describe_code_error
+
+    def record_check(column, text, **options):
+        checked_texts.append(text)
+        return describe_code_error(column, text, **options)
+
+    monkeypatch.setattr(code_patterns, "describe_code_error", record_check)
+    code_patterns.find_ambiguous_pattern(Column("dx", "codes", pattern=DOTTED), {"250.1"}, set())
+    assert len(checked_texts) == len(set(checked_texts))
