@@ -176,3 +176,16 @@ def test_release_waits_for_an_absent_site_whose_drop_needs_confirmation(network)
     path = f"/v1/releases/{response.json()['id']}?wait=60"
     assert network.call_api("GET", path).status == 308
     assert network.call_api("POST", "/v1/releases?wait=60", body).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved release needs no site")
+def test_revoked_token_stays_revoked_on_old_disks_while_every_site_is_absent(network):
+    with network.create_client() as client:
+        revoked_token = client.create_analyst("ada").token
+    roll_back_disks = copy_disks(network, "coordinator")
+    with network.create_client() as client:
+        client.replace_token("ada")
+    processes.stop_cluster(network.directory)
+    roll_back_disks()
+    processes.start_cluster(network.directory / "coordinator")
+    assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401

@@ -244,3 +244,8 @@ def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
 
 def test_two_replicas_do_not_depose_each_other_in_every_term():
     run_passing_seeds([40078185])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delayed status counts as current")
+def test_restored_coordinator_ignores_a_status_from_before_its_rollback():
+    run_passing_seeds([900090], "coordinator_restores")
