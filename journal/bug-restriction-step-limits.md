@@ -19,3 +19,7 @@ site has no worker processes. A scan thread, which competes with that loop for t
 **Cost.** Ten releases of 50 histograms, each with 20 distinct cases, take 135 s under mixed schemas, against
 9 s under one, on a busy machine. A release still waits for the earlier checks of its own class. If ten analysts send one
 each, they fill the window of active heavy definitions, and a further heavy release can wait over 55 s.
+
+**Further costs under mixed schemas,** measured by an independent tester (a model). 300 light releases with one costly
+filter each delayed another analyst's count by 5 s, since a site classifies that work by bytes. Repeats of a saved release
+with 3.4 MB of definitions raised a count's median from 0.08 to 0.29 s, since each repeat hashes them again.

@@ -81,6 +81,12 @@ def test_quota_must_be_a_mapping(client, method, value):
         method(client, "rina", value)
 
 
+def test_quota_can_be_a_list_of_pairs(client):
+    with pytest.raises(RequestSent) as sent:
+        client.set_quota("rina", [("patients", 1)])
+    assert sent.value.args[0] == {"patients": 1}
+
+
 def test_bytes_and_array_limits_are_refused(client):
     with pytest.raises(InvalidRequest, match="type bytes"):
         client.release("patients", [Count(rho=1)], purpose=b"")

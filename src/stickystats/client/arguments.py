@@ -43,7 +43,7 @@ def convert_argument(name: str, value: Any) -> Any:
 
 def convert_mapping(name: str, value: Any) -> dict[str, Any]:
     """`dict` alone would take an empty string or list for an empty mapping."""
-    if not hasattr(value, "keys"):
+    if not hasattr(value, "keys") and not value:
         raise TypeError(f"{name} must be a mapping, got {value!r}")
     return dict(value)
 
