@@ -14,12 +14,14 @@ import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
+from stickystats.cluster.groups import create_witness_path
 from stickystats.cluster.ports import allocate_ports
 from stickystats.steward import operations as steward
 from tests.support.network import Network, run_command, start_network, wait_until
 
 SITE_COUNT = 2
 ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:\d+")
+WITNESS_PATTERN = re.compile(r'(?<=^witness_path = ")[^"]+', re.MULTILINE)
 CHECKPOINTED_STATISTICS = [
     {"kind": "count", "where": "age >= 65 AND has_code(diagnoses, 'E11*')", "rho": "0.01"},
     {"kind": "mean", "column": "bmi", "by": [{"column": "sex"}], "epsilon": "0.1"},
@@ -65,8 +67,11 @@ def start_stored_cluster(archive_path, directory):
     addresses = sorted(set(ADDRESS_PATTERN.findall("".join(texts.values()))))
     ports = dict(zip(addresses, allocate_ports(len(addresses)), strict=True))
     for path, text in texts.items():
+        # The archived witness paths are absolute, so concurrent runs would share those files.
+        text = WITNESS_PATTERN.sub(str(create_witness_path(path.parent.name)), text)
         path.write_text(ADDRESS_PATTERN.sub(lambda match: f"127.0.0.1:{ports[match[0]]}", text))
     network = Network(directory / "cluster", SITE_COUNT, "patients")
+    assert not any(node.config.witness_path.exists() for node in network.nodes.values())
     # The archive outlives its certificates.
     for group in ("coordinator", *network.sites):
         run_command("certificates", "renew", network.directory / group)
