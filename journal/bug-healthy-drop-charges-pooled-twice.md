@@ -20,4 +20,5 @@ a restart of the coordinator.
 
 **Cost.** The last approval, that site's other changes and new pooled releases can wait up to 5 s.
 
-**What remains.** A site that fails after its vote: see `bug-pooled-release-charged-twice.md`.
+**What remains.** A dropped site that fails after its vote: see `bug-pooled-release-charged-twice.md`. For a site
+that stays, see `bug-staying-site-ends-drain.md`.

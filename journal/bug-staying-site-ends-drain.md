@@ -1,17 +1,26 @@
-# A drop charges a pooled release twice if a site that stays is down (open)
+# A drop charged a pooled release twice if a site that stays was down
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A site approves the drop of a healthy site, votes on a pooled release, and fails. The last approval
-arrives while it is down. After 5 s the release starts afresh, and a third site has charged 2 for one document.
+**How it showed.** A site approved the drop of a healthy site, voted on a pooled release, and failed. The last approval
+arrived while it was down. After 5 s the release started afresh, and a third site had charged 2 for one document.
 
-**Cause.** The drain times out whichever site is late. The proof in `bug-pooled-release-charged-twice.md` covers only a
-late site that is dropped. The successor needs a site that stays anyway, so here the timeout gains no answer.
+**Cause.** The drain timed out whichever site was late. The proof in `bug-pooled-release-charged-twice.md` covers only a
+late site that is dropped. The successor needs a site that stays anyway, so here the timeout gained no answer.
 
-**Options, none of them built.** Delaying the approval for longer blocks every event of the approving site, in all
-datasets. Logging it and delaying only the activation needs a new field in `RecordSiteEvent`, and an `ActivateRosters`
-per dataset. Either lets one site that has approved a drop postpone it without limit.
+**Fix.** The timeout restarts while a site that stays is down, and pauses while only such sites have yet to answer. The
+last approval is still logged within 5 s, since a longer delay would block every change at the approving site. An entry
+now lists the rosters that the leader has drained, and activates no other that would supersede a pooled attempt. So
+each dataset drains by itself, and a proposal that overtakes an approval is drained too.
 
-**Until then.** Give the last approval of a drop while every site that stays is up.
+**Found on the way.** During a drain, each flush of the leader and each site event scanned all pending requests. Both
+now use an index by roster, since a drain can last as long as an outage.
 
-**Test.** The expected failure in `tests/coordinator/test_pooled_drain.py`.
+**Test.** `tests/coordinator/test_pooled_drain.py`, which now runs the real driver and sites.
+
+**Cost.** A site that stays, and withholds its commit of a pooled release, postpones a drop until it answers or is
+dropped too. That release's `waiting_for` names it.
+
+**What remains.** The drain knows an attempt as committed by its logged votes. Version 0.5.0 logged none, so a pooled
+attempt that is still half committed after the upgrade is not drained. Draining every such attempt would commit a whole
+backlog under the timeout, and so cause more second charges than it prevents.

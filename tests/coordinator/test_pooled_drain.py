@@ -1,73 +1,133 @@
-"""A pooled attempt that cannot finish does not prevent a drop."""
-
-from types import SimpleNamespace
+"""A drop waits for committed pooled attempts, unless a site that it drops delays them."""
 
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS
-from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS, PooledDrain
-from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordVotes
-from stickystats.protocol.messages import SiteEvent
-from tests.support.coordinator_log import DATASET, POSITION, SITES, CoordinatorLog
+from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS
+from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordSiteEvent
+from stickystats.protocol import messages
+from tests.coordinator.test_bounded_work import TOLERANCE, count_lines
+from tests.simulation.test_pooled import set_max_colluding
+from tests.support.coordinator_log import (
+    DATASET,
+    POSITION,
+    SITES,
+    CoordinatorLog,
+    build_admit_command,
+)
+from tests.support.rollbacks import RestorableCoordinator
+
+APPROVING_SITE, STAYING_SITE, DROPPED_SITE = SITES
+STEP_MS = 250
 
 
-@pytest.mark.parametrize("is_new_leader", [True, False])
-def test_last_approval_waits_until_the_timeout(is_new_leader):
+class DroppingCoordinator(RestorableCoordinator):
+    """A pooled attempt lacks the commit reply of `late_site`, and a drop has its last approval."""
+
+    def __init__(self, late_site, is_proposal_repeated=False):
+        super().__init__("rho")
+        for site in self.sites.values():
+            set_max_colluding(site, 0)
+        self.old_roster_id = self.dataset.roster_id
+        self.apply_command(proposal := ProposeRoster(DATASET, SITES[:2]))
+        self.approve_offers(STAYING_SITE)
+        if is_proposal_repeated:
+            [approval] = self.list_approvals(APPROVING_SITE)
+            self.submit(ProposeRoster(DATASET, SITES))
+            self.sites[APPROVING_SITE].submit(approval.create_command(None))
+            self.settle_messages()
+        self.late_site = late_site
+        self.discard_commit_replies()
+        self.release_id = self.admit_count("0.005")
+        self.advance_time(2000)
+        assert self.machine.get_release(self.release_id).vote_signatures
+        self.expected_accounts = self.get_site_accounts()
+        if is_proposal_repeated:
+            self.submit(proposal)
+        else:
+            [approval] = self.list_approvals(APPROVING_SITE)
+            self.sites[APPROVING_SITE].submit(approval.create_command(None))
+
+    @property
+    def is_dropped(self):
+        return self.dataset.roster_id != self.old_roster_id
+
+    def admit_count(self, rho):
+        statistic = {"kind": "count", "where": "age >= 1", "rho": rho}
+        body = {"dataset": DATASET, "output": "pooled", "statistics": [statistic]}
+        return self.submit(build_admit_command(self, body)).release_id
+
+    def discard_commit_replies(self):
+        receive_answer = self.application.driver.receive_answer
+
+        def filter_answer(link, call_id, answer):
+            if link.name != self.late_site or not isinstance(answer, messages.Committed):
+                receive_answer(link, call_id, answer)
+
+        self.application.driver.receive_answer = filter_answer
+
+    def advance_time(self, duration_ms, silent_site=None):
+        for _ in range(int(duration_ms // STEP_MS)):
+            self.exchange_messages(STEP_MS, silent_site)
+
+
+@pytest.mark.parametrize("is_proposal_repeated", [False, True])
+@pytest.mark.parametrize("is_down", [False, True])
+def test_dropped_site_delays_its_drop_until_the_timeout(is_down, is_proposal_repeated):
+    coordinator = DroppingCoordinator(DROPPED_SITE, is_proposal_repeated)
+    silent_site = DROPPED_SITE if is_down else None
+    coordinator.advance_time(DRAIN_TIMEOUT_MS - STEP_MS, silent_site)
+    assert not coordinator.is_dropped
+    coordinator.advance_time(1000, silent_site)
+    assert coordinator.is_dropped
+
+
+@pytest.mark.parametrize("is_proposal_repeated", [False, True])
+@pytest.mark.parametrize("fault", ["no reply", "down", "down at a new leader"])
+def test_drain_waits_for_a_failed_site_that_stays(fault, is_proposal_repeated):
+    coordinator = DroppingCoordinator(STAYING_SITE, is_proposal_repeated)
+    if fault == "down at a new leader":
+        coordinator.restart()
+    coordinator.advance_time(4 * DRAIN_TIMEOUT_MS, None if fault == "no reply" else STAYING_SITE)
+    assert not coordinator.is_dropped
+    site_state = coordinator.sites[APPROVING_SITE].application.machine.state
+    assert coordinator.machine.state.sites[APPROVING_SITE].event_number == site_state.event_number
+    coordinator.late_site = None
+    coordinator.advance_time(4 * DRAIN_TIMEOUT_MS)
+    assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id)
+    assert coordinator.get_site_accounts() == coordinator.expected_accounts
+
+
+def test_site_that_delays_a_drain_can_be_dropped_too():
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    coordinator.advance_time(2 * DRAIN_TIMEOUT_MS)
+    coordinator.apply_command(ProposeRoster(DATASET, (APPROVING_SITE,)))
+    coordinator.approve_offers(APPROVING_SITE)
+    coordinator.advance_time(DRAIN_TIMEOUT_MS)
+    assert coordinator.is_dropped
+
+
+def test_work_of_a_drain_does_not_depend_on_the_backlog():
+    coordinator, line_counts = DroppingCoordinator(STAYING_SITE, is_proposal_repeated=True), []
+    for pending_count in (60, 1000):
+        for index in range(pending_count):
+            coordinator.admit_count(f"0.{index + 1:07}")
+        coordinator.restart()
+        calls = [coordinator.flush], [coordinator.submit, ProposeRoster(DATASET, SITES[:2])]
+        line_counts.append([count_lines(*call) for call in calls])
+        assert coordinator.dataset.is_draining
+    assert all(large <= TOLERANCE * small for small, large in zip(*line_counts, strict=True))
+
+
+def test_entry_activates_only_the_rosters_that_the_leader_has_drained():
     log = CoordinatorLog()
-    request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
-    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
-    view = replace(log.views[SITES[0]], roster_ids=(log.dataset.proposed_roster_id,))
-    event, attempts = (
-        SiteEvent(9, POSITION, {DATASET: view}),
-        [Attempt(request, False, "recording")],
-    )
-    if is_new_leader:  # It has not heard from every site, so it has started no attempt.
-        log.apply_entry(RecordVotes(b"", 0, {}, ((request.release_id, request.attempt, b"x"),)))
-        attempts = []
-    links = [SimpleNamespace(name=name, is_up=lambda now_ms: not is_new_leader) for name in SITES]
-    drain = PooledDrain(log.machine, lambda request: links)
-    assert not drain.delay_event(event, {SITES[0]}, attempts, 0)
-    times_ms = (0, DRAIN_TIMEOUT_MS / 2, DRAIN_TIMEOUT_MS)
-    delays = [drain.delay_event(event, set(SITES[:2]), attempts, now_ms) for now_ms in times_ms]
-    assert delays == [True, True, False]
-    assert not drain.is_draining(request, DRAIN_TIMEOUT_MS + SILENCE_TIMEOUT_MS)
-
-
-@pytest.mark.parametrize("is_published", [True, False])
-def test_proposal_that_every_steward_has_approved_earlier_waits_too(is_published):
-    log = CoordinatorLog()
-    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
+    log.admit_count({"rho": 1}, output="pooled")
+    log.submit_command(ProposeRoster(DATASET, (APPROVING_SITE,)))
     roster_ids = (log.dataset.roster_id, log.dataset.proposed_roster_id)
-    log.submit_command(ProposeRoster(DATASET, SITES))
-    for site in SITES[:2]:
-        log.update_view(site, roster_ids=roster_ids)
-    request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
-    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
-    log.update_view(SITES[2])
-    assert log.dataset.roster_id == roster_ids[0]
-    links = [SimpleNamespace(name=name, is_up=lambda now_ms: True) for name in SITES]
-    drain = PooledDrain(log.machine, lambda request: links)
-    attempts = [Attempt(request, False, "recording")]
-    assert not any(drain.may_activate_rosters(attempts, it) for it in (0, DRAIN_TIMEOUT_MS / 2))
-    assert drain.is_draining(request, DRAIN_TIMEOUT_MS / 2)
-    if is_published:
-        log.publish_release(attempts.pop().request.release_id)
-    assert drain.may_activate_rosters(attempts, DRAIN_TIMEOUT_MS - is_published)
-    log.apply_entry(ActivateRosters())
+    view = replace(log.views[APPROVING_SITE], roster_ids=roster_ids)
+    event = messages.SiteEvent(9, POSITION, {DATASET: view})
+    log.apply_entry(RecordSiteEvent(APPROVING_SITE, event, ()))
+    log.apply_entry(ActivateRosters((b"another roster",)))
+    assert log.dataset.roster_id == roster_ids[0] and log.dataset.is_draining
+    log.apply_entry(ActivateRosters(roster_ids[1:]))
     assert log.dataset.roster_id == roster_ids[1] and not log.dataset.is_draining
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any late site ends the drain")
-def test_drain_waits_for_a_failed_site_that_stays():
-    log = CoordinatorLog()
-    request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
-    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
-    log.dataset.is_draining = True
-    links = [SimpleNamespace(name=name, is_up=lambda now_ms: True) for name in SITES]
-    links[1].is_up = lambda now_ms: False
-    drain = PooledDrain(log.machine, lambda request: links)
-    attempts = [Attempt(request, False, "recording")]
-    times_ms = (0, DRAIN_TIMEOUT_MS / 2, DRAIN_TIMEOUT_MS)
-    assert not any(drain.may_activate_rosters(attempts, now_ms) for now_ms in times_ms)

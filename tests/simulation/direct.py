@@ -148,10 +148,8 @@ def create_prepare(attempt, queries, roster=ROSTER, snapshots=None, floor=0, sup
 class HonestCoordinator(DirectGroup):
     """A coordinator connected to honest sites, in whose name a test can send other messages."""
 
-    def __init__(self):
-        genesis = fixtures.create_coordinator_genesis(
-            SITE_NAMES, {DATASET: SITE_NAMES}, "epsilon", {}
-        )
+    def __init__(self, unit="epsilon"):
+        genesis = fixtures.create_coordinator_genesis(SITE_NAMES, {DATASET: SITE_NAMES}, unit, {})
 
         def run_assembly(job):
             try:
@@ -170,7 +168,7 @@ class HonestCoordinator(DirectGroup):
             )
 
         super().__init__(create_application)
-        self.sites = {name: HonestSite(name, "10") for name in SITE_NAMES}
+        self.sites = {name: HonestSite(name, "10", unit) for name in SITE_NAMES}
         for site in self.sites.values():
             site.application.set_connected(COORDINATOR_PEER, True)
         self.exchange_messages()

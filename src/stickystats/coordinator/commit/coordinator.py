@@ -331,13 +331,14 @@ class Coordinator:
             return
         sites, proposed = self.machine.state.sites, self._proposed_events
         unlogged_sites = {name for name in proposed if proposed[name] > sites[name].event_number}
-        if self.driver.delay_event(event, unlogged_sites | {link.name}):
+        drained_ids = self.driver.drain_for_event(event, unlogged_sites | {link.name})
+        if drained_ids is None:
             return
         if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
             # If the site is rolled back before this entry applies, its next call must show that.
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
-            self._propose(commands.RecordSiteEvent(link.name, event))
+            self._propose(commands.RecordSiteEvent(link.name, event, drained_ids))
 
     def _has_incarnation(self) -> bool:
         """The entry that starts this leader's incarnation also records a rollback."""

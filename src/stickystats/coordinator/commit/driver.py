@@ -65,7 +65,7 @@ class Driver:
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
-        self._pooled_drain = PooledDrain(machine, self._get_links)
+        self._pooled_drain = PooledDrain(machine, self._get_links, self.get_unanswered_sites)
         self._calls = CallBuilder(machine, self._backlog)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
@@ -92,12 +92,15 @@ class Driver:
 
     def add_request(self, request: Request) -> None:
         self._backlog.add(request)
+        if request.vote_signatures:
+            self._pooled_drain.add_request(request)
         self._schedulers[request.dataset].add(request, self.now_ms)
         self._may_activate = True
 
     def remove_request(self, request: Request) -> None:
         """The log has closed or superseded the request's attempt."""
         self._backlog.remove(request)
+        self._pooled_drain.remove_request(request)
         self._schedulers[request.dataset].remove(request)
         self._may_activate = True
         if (attempt := self._active.pop(request.attempt, None)) is None:
@@ -133,10 +136,10 @@ class Driver:
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
 
-    def delay_event(self, event: messages.SiteEvent, unlogged_sites: set[str]) -> bool:
-        """Return whether `event` must not be logged yet; see `pooled_drain`."""
-        attempts = self._active.values()
-        return self._pooled_drain.delay_event(event, unlogged_sites, attempts, self.now_ms)
+    def drain_for_event(
+        self, event: messages.SiteEvent, unlogged_sites: set[str]
+    ) -> tuple[bytes, ...] | None:
+        return self._pooled_drain.drain_for_event(event, unlogged_sites, self.now_ms)
 
     def on_votes_recorded(self, call_id: bytes) -> None:
         self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
@@ -171,8 +174,8 @@ class Driver:
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
         self._continue_sweeps()
-        if self._pooled_drain.may_activate_rosters(self._active.values(), self.now_ms):
-            self.publisher.log_roster_activation()
+        if roster_ids := self._pooled_drain.take_drained_roster_ids(self.now_ms):
+            self.publisher.log_roster_activation(roster_ids)
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
             self._may_activate = False
             for dataset, scheduler in self._schedulers.items():
@@ -310,6 +313,8 @@ class Driver:
             if all(item.request.attempt in item.request.vote_signatures for item in batch):
                 return self._advance_batch(batch, "recorded")
             self._recording_batches[batch[0].call_id] = batch
+            for attempt in batch:
+                self._pooled_drain.add_request(attempt.request)
             positions = self._omit_logged_positions(_get_positions(links))
             site_times_ms = {link.name: link.vote_time_ms for link in links}
             self.publisher.log_votes(batch, positions, site_times_ms)

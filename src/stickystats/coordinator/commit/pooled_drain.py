@@ -1,103 +1,137 @@
 """Lets committed pooled attempts finish before the drop of a site becomes active.
 
-A superseded pooled attempt is drawn and charged again. So the leader logs the last approval of a
-drop only once no pooled attempt is between its votes and its publication, and meanwhile records no
-further votes. The approving site repeats its event until it is logged.
+A superseded pooled attempt is drawn and charged again. So a roster that would supersede one becomes
+active only in an entry that lists it as *drained*: no pooled attempt is between its votes and its
+publication, and the leader records no further votes. Any other entry that completes the roster only
+sets `Dataset.is_draining`, and the leader logs an `ActivateRosters` later.
 
-Any other entry that completes a drop, such as a repeated proposal, only sets `Dataset.is_draining`.
-The leader then waits in the same way, and logs an `ActivateRosters`.
+A site that is dropped must not prevent its drop, so a drain has a timeout. That does not run while
+the delay is due to a site that stays, since the new roster needs that site too.
 """
 
 import math
-from collections.abc import Callable, Iterable
-from itertools import chain
-from typing import NamedTuple
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS, Links
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.protocol.messages import SiteEvent
 from stickystats.query.pooled import read_mechanism
 
-DRAIN_TIMEOUT_MS = 5000.0  # A site that does not commit cannot prevent its drop.
+DRAIN_TIMEOUT_MS = 5000.0
 ACTIVATION_INTERVAL_MS = 1000.0  # Between proposals of `ActivateRosters`.
 
 
-class _Drain(NamedTuple):
+@dataclass(slots=True)
+class _Drain:
     remaining_sites: frozenset[str]
     start_ms: float
-    expiry_ms: float  # Reached if the approving site stops repeating its event.
+    update_ms: float
+    deadline_ms: float
+
+    def is_expired(self, now_ms: float) -> bool:
+        """The proposal was withdrawn, or the approving site has stopped repeating its event."""
+        return now_ms >= self.update_ms + SILENCE_TIMEOUT_MS
 
 
 class PooledDrain:
     """Lives for one term of leadership."""
 
-    def __init__(self, machine: CoordinatorMachine, get_links: Callable[[Request], Links]) -> None:
+    def __init__(
+        self,
+        machine: CoordinatorMachine,
+        get_links: Callable[[Request], Links],
+        get_unanswered_sites: Callable[[Request], list[str] | None],
+    ) -> None:
         self._machine = machine
         self._get_links = get_links
+        self._get_unanswered_sites = get_unanswered_sites
         self._drains: dict[str, _Drain] = {}  # By dataset.
+        self._committed: dict[bytes, OrderedDict[int, Request]] = {}  # By roster id, then attempt.
         self._next_activation_ms = -math.inf
 
-    def delay_event(
-        self, event: SiteEvent, unlogged_sites: set[str], attempts: Iterable[Attempt], now_ms: float
-    ) -> bool:
-        """Start a drain for each roster that `event` can activate. Return whether it must wait.
+    def add_request(self, request: Request) -> None:
+        """Call once the votes on `request` are proposed, since a site can then be sent a commit."""
+        if read_mechanism(request.definitions[0]):
+            requests = self._committed.setdefault(self._get_roster_id(request), OrderedDict())
+            requests[request.attempt] = request
 
-        `unlogged_sites` have an event that is not yet applied, and include the sender of `event`.
+    def remove_request(self, request: Request) -> None:
+        if requests := self._committed.get(roster_id := self._get_roster_id(request)):
+            requests.pop(request.attempt, None)
+            if not requests:
+                del self._committed[roster_id]
+
+    def drain_for_event(
+        self, event: SiteEvent, unlogged_sites: set[str], now_ms: float
+    ) -> tuple[bytes, ...] | None:
+        """Return the ids of the drained rosters that `event` completes, or None if it must wait.
+
+        It waits for up to `DRAIN_TIMEOUT_MS`, so that a roster is usually active when its last
+        approval is confirmed. The site repeats the event meanwhile. `unlogged_sites` have an event
+        that is not yet applied, and include the sender of `event`.
         """
-        machine, roster_ids = self._machine, {}
-        for name, dataset in machine.state.datasets.items():
+        drained_ids, is_delayed = [], False
+        for name, dataset in self._machine.state.datasets.items():
             roster_id, view = dataset.proposed_roster_id, event.datasets.get(name)
             if roster_id is None or view is None or roster_id not in view.roster_ids:
                 continue
-            if unlogged_sites.issuperset(machine.registry.get_unready_sites(name, roster_id)):
-                roster_ids[name] = roster_id
-        return self._continue_drains(roster_ids, attempts, now_ms)
+            unready_sites = self._machine.registry.get_unready_sites(name, roster_id)
+            if dataset.is_draining or not unlogged_sites.issuperset(unready_sites):
+                continue
+            if self._continue_drain(name, roster_id, now_ms):
+                drained_ids.append(roster_id)
+            else:
+                is_delayed |= now_ms < self._drains[name].start_ms + DRAIN_TIMEOUT_MS
+        return None if is_delayed else tuple(drained_ids)
 
-    def may_activate_rosters(self, attempts: Iterable[Attempt], now_ms: float) -> bool:
-        """Drain each dataset whose roster waits for that. Return whether all of them have ended."""
-        roster_ids = {
-            name: dataset.proposed_roster_id
+    def take_drained_roster_ids(self, now_ms: float) -> tuple[bytes, ...]:
+        """Drain each dataset with `is_draining`. Return the ids for an `ActivateRosters`."""
+        roster_ids = tuple(
+            dataset.proposed_roster_id
             for name, dataset in self._machine.state.datasets.items()
             if dataset.is_draining and dataset.proposed_roster_id is not None
-        }
-        if not roster_ids or self._continue_drains(roster_ids, attempts, now_ms):
-            return False
-        if is_due := now_ms >= self._next_activation_ms:
-            self._next_activation_ms = now_ms + ACTIVATION_INTERVAL_MS
-        return is_due
-
-    def _continue_drains(
-        self, roster_ids: dict[str, bytes], attempts: Iterable[Attempt], now_ms: float
-    ) -> bool:
-        """`roster_ids` are by dataset. Return whether their activation must wait."""
-        names = set()
-        for name, roster_id in roster_ids.items():
-            drain = self._drains.get(name)
-            sites = frozenset(self._machine.archive.get_roster(roster_id).site_names)
-            if drain is None or now_ms >= drain.expiry_ms or drain.remaining_sites != sites:
-                drain = _Drain(sites, now_ms, now_ms)
-            self._drains[name] = drain._replace(expiry_ms=now_ms + SILENCE_TIMEOUT_MS)
-            if now_ms < drain.start_ms + DRAIN_TIMEOUT_MS:
-                names.add(name)
-        # A new leader starts its attempts only once it has heard from all of their sites.
-        requests = chain(
-            (attempt.request for attempt in attempts if attempt.phase == "recording"),
-            (item for item in self._machine.state.requests.values() if item.vote_signatures),
+            if self._continue_drain(name, dataset.proposed_roster_id, now_ms)
         )
-        return bool(names) and any(
-            request.dataset in names and self.is_draining(request, now_ms) for request in requests
-        )
+        if not roster_ids or now_ms < self._next_activation_ms:
+            return ()
+        self._next_activation_ms = now_ms + ACTIVATION_INTERVAL_MS
+        return roster_ids
 
     def is_draining(self, request: Request, now_ms: float) -> bool:
         """Return whether `request` is pooled, and a drop is about to supersede it."""
         drain = self._drains.get(request.dataset)
         if self._machine.state.datasets[request.dataset].supersession_sweep is not None:
             loses_site = self._machine.admission.supersession.needs_dropped_site(request)
-        elif drain is not None and now_ms < drain.expiry_ms:
-            sites = (link.name for link in self._get_links(request))
-            loses_site = not drain.remaining_sites.issuperset(sites)
+        elif drain is not None and not drain.is_expired(now_ms):
+            loses_site = self._loses_site(request, drain.remaining_sites)
         else:
             return False
         return loses_site and read_mechanism(request.definitions[0]) is not None
+
+    def _continue_drain(self, dataset: str, roster_id: bytes, now_ms: float) -> bool:
+        """Return whether the drain for the proposed `roster_id` has finished or timed out."""
+        drain = self._drains.get(dataset)
+        sites = frozenset(self._machine.archive.get_roster(roster_id).site_names)
+        if drain is None or drain.is_expired(now_ms) or drain.remaining_sites != sites:
+            drain = self._drains[dataset] = _Drain(sites, now_ms, now_ms, now_ms + DRAIN_TIMEOUT_MS)
+        elapsed_ms, drain.update_ms = now_ms - drain.update_ms, now_ms
+        # A late site delays every attempt of its roster, so the oldest one stands for all.
+        oldest = (next(iter(requests.values())) for requests in self._committed.values())
+        requests = [it for it in oldest if it.dataset == dataset and self._loses_site(it, sites)]
+        links = {link for request in requests for link in self._get_links(request)}
+        down_sites = {link.name for link in links if not link.is_up(now_ms)}
+        late_sites = down_sites.union(*(self._get_unanswered_sites(it) or () for it in requests))
+        if not sites.isdisjoint(down_sites):
+            drain.deadline_ms = now_ms + DRAIN_TIMEOUT_MS
+        elif late_sites and late_sites <= sites:
+            drain.deadline_ms += elapsed_ms
+        return not requests or now_ms >= drain.deadline_ms
+
+    def _loses_site(self, request: Request, remaining_sites: frozenset[str]) -> bool:
+        return not remaining_sites.issuperset(link.name for link in self._get_links(request))
+
+    def _get_roster_id(self, request: Request) -> bytes:
+        return self._machine.archive.get_network(request.network_snapshot_id).record.roster_id

@@ -67,8 +67,8 @@ class Publisher:
         later_times_ms = select_later_dates(site_times_ms, time_ms)
         self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
 
-    def log_roster_activation(self) -> None:
-        self._propose(ActivateRosters())
+    def log_roster_activation(self, roster_ids: tuple[bytes, ...]) -> None:
+        self._propose(ActivateRosters(roster_ids))
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

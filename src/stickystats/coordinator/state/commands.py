@@ -342,6 +342,8 @@ class Submission(Message, frozen=True, tag=2):
 class RecordSiteEvent(Message, frozen=True, tag=3):
     site: str
     event: SiteEvent
+    # As in `ActivateRosters`. `None` stands for those of the datasets without `is_draining`.
+    drained_roster_ids: tuple[bytes, ...] | None = None
 
 
 class RecordVotes(Message, frozen=True, tag=70):
@@ -437,7 +439,9 @@ class ContinueSweeps(Message, frozen=True, tag=60):
 
 
 class ActivateRosters(Message, frozen=True, tag=61):
-    """Activates the rosters for which `Dataset.is_draining` is set; see `commit.pooled_drain`."""
+    """Activates rosters for which `Dataset.is_draining` is set; see `commit.pooled_drain`."""
+
+    drained_roster_ids: tuple[bytes, ...] | None = None  # `None` stands for all.
 
 
 class SkipAttempts(Message, frozen=True, tag=21):

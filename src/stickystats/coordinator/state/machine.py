@@ -112,12 +112,9 @@ class CoordinatorMachine:
                 self.admission.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
-                datasets = self.state.datasets
-                self._refresh_datasets(
-                    [name for name in datasets if not datasets[name].is_draining]
-                )
+                self._refresh_datasets(self._list_drained_names(entry))
             case commands.ActivateRosters():
-                self._refresh_datasets(self.state.datasets)
+                self._refresh_datasets(self._list_drained_names(entry))
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
                 for charges in settle_attempts(self.state, self.archive, entry):
@@ -268,6 +265,15 @@ class CoordinatorMachine:
             ):
                 self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
             self.admission.save_recovered_release(request, release.document)
+
+    def _list_drained_names(
+        self, entry: commands.RecordSiteEvent | commands.ActivateRosters
+    ) -> list[str]:
+        datasets, roster_ids = self.state.datasets.items(), entry.drained_roster_ids
+        if roster_ids is not None:
+            return [name for name, item in datasets if item.proposed_roster_id in roster_ids]
+        is_activation = isinstance(entry, commands.ActivateRosters)
+        return [name for name, item in datasets if is_activation or not item.is_draining]
 
     def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:
         """In `drained_names`, the leader has let the committed pooled attempts finish."""

@@ -10,6 +10,7 @@ from typing import Protocol
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.holders import add_count
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
+from stickystats.query.pooled import read_mechanism
 
 MAX_OPEN_REQUESTS_PER_ANALYST = 512
 # Any analyst may use the shared part of each capacity. The rest is divided equally among all
@@ -44,6 +45,7 @@ class OpenRequests:
         self.payer_counts: Counter[str] = Counter()
         self.network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         self.roster_counts: Counter[bytes] = Counter()  # By roster id.
+        self.pooled_attempt_counts: Counter[bytes] = Counter()  # By roster id.
         self.unresolved: dict[bytes, Request] = {}  # See `supersession`. In no fixed order.
         for request in state.requests.values():
             self._index_request(request, 1)
@@ -135,6 +137,8 @@ class OpenRequests:
         add_count(self.network_counts, network_id, sign)
         network = self._archive.get_network(request.target_network_id or network_id)
         add_count(self.roster_counts, network.record.roster_id, sign)
+        if request.attempt and read_mechanism(request.definitions[0]):
+            add_count(self.pooled_attempt_counts, network.record.roster_id, sign)
         for analyst, size_bytes in request.list_sizes():
             self._total_bytes += sign * size_bytes
             add_count(self._bytes_by_analyst, analyst, sign * size_bytes)

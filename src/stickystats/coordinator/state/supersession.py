@@ -72,15 +72,10 @@ class Supersession:
     def ends_pooled_attempt(self, roster_id: bytes) -> bool:
         """Return whether the activation of the roster would supersede a pooled attempt."""
         roster = self._archive.get_roster(roster_id)
-        network_ids = {
-            item.network_snapshot_id
-            for item in self._state.requests.values()
-            if item.attempt
-            and item.dataset == roster.dataset
-            and read_mechanism(item.definitions[0])
-        }
-        networks = map(self._archive.get_network, network_ids)
-        return any(not set(roster.site_names).issuperset(item.record.sites) for item in networks)
+        return any(
+            item.dataset == roster.dataset and not set(item.site_names) <= set(roster.site_names)
+            for item in map(self._archive.get_roster, self._queue.pooled_attempt_counts)
+        )
 
     def start_sweep(self, name: str) -> None:
         """Call when a roster of the dataset has become active."""
