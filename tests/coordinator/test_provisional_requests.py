@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.cold_start import INVALIDATED_REQUEST_MESSAGE
+from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from tests.simulation.fixtures import PROBE_QUERIES, create_admit_command
 from tests.support.rollbacks import RestorableCoordinator
 
@@ -35,9 +36,9 @@ def admit_after_reboot(coordinator, *analysts):
     return release_id
 
 
-def assert_refused_at_no_cost(coordinator, release_id):
+def assert_refused_at_no_cost(coordinator, release_id, detail=ENDED_REQUEST_REFUSAL.detail):
     coordinator.settle_messages()
-    assert coordinator.machine.get_release(release_id).refusal.detail == INVALIDATED_REQUEST_MESSAGE
+    assert detail in coordinator.machine.get_release(release_id).refusal.detail
     assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
 
 
@@ -63,7 +64,7 @@ def test_lost_revocation_removes_the_requester(coordinator, analysts):
         coordinator.sites |= other_sites
     release_id = admit_after_reboot(coordinator, *analysts)
     if "bob" not in analysts:
-        return assert_refused_at_no_cost(coordinator, release_id)
+        return assert_refused_at_no_cost(coordinator, release_id, INVALIDATED_REQUEST_MESSAGE)
     coordinator.settle_messages()
     assert coordinator.read_document(release_id)
     get_account = coordinator.machine.admission.ledger.quotas.get_account
@@ -83,13 +84,16 @@ def test_override_refuses_the_request(coordinator):
     assert_refused_at_no_cost(coordinator, release_id)
 
 
-@pytest.mark.xfail(strict=True, reason="a rollback refuses the request, which releases its key")
-def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator):
+@pytest.mark.parametrize("is_retired", [False, True])
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator, is_restore, is_retired):
     apply_entry(coordinator, commands.RecordColdStart(b"id"))
     command = create_admit_command("ada", PROBE_QUERIES[:1], idempotency_key="key")
     release_id = coordinator.submit(replace(command, is_provisional=True)).release_id
-    with coordinator.roll_back_on_exit():
+    with coordinator.roll_back_on_exit(is_restore):
         coordinator.settle_messages()
-        coordinator.publish_snapshot("site-a", "next")
+        expected_document = coordinator.read_document(release_id)
+        coordinator.publish_snapshot("site-a", "next", is_retired)
+    assert is_retired or coordinator.read_document(release_id) == expected_document
     coordinator.recover_history()
     assert coordinator.apply_command(command).release_id == release_id

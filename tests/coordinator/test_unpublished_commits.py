@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.protocol.messages import Refusal
-from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit
 from tests.simulation.direct import create_prepare
@@ -57,18 +56,3 @@ def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(end_a
         log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
         account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
         assert account.charged == log.dataset.accounts[SITES[0]].charged
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site holds the lost redirect")
-def test_old_id_redirects_to_its_recovered_successor():
-    lost_log, log = CoordinatorLog(), CoordinatorLog()
-    [old_id] = {item.admit_count({"rho": 1}).release_id for item in (lost_log, log)}
-    record_rollback(log.machine.state)
-    log.refuse_release(old_id, UNPINNED_ROSTER_REFUSAL)
-    for item in (lost_log, log):
-        item.change_roster(SITES[:2])
-        item.finish_roster_change()
-    new = lost_log.get_final_release(old_id)
-    fields = (new.network_snapshot_id, new.definitions, ("1",), new.analyst, b"x")
-    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
-    assert log.get_final_release(old_id) == log.machine.get_release(new.release_id)

@@ -64,7 +64,8 @@ def parse_call(header: str, request: ApiRequest) -> Call:
     target = msgspec.msgpack.encode(
         (match[1], request.token_hash, request.route, request.match_info)
     )
-    return Call(hash_fields("call", target, request.body)[:CALL_ID_BYTES], int(match[2]))
+    call_id = hash_fields("call", target, request.body)[:CALL_ID_BYTES]
+    return Call(call_id, int(match[2]), request.token_hash)
 
 
 def read_json(request: ApiRequest, body_type: type[T]) -> T:

@@ -126,7 +126,8 @@ class Coordinator:
         if unanswered is not None:
             return unanswered
         sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
-        return [site for site in sites if not self.is_site_up(site)]
+        unrepaired = self.driver.list_sites_with_lost_roster(request) if self.driver else ()
+        return [site for site in sites if not self.is_site_up(site) or site in unrepaired]
 
     def is_site_up(self, site: str) -> bool:
         return self.get_link(site).is_up(self._now_ms)

@@ -29,6 +29,7 @@ from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
 from stickystats.coordinator.state.commands import Publish, Readmit, Refuse
+from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.protocol import messages
@@ -80,6 +81,7 @@ class Driver:
         self._may_activate = False
         self._proposed_sweep_count = machine.sweep_entry_count
         self._was_superseding = False
+        self._is_awaiting_roster = False
         self.caller = caller
         self.assemblies = assemblies
         self.publisher = publisher
@@ -174,10 +176,11 @@ class Driver:
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
         self._continue_sweeps()
+        self._may_activate |= self._is_awaiting_roster
         if roster_ids := self._pooled_drain.take_drained_roster_ids(self.now_ms):
             self.publisher.log_roster_activation(roster_ids)
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
-            self._may_activate = False
+            self._may_activate = self._is_awaiting_roster = False
             for dataset, scheduler in self._schedulers.items():
                 self._activate_requests(dataset, scheduler)
         for batcher in self._batchers:
@@ -202,6 +205,21 @@ class Driver:
             return None
         links = () if call_round is None else call_round.unanswered
         return sorted({link.name for link in links}.union(attempt.delaying_sites))
+
+    def list_sites_with_lost_roster(self, request: Request) -> list[str]:
+        """Return the sites for which `request` must not start; see `state.lost_rosters`.
+
+        Each has unpinned the active roster, or may report that in an event that is not yet logged.
+        """
+        state = self._state
+        if not state.predates_rollback(request):
+            return []
+        roster_id = state.datasets[request.dataset].roster_id
+        return list_sites_without_roster(state, self._archive, roster_id) or [
+            link.name
+            for link in self._get_links(request)
+            if link.event_number > state.sites[link.name].event_number
+        ]
 
     def get_round_age_ms(self, request: Request) -> float:
         call_round = self._find_round(request)
@@ -255,6 +273,9 @@ class Driver:
             links = self._get_links(request)
             # While a site is known to be down, a request reserves nothing at the others.
             if links is not checked_links and not all(link.is_up(now_ms) for link in links):
+                return
+            if self.list_sites_with_lost_roster(request):
+                self._is_awaiting_roster = True
                 return
             checked_links = links
             scheduler.start(request, len(links))

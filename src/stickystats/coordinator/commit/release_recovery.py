@@ -19,6 +19,7 @@ from stickystats.coordinator.commit.recovery_run import (
 )
 from stickystats.coordinator.state.archive import Network, Redirect, Saved
 from stickystats.coordinator.state.commands import RecoveredRelease, RecoverReleases
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.coordinator.state.rollback import may_report_history
@@ -111,7 +112,9 @@ class ReleaseRecovery:
         return commits
 
     def _is_lost(self, release_id: bytes) -> bool:
-        return not isinstance(self._machine.get_release(release_id), Saved | Request)
+        if isinstance(release := self._machine.get_release(release_id), Request):
+            return has_lost_outcome(self._machine.state, self._machine.archive, release)
+        return not isinstance(release, Saved)
 
     def _is_open(self, commit: recovery.AttemptEvent) -> bool:
         return commit.release_id in self._machine.state.requests

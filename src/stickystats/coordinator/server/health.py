@@ -12,6 +12,7 @@ from stickystats.coordinator.commit.withheld_schemas import find_withheld_schema
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
+from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.rollback import are_sites_suspended, list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
@@ -75,6 +76,14 @@ class CoordinatorHealth:
                 f"schema of {', '.join(item.awaited_sites)}; each must connect and run "
                 "`stickystats cluster reconcile --repair`"
             )
+        archive = coordinator.machine.archive
+        for name, dataset in state.datasets.items() if state.rollback_id else ():
+            if sites := list_sites_without_roster(state, archive, dataset.roster_id):
+                yield (
+                    f"the coordinator has lost a roster change of {name!r} that {sites[0]} has "
+                    "made; its steward recovers that with `stickystats cluster reconcile "
+                    "--repair`, or the operator repeats it with `stickystats network roster`"
+                )
         for site, record in state.sites.items():
             link = coordinator.get_link(site)
             for name in list_unrecovered_datasets(state, site) if record.authority else ():

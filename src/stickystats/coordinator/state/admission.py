@@ -25,8 +25,9 @@ from stickystats.coordinator.state.commands import (
     SaveDocumentPart,
 )
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
-from stickystats.coordinator.state.idempotency import check_idempotency_key
+from stickystats.coordinator.state.idempotency import check_idempotency_key, move_redirected_key
 from stickystats.coordinator.state.ledger import Demand, Ledger
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
     MAX_SOURCES,
@@ -59,6 +60,8 @@ LEGACY_MAX_REQUESTERS = 256
 LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
 # The API canonicalises the request again, under the schema of the current snapshot.
 STALE_SCHEMA = "stale_schema"
+# The same call is sent again after these, and must then be decided again.
+RETRYABLE_CODES = (STALE_SCHEMA, "rate_limited", "unavailable")
 
 
 class Admission:
@@ -142,6 +145,7 @@ class Admission:
             senders={source_digest: Senders((command.analyst,))} if command.source else {},
             has_margin=command.has_margin,
             restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
+            rollback_id=self._state.rollback_id,
         )
 
     def admit(self, command: Admit) -> bytes:
@@ -168,9 +172,11 @@ class Admission:
             if new_key is not None and not self._state.rules_version:
                 request.idempotency_keys.append(new_key[0])
             elif release_id not in self._state.requests:
+                move_redirected_key(self._archive, command, None)
                 return release_id  # It is refused, so it binds no key.
-            elif new_key is not None:
+            elif new_key is not None or command.redirected_key is not None:
                 key_group = self._assign_key_group(request, command.source)
+        move_redirected_key(self._archive, command, key_group)
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
@@ -204,12 +210,18 @@ class Admission:
 
     def save_recovered_release(self, request: Request, document: bytes) -> None:
         """Save a release that every site had committed, and that a rollback lost here."""
+        pending = self._state.requests.get(request.release_id)
+        if pending is not None and has_lost_outcome(self._state, self._archive, pending):
+            if pending.attempt:
+                self.ledger.refund(pending)
+            self.queue.remove_request(pending)
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if not is_saved and request.release_id not in self._state.requests:
             self.ledger.charge_deferred_quota(request)
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
+            self._archive.rebind_key_groups(request.release_id)
             self.retry_waiting(request.dataset)
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:
@@ -374,6 +386,8 @@ class Admission:
             self._open_request(request, command)
         except Refused as error:
             error.refusal = add_earlier_release(self._state, self._archive, request, error.refusal)
+            if error.refusal.code not in RETRYABLE_CODES:
+                move_redirected_key(self._archive, command, None)
             raise
         return request
 

@@ -29,7 +29,7 @@ _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
-_ADMISSION_ORDER, _DEFERRED_QUOTA = b"A", b"Q"
+_ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _POOLED_SUFFIX = b"p"
 
 
@@ -373,7 +373,7 @@ class Archive:
         if not (encoded := self._records.get(_IDEMPOTENCY + idempotency_id)):
             return None
         record: IdempotencyRecord = _decode_idempotency(encoded)
-        is_released = self._records.get(_RELEASED_KEYS + record.key_group.to_bytes(8)) is not None
+        is_released = self._records.get(_RELEASED_KEYS + record.key_group.to_bytes(8)) == b""
         return None if is_released else record
 
     def put_idempotency(self, idempotency_id: bytes, record: IdempotencyRecord | None) -> None:
@@ -382,6 +382,17 @@ class Archive:
 
     def release_key_group(self, key_group: int) -> None:
         self._records.put(_RELEASED_KEYS + key_group.to_bytes(8), b"")
+
+    def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
+        """Record released `key_groups` for `rebind_key_groups`."""
+        encoded = self._records.get(key := _RECOVERABLE_KEYS + release_id) or b""
+        self._records.put(key, encoded + b"".join(item.to_bytes(8) for item in key_groups))
+
+    def rebind_key_groups(self, release_id: bytes) -> None:
+        """Undo `release_key_group`. A key that was used again since then has another group."""
+        encoded = self._records.get(_RECOVERABLE_KEYS + release_id) or b""
+        for start in range(0, len(encoded), 8):
+            self._records.put(_RELEASED_KEYS + encoded[start : start + 8], b"\x01")
 
     def has_unsettled_attempt(self, number: int) -> bool:
         return self._records.get(_UNSETTLED + number.to_bytes(8)) is not None

@@ -5,14 +5,12 @@ from collections.abc import Callable
 import msgspec
 
 from stickystats.consensus.interface import Records
-from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.admission import RETRYABLE_CODES
 from stickystats.coordinator.state.commands import Call, Command, CreateAnalyst, SetToken
 from stickystats.coordinator.state.model import CoordinatorState, Outcome
 from stickystats.protocol.messages import Message, Refusal, encode
 
 CALL_PREFIX = b"W"
-# The same call is sent again after these, and must then be decided again.
-_RETRYABLE_CODES = (STALE_SCHEMA, "rate_limited", "unavailable")
 
 
 class _AppliedCall(Message, frozen=True):
@@ -43,7 +41,7 @@ def apply_call(
             return Outcome(refusal=Refusal("invalid_request", detail))
         command = token_command
     outcome = apply_command(command)
-    if outcome.refusal is None or outcome.refusal.code not in _RETRYABLE_CODES:
+    if outcome.refusal is None or outcome.refusal.code not in RETRYABLE_CODES:
         applied = _AppliedCall(call.copy_number, outcome.release_id, outcome.refusal, token_hash)
         records.put(CALL_PREFIX + call.call_id, encode(applied))
     return outcome

@@ -31,8 +31,7 @@ COLD_START_MESSAGE = (
     "`stickystats network confirm-sites`"
 )
 INVALIDATED_REQUEST_MESSAGE = (
-    "while the request waited after a reboot, its token was revoked or the coordinator's disks "
-    "proved to be old; send the request again"
+    "while the request waited after a reboot, its token was revoked; send the request again"
 )
 SKIPPED_SITES_MESSAGE = (
     "the coordinator has rebooted, and has no report from {sites} to show that it lost no charge "
@@ -62,8 +61,9 @@ def list_skipped_sites(state: CoordinatorState, command: Command) -> list[str]:
 def confirm_requesters(state: CoordinatorState, request: Request, sites: Iterable[str]) -> bool:
     """Return whether the waiting `request` needs no further report of its `sites`.
 
-    Remove each provisional requester whom a revocation or a rollback has invalidated. Raise
-    `Refused` if no requester remains.
+    Remove each provisional requester whom a revocation or a rollback has invalidated. If none
+    remains after a rollback, the lost entries may still have published the request, so it continues
+    with `requires_charged_draws`. Raise `Refused` if every requester's token is revoked.
     """
     requesters = [
         item
@@ -75,10 +75,18 @@ def confirm_requesters(state: CoordinatorState, request: Request, sites: Iterabl
             and not state.analysts[item.analyst].is_token_suspended
         )
     ]
+    if is_invalidated := not requesters:
+        requesters = [
+            item
+            for item in request.requesters
+            if item.rollback_id != state.rollback_id
+            and state.analysts[item.analyst].token_hash is not None
+        ]
     if not requesters:
         raise Refused("site_policy", INVALIDATED_REQUEST_MESSAGE)
     is_confirmed = not any(is_site_unchecked(state, site) for site in sites)
     if is_confirmed:
+        request.requires_charged_draws |= is_invalidated
         requesters = [Requester(item.analyst, item.purpose) for item in requesters]
     request.requesters = list(dict.fromkeys(requesters))
     return is_confirmed

@@ -54,6 +54,8 @@ class Admit(Message, frozen=True, tag=1):
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
     is_provisional: bool = False  # See `cold_start`.
+    # Bound to a superseded release that had not stored `source`. It moves to this request.
+    redirected_key: str | None = None
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -320,6 +322,7 @@ class Call(Message, frozen=True):
 
     call_id: bytes
     copy_number: int = 0
+    token_hash: bytes | None = None  # If set, it must be active when the call takes effect.
 
 
 class Genesis(Message, frozen=True, tag=1):

@@ -193,10 +193,20 @@ class CoordinatorMachine:
             session.outcomes[entry.sequence] = (
                 self._apply_command(entry.command)
                 if entry.call is None
-                else apply_call(
-                    self.state, self._records, entry.call, entry.command, self._apply_command
-                )
+                else self._apply_call(entry.call, entry.command)
             )
+
+    def _apply_call(self, call: commands.Call, command: commands.Command) -> Outcome:
+        def apply_authenticated(command: commands.Command) -> Outcome:
+            """A paused replica can submit a call long after it has checked the token."""
+            try:
+                if call.token_hash is not None and not self.has_outcome(call):
+                    self.registry.analysts.check_token(call.token_hash, self.state.time_ms)
+            except Refused as error:
+                return Outcome(refusal=error.refusal)
+            return self._apply_command(command)
+
+        return apply_call(self.state, self._records, call, command, apply_authenticated)
 
     def _apply_command(self, command: commands.Command) -> Outcome:
         try:

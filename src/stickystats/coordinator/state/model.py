@@ -208,6 +208,7 @@ class Request(msgspec.Struct):
     target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
     site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
     restrictions: tuple[Restriction, ...] = ()
+    rollback_id: bytes = b""  # That of the state at admission.
 
     @property
     def is_legacy(self) -> bool:
@@ -334,6 +335,11 @@ class CoordinatorState(msgspec.Struct):
     # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
     last_unrecorded_attempt: int = 0
     cold_start: ColdStart | None = None
+
+    def predates_rollback(self, request: Request) -> bool:
+        """Return whether entries that a rollback lost can have ended `request`."""
+        needs_id = self.rollback is not None and self.rollback.needs_id
+        return bool(self.rules_version) and (needs_id or request.rollback_id != self.rollback_id)
 
     def may_have_sent_commit(self, request: Request) -> bool:
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""

@@ -40,11 +40,26 @@ def refuse_request(
         refusal = add_earlier_release(state, archive, request, refusal)
     archive.put_refusal(request.release_id, refusal, request.personal_refusals)
     archive.clear_inherited_contexts(request.release_id)
-    for idempotency_id in request.idempotency_keys:
-        archive.put_idempotency(idempotency_id, None)
-    for key_group in request.key_groups:
-        archive.release_key_group(key_group)
+    _release_keys(state, archive, queue, request)
     queue.remove_request(request)
+
+
+def _release_keys(
+    state: CoordinatorState, archive: Archive, queue: OpenRequests, request: Request
+) -> None:
+    """If the entries that a rollback lost have published `request`, its recovery rebinds them."""
+    is_recoverable, key_groups = state.predates_rollback(request), list(request.key_groups)
+    if is_recoverable and request.idempotency_keys:
+        key_groups.append(queue.allocate_sequence())
+    for idempotency_id in request.idempotency_keys:
+        record = archive.get_idempotency(idempotency_id) if is_recoverable else None
+        archive.put_idempotency(
+            idempotency_id, record and replace(record, key_group=key_groups[-1])
+        )
+    for key_group in key_groups:
+        archive.release_key_group(key_group)
+    if is_recoverable and key_groups:
+        archive.add_recoverable_key_groups(request.release_id, key_groups)
 
 
 def redact_refusal(refusal: Refusal) -> Refusal:

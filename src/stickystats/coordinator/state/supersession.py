@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
     UNSTORED_SOURCE,
     CoordinatorState,
@@ -200,6 +201,7 @@ class Supersession:
         update_settling_flag(self._state, self._archive, name)
 
     def _supersede_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
+        old.requires_charged_draws |= has_lost_outcome(self._state, self._archive, old)
         if old.attempt:
             self._ledger.refund(old)
         contexts = self._list_other_contexts(old, network_id, old.has_margin)
@@ -329,5 +331,6 @@ def _create_successor(
         value_count=old.value_count,
         is_quota_per_site=old.is_quota_per_site,
         sources=old.sources,
+        rollback_id=old.rollback_id,
         senders=dict.fromkeys(old.senders, Senders()),  # `merge_requesters` adds those of `old`.
     )

@@ -1,0 +1,82 @@
+"""A request is pending in the coordinator's backup, and the restore loses a roster change."""
+
+import pytest
+
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.redirects import follow_analyst
+from stickystats.coordinator.state.rollback import record_rollback
+from stickystats.site.state.commands import UpdatePolicy
+from tests.coordinator.test_inherited_releases import UpgradedLog
+from tests.simulation.fixtures import ADMINISTRATOR
+from tests.simulation.test_pooled import set_max_colluding
+from tests.support.coordinator_log import DATASET, SITES, build_admit_command
+from tests.support.rollbacks import RestorableCoordinator
+
+parametrize_output = pytest.mark.parametrize("output", ["sites", "pooled"])
+
+
+@pytest.fixture
+def coordinator():
+    coordinator = RestorableCoordinator("rho")
+    for site in coordinator.sites.values():
+        set_max_colluding(site, 0)
+    coordinator.settle_messages()
+    return coordinator
+
+
+def admit_count(coordinator, output):
+    cost = {"rho": "0.005"} if output == "pooled" else {"epsilon": "0.1"}
+    statistic = {"kind": "count", "where": "age >= 1"} | cost
+    body = {"dataset": DATASET, "output": output, "statistics": [statistic]}
+    return coordinator.submit(build_admit_command(coordinator, body, key="key")).release_id
+
+
+def read_final_document(coordinator, release_id):
+    release_id = follow_analyst(coordinator.machine.archive, release_id, ADMINISTRATOR)
+    return coordinator.read_document(release_id)
+
+
+@parametrize_output
+@pytest.mark.parametrize("outcome", ["superseded", "published", "refused"])
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome, is_retired):
+    old_id = admit_count(coordinator, output)
+    with coordinator.roll_back_on_exit():
+        coordinator.sites[SITES[0]].submit(UpdatePolicy(DATASET, is_paused=outcome == "refused"))
+        coordinator.settle_messages(SITES[2] if outcome == "superseded" else None)
+        coordinator.sites[SITES[0]].submit(UpdatePolicy(DATASET, is_paused=False))
+        dropped_site = coordinator.sites.pop(SITES[2])
+        coordinator.change_roster(*SITES[:2])
+        coordinator.settle_messages()
+        coordinator.publish_snapshot(SITES[0], "next", is_retired)
+        coordinator.sites[SITES[2]] = dropped_site
+        expected_document = read_final_document(coordinator, old_id)
+        assert bool(expected_document) == (outcome != "refused")
+        expected_accounts = coordinator.get_site_accounts()
+    request = coordinator.machine.state.requests[old_id]
+    assert coordinator.application.get_waiting_sites(request) == list(SITES[:2])
+    assert coordinator.recover_history() == []
+    assert not coordinator.machine.state.requests
+    assert read_final_document(coordinator, old_id) == expected_document
+    if expected_document:
+        assert coordinator.read_document(admit_count(coordinator, output)) == expected_document
+    assert coordinator.get_site_accounts() == expected_accounts
+    assert coordinator.get_coordinator_accounts() == expected_accounts
+
+
+@pytest.mark.parametrize("is_upgraded_first", [False, True])
+def test_recovery_rebinds_only_the_keys_that_were_not_used_again(is_upgraded_first):
+    log = UpgradedLog()
+    if is_upgraded_first:
+        log.start_incarnation()
+    [old_id] = {log.admit_count({"rho": 1}, key=key).release_id for key in ("unused", "reused")}
+    old = log.requests[old_id]
+    record_rollback(log.machine.state)
+    log.start_incarnation()
+    log.refuse_release(old_id)
+    log.rotate_snapshot(SITES[0], "s1")
+    new_id = log.admit_count({"rho": 1}, key="reused").release_id
+    fields = (old.network_snapshot_id, old.definitions, ("1",), old.analyst, b"x")
+    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+    assert log.admit_count({"rho": 1}, key="unused").release_id == old_id != new_id
+    assert log.admit_count({"rho": 1}, key="reused").release_id == new_id
