@@ -20,3 +20,8 @@ keys, a last row labelled as a total, a NUL byte and an open quote stop the load
 
 **What failed.** The first fix refused lines that resembled the rows below the header. It passed every
 script, but lost rows in 16 of 400 seeds, where the layouts differed or no row followed.
+
+**A row that looked like a title.** An independent tester (a model) lost the row `ICU 3,3` above the header `id,x`,
+and another had the title `Q1-report,2024` refused there. Each line is a valid row under that header, and a possible
+title, so no rule can load both files correctly. A line with the header's width, a key and one more field that fits
+its column now stops the load, and the message gives both remedies. Above a wider header, both lines are titles.

@@ -1,35 +1,28 @@
-# A query added subtotals to their events
+# Summary rows were counted as patients or events
 
-**Found by.** An independent tester (a model).
+**Found by.** Independent testers (models), in five rounds.
 
-**Symptom.** `1,Total,5` after `1,a,2` and `1,b,3` doubled the patient's sum. Excel's `1 Total` after every key
-doubled the number of patients.
+**Symptom.** `1,Total,5` after `1,a,2` and `1,b,3` doubled a patient's sum. `Total,30,30` was a patient with the key 30.
 
-**Cause.** Only the key and the last row's first field were checked for a label, and text among numbered keys
-only if it was rare.
+**Cause.** At first only the key was checked for a label. Later fixes decided from the row's numbers whether a
+label was a value.
 
-**Fix.** `sql/subtotals.py` searches every text column of a query's tables for labels. It refuses one whose rows
-have the sum, mean or count of their key's other rows, unless the query names it. `1 Total` is never a key.
+**What failed.** Four versions of that arithmetic. Each missed another layout: a total without a number, one per
+visit, one above its rows, an outdated count, or a phrase for under 10 keys. Each also refused real values that
+equalled a sum. No version can work: `1,Partial,2`, `1,Partial,3`, `1,Total,5` is both three resections and two
+with their total, in the same bytes. A load that accepts this file is wrong for one of the two hospitals.
 
-Refusing every label would refuse total cholesterol and total resections. A tolerance of 0.5% took the year 2024
-for the sum of 2020, so it is now the rounding error. Counting a match in any column refused a wide table of
-laboratory results, so one column must match for half of the keys.
+**Fix.** `summary_rows.py` refuses a label in any text column and any row, of CSV and Parquet files, until the
+steward states its reading: a declared category value, `--exact-spelling`, or a comparison in the query. Naming `All`
+no longer covers `Total` in the same row. A key such as `P17` is no count, so its row needs no statement.
 
-**Test.** `test_sql_misreads.py` and `test_load_properties.py` in `tests/store`.
+Arithmetic now only adds refusals. For labels in other languages and empty ones, `sql/subtotals.py` compares each
+value's sum with that of its key's other rows. That does not depend on the rows' order, or on groups within a key.
 
-**Cost.** One more scan of each text column. A real value that is a sum, such as total bilirubin, must be named in
-the query or by `--exact-spelling`. A subtotal without an English label cannot be told from an event.
+**What no fix can do.** Take any table of records that must load, and let a hospital's report use one of its values
+as the label of a summary row. The bytes are equal, so that row loads. Only known words and consistent sums can be signs.
 
-**Second fix.** Another independent tester (a model) found that a renamed key made the first column the key. With
-a constant there, the check fetched 3 million rows into 1,880 MiB. It also refused 21 of 120 random tables of
-ordinary events, and missed `Total charges`. The key is now traced through the query, and at most 100,000 rows
-are fetched. A mean no longer has a sum's tolerance, constants and serial numbers match nothing, and phrases count
-on stronger evidence. One of the 120 tables is still refused.
+**Test.** `test_misreads.py`, `test_sql_misreads.py` and `test_load_properties.py` in `tests/store`.
 
-**Third fix.** Independent testers (models) found that any constant `'total'` disabled the check, and that a key
-which the query only joins was not traced. A constant now counts only for the column that it is compared with, and a
-joined column groups the rows. A row with one named label is exempt in its other columns, as in `Total,All`.
-
-**Fourth fix.** Another tester (a model) found that the joined column had replaced the first one, so subtotals per
-visit loaded again if they preceded their events, or followed those of all visits. Both columns now group the rows,
-at the cost of one more scan per text column (`test_sql_misreads.py`). A table with the key is still grouped only by it.
+**Cost.** An export with real values such as `Total cholesterol` needs one option per such column. A direct load
+reads a Parquet file's undeclared text columns too. A query scans each text column once more.

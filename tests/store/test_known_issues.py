@@ -13,7 +13,6 @@ from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import create_schema, load_column, read_values, write_csv
 
 SCHEMA = create_schema('type = "integer", min = 0, max = 1000, nullable = true')
-COUNT_QUERY = "SELECT id, count(*) AS x FROM t GROUP BY id"
 CONDITION_QUERY = "SELECT id, ({})::INT AS x FROM t"
 
 
@@ -29,19 +28,9 @@ def load_tables(directory, sql, **texts):
 @pytest.mark.parametrize(
     ("text", "sql", "expected"),
     [
-        ("id,ward,cost|1,a,2|1,b,3|1,Summe,5", COUNT_QUERY, [2]),
-        ("id,ward,cost|1,a,2|1,b,3|1,Total charges,5", COUNT_QUERY, [2]),
-        (
-            "id,ward,unit,cost|1,a,u,2|1,b,u,3|1,Total,All,5",
-            "SELECT id, count(*) AS x, max(unit = 'All') FROM t GROUP BY id",
-            [2],
-        ),
-        ("ward,id|a,101|Total,101|a,102|Total,102", COUNT_QUERY, [1, 1]),
         ("id,v|1,E11.9", CONDITION_QUERY.format("regexp_matches(v, '^E119')"), [1]),
         ("id,v|1,250.01", CONDITION_QUERY.format("v LIKE '%25001%'"), [1]),
         ("id,v,x|1,V9A,1|1,V10,2", "SELECT id, arg_max(x, v) AS x FROM t GROUP BY id", [2]),
-        ("ward,id,x|Total,2,2|a,11,1|a,12,1", "FROM t", [1, 1]),
-        ("ICU 3,3|id,x|1,1|2,2", "SELECT 1 AS id, count(x) AS x FROM t", [3]),
     ],
 )
 def test_input_is_refused_or_loads_correctly(tmp_path, text, sql, expected):
@@ -66,8 +55,6 @@ def test_filter_without_the_point_is_refused_or_matches(tmp_path, pattern_field,
     ("texts", "sql"),
     [
         ({"t": "id,x|1,1", "other": "id,x|2,2"}, "FROM t"),
-        ({"t": "Q1-report,2024|id,x|1,1|2,2"}, "FROM t"),
-        ({"t": "id,extent,nodes|1,Partial,2|1,Partial,3|1,Total,5"}, COUNT_QUERY),
         ({"t": "id,v|1,E11.9"}, CONDITION_QUERY.format("v = 'E11.9' OR v = 'E119'")),
         ({"t": "id,v|1,E11.9"}, CONDITION_QUERY.format("left(v, 5) IN ('E11.9', 'E119')")),
     ],
@@ -80,10 +67,3 @@ def test_ordinary_input_loads(tmp_path, texts, sql):
 def test_source_with_an_outlier_loads_under_its_draft(tmp_path):
     path = write_csv(tmp_path, "id,x\n0,5000\n" + "".join(f"{it},{it}\n" for it in range(1, 100)))
     assert validate_sources(parse_schema(draft_schema([path]).text), [path]).row_count == 100
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the key groups the rows")
-def test_subtotal_above_each_visit_is_refused_or_omitted(tmp_path):
-    rows = [f"{visit},{event},70" for visit in range(10) for event in ("Total,12", "a,5", "b,7")]
-    with suppress(LoadError):
-        assert load_tables(tmp_path, COUNT_QUERY, t="|".join(["visit,ward,cost,id", *rows])) == [20]

@@ -161,19 +161,26 @@ def test_title_and_total_are_no_rows(export):
         ["Hospital;St Mary;Site;12", "Registry;;;2024", "Generated;2024-01-31"]
     )
     has_total = generator.random() < 0.5
-    rows = [row | {"ward": generator.choice(["Partial", "Total"])} for row in export.rows]
+    wards = ["Partial", "North" if has_total else "Total"]
+    rows = [row | {"ward": generator.choice(wards)} for row in export.rows]
     key = generator.choice([None, len(rows), sum(row["patient_id"] for row in rows)])
-    rows += [{"ward": "Total", "patient_id": key, "visits": 99}] * has_total
+    index, label = (
+        generator.randint(0, len(rows)),
+        generator.choice(["Total", "Summe", "All wards"]),
+    )
+    rows[index:index] = [{"ward": label, "patient_id": key, "visits": 99}] * has_total
     lines = [title, ";".join(names), *(export.format_line(row, names) for row in rows)]
     (export.directory / "all.csv").write_text("\n".join(lines))
     for sql in QUERIES[:2]:
-        export.check_load(sql, has_total and "summary row", **export.get_locale_options())
+        export.check_load(sql, "summary row", **export.get_locale_options())
+        if not has_total:
+            export.check_load(sql, exact_spelling_columns=("ward",), **export.get_locale_options())
 
 
 def test_subtotals_are_not_added_to_their_events(export):
     export.write_parts()
     generator, lines = export.generator, ["patient_id;ward;visits"]
-    label = generator.choice([None, "Total", "Subtotal", "North Total"])
+    label = generator.choice([None, "Total", "Subtotal", "North Total", "Total visits", "Summe"])
     for row in filter(lambda row: row["visits"], export.rows):
         first = generator.randint(1, row["visits"])
         counts = {"North": first, "South": row["visits"] - first, label: row["visits"]}

@@ -277,21 +277,45 @@ def test_first_field_can_equal_the_name_of_its_column(tmp_path):
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2
 
 
-def test_value_of_an_unused_column_is_no_summary_label(tmp_path):
-    text = "resection,id,x\nPartial,1,1\nTotal,2,1\nPartial,3,1\nTotal,4,1\n"
-    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 4
+@pytest.mark.parametrize("row_index", range(3))
+@pytest.mark.parametrize(
+    ("names", "label"),
+    [
+        (["ward", "id", "x"], "Total"),
+        (["ward", "id", "x"], "Total patients"),
+        (["id", "x", "ward"], "Gesamt"),
+        (["", "id", "x"], "Total"),
+    ],
+)
+def test_label_beside_a_numeric_key_needs_exact_spelling(tmp_path, row_index, names, label):
+    (name,) = set(names) - {"id", "x"}
+    rows = [{name: "a", "id": "11", "x": "1"}, {name: "a", "id": "12", "x": "1"}]
+    rows.insert(row_index, {name: label, "id": "2", "x": "2"})
+    lines = [",".join(names), *(",".join(map(row.get, names)) for row in rows)]
+    columns = {it: [row[it] for row in rows] for it in names}
+    for path in (write_csv(tmp_path, "\n".join(lines)), write_parquet(tmp_path, columns)):
+        with pytest.raises(LoadError, match=f"row {row_index + 1}.*summary row.*--exact-spelling"):
+            load_rows(path, DOSE)
+        assert len(load_rows(path, DOSE, exact_spelling_columns=(name,))) == 3
 
 
-@pytest.mark.parametrize("earlier_label", ["Partial", "Total"])
-def test_last_row_is_a_summary_unless_it_has_a_key_of_its_own(tmp_path, earlier_label):
-    text = f"resection,id,x\nPartial,11,1\n{earlier_label},12,1\nPartial,13,1\nTotal,{{}},1\n"
-    schema = create_schema(DOSE)
-    assert validate_csv(tmp_path, text.format(14), schema).row_count == 4
-    for key in (3, 36, "", "3 patients"):
-        with pytest.raises(LoadError, match="summary row"):
-            validate_csv(tmp_path, text.format(key), schema)
-    report = validate_csv(tmp_path, text.format(3), schema, exact_spelling_columns=("resection",))
-    assert report.row_count == 4
+@pytest.mark.parametrize(
+    "text",
+    [
+        "resection,id,x|Partial,P1,1|Total,P2,1",
+        "resection,id,x|Total,0f8fad5b-d9cb-469f-a165-70867728950e,1|Total,MRN-7,1",
+        "id,x,procedure,health|1,1,Total hip replacement,Average|2,1,none,Good",
+    ],
+)
+def test_value_that_cannot_label_a_summary_row_loads(tmp_path, text):
+    assert validate_csv(tmp_path, text.replace("|", "\n"), create_schema(DOSE)).row_count == 2
+
+
+@pytest.mark.parametrize("line", ["ICU 3,3", "Q1-report,2024", "Ward A,2.5"])
+def test_line_that_fits_the_columns_is_a_title_only_above_a_wider_header(tmp_path, line):
+    with pytest.raises(LoadError, match=r"line 1: .* if it is a title, delete it"):
+        load_rows(write_csv(tmp_path, f"{line}\nid,x\n7,2\n"), DOSE)
+    assert load_rows(write_csv(tmp_path, f"{line}\nid,x,sex\n7,2,f\n"), DOSE) == [2000]
 
 
 def test_subtotal_of_each_key_is_no_patient(tmp_path):

@@ -2,11 +2,11 @@
 
 import datetime
 import random
+import re
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
-import duckdb
 import pyarrow as pa
 import pytest
 
@@ -18,6 +18,7 @@ NUMBER = 'type = "decimal", scale = 1, min = 0, max = 50000, nullable = true'
 DATE = 'type = "date", min = 2000-01-01, max = 2030-12-31'
 GUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 PERSON = "id,sex\n1,f\n2,m\n"
+COUNT_QUERY = "SELECT id, count(*) AS x FROM t {} GROUP BY id"
 FALLBACK = "CREATE VIEW IF NOT EXISTS t (id, x) AS SELECT '9', '9'; FROM t"
 
 
@@ -36,6 +37,13 @@ def load_query(tmp_path, monkeypatch):
         return read_values(directory, create_schema(declaration), load_options)
 
     return load_files
+
+
+def load_with_exact_spelling(load_query, sql, files, column_name):
+    """Assert that the load names `--exact-spelling`, and return its result with that option."""
+    with pytest.raises(LoadError, match=f"summary row.*--exact-spelling {column_name}"):
+        load_query(sql, files)
+    return load_query(sql, files, exact_spelling_columns=(column_name,))
 
 
 def create_table(values):
@@ -323,9 +331,12 @@ def test_variable_does_not_hide_unparsed_numbers(load_query):
         "1,a,2|1,Total,2|1,b,3|1,Total,3|2,a,4",
         "1,a,2|1,b,3|1,Total,2.5|2,a,4",
         "1,a,2|1,b,3|,Total,5|2,a,4",
+        "1,a,2|1,b,3|1,Total,|2,a,4",
     ],
 )
-@pytest.mark.parametrize("label", ["Total", "SUBTOTAL:", "a Total", "Sum"])
+@pytest.mark.parametrize(
+    "label", ["Total", "SUBTOTAL:", "a Total", "Sum", "Total charges", "Summe"]
+)
 def test_subtotal_among_events_is_refused(load_query, rows, label):
     sql = "SELECT id, sum(parse_number(cost)) AS x FROM t {} GROUP BY id"
     files = {"t.csv": "id,ward,cost\n" + rows.replace("|", "\n").replace("Total", label)}
@@ -335,15 +346,36 @@ def test_subtotal_among_events_is_refused(load_query, rows, label):
 
 
 @pytest.mark.parametrize(
-    "rows", ["1,HDL,50|1,LDL,120|1,Total,200", "1,Partial,2020|1,Total,2024|1,Total,2024"]
+    "rows", ["1,HDL,50|1,LDL,120|1,Total,200", "1,Partial,2|1,Partial,3|1,Total,5"]
 )
-def test_total_that_sums_nothing_is_an_event(load_query, rows):
+def test_label_is_an_event_if_an_option_or_the_query_states_it(load_query, rows):
     files = {"t.csv": "id,name,v\n" + rows.replace("|", "\n")}
-    assert load_query("SELECT id, count(*) AS x FROM t GROUP BY id", files) == [30]
+    assert load_with_exact_spelling(load_query, COUNT_QUERY.format(""), files, "name") == [30]
+    assert load_query(COUNT_QUERY.format("WHERE name = 'Total'"), files) == [10]
+
+
+@pytest.mark.parametrize("label", ["Total", "Zws", ""])
+@pytest.mark.parametrize("costs", [("12", "5", "7"), ("1.200,50 €", "1.000,25 €", "200,25 €")])
+def test_subtotal_above_each_visit_is_refused_with_any_label(load_query, label, costs):
+    events = list(zip((label, "a", "b"), ("", "2024-01-31", "2024-02-01"), costs, strict=True))
+    rows = "".join(f"{visit};{';'.join(it)};{visit // 3}\n" for visit in range(9) for it in events)
+    files = {"t.csv": "visit;ward;day;cost;id\n" + rows}
+    with pytest.raises(LoadError, match="summary row") as error:
+        load_query(COUNT_QUERY.format(""), files)
+    exclusion = re.search("WHERE [^,]*", str(error.value))[0]
+    assert load_query(COUNT_QUERY.format(exclusion), files) == [60] * 3
+
+
+@pytest.mark.parametrize("condition", ["unit IN ('u', 'All')", "ward NOT LIKE 'Total%'"])
+def test_constant_names_only_its_own_label(load_query, condition):
+    files = {"t.csv": "id,ward,unit\n1,a,u\n1,b,u\n1,North Total,All\n"}
+    with pytest.raises(LoadError, match="'North Total' may mark a summary row"):
+        load_query(COUNT_QUERY.format(f"WHERE {condition}"), files)
+    assert load_query(COUNT_QUERY.format("WHERE ward NOT LIKE '%Total'"), files) == [20]
 
 
 def test_flags_that_equal_a_sum_by_chance_make_no_subtotal(load_query):
-    generator, names = random.Random(1), ["HDL", "LDL", "Total"]
+    generator, names = random.Random(1), ["HDL", "LDL", "VLDL"]
     rows = (
         f"{index // 3},{names[index % 3]},{','.join(generator.choices('01', k=4))}"
         for index in range(300)
@@ -537,16 +569,23 @@ def test_subtotal_of_a_renamed_key_is_refused(load_query, label):
         "person,name|1,ALL|1,AML|1,CLL|,ALL",
     ],
 )
-def test_ordinary_event_with_a_label_is_no_subtotal(load_query, text):
+def test_event_with_a_label_needs_exact_spelling(load_query, text):
     sql = "SELECT person AS id, count(*) AS x FROM t WHERE person IS NOT NULL GROUP BY 1"
-    assert load_query(sql, {"t.csv": text.replace("|", "\n")}) == [30]
+    files = {"t.csv": text.replace("|", "\n")}
+    assert load_with_exact_spelling(load_query, sql, files, "name") == [30]
 
 
-def test_subtotal_check_fetches_a_bounded_number_of_rows():
-    scan = f"range({subtotals.MAX_FETCHED_ROWS + 1})"
-    with duckdb.connect() as cursor:
-        rows = subtotals._fetch_rows(cursor, scan, ["'a'", "sign(range)::VARCHAR"], ["0", "1"])
-    assert rows == {"0": [("a", [])]}
+def test_subtotal_check_samples_a_bounded_number_of_rows(load_query, monkeypatch):
+    row_counts, create_sample = [], subtotals.SubtotalChecker._create_sample
+    monkeypatch.setattr(subtotals, "MAX_SAMPLE_FIELDS", 200)
+    monkeypatch.setattr(
+        subtotals.SubtotalChecker,
+        "_create_sample",
+        lambda *arguments: row_counts.append(create_sample(*arguments)),
+    )
+    files = {"t.csv": "id,ward\n" + "".join(f"{index // 5},a\n" for index in range(5000))}
+    load_query(COUNT_QUERY.format(""), files)
+    assert 0 < sum(row_counts) <= 100
 
 
 def test_icd_10_cm_can_be_ordered(load_query):
@@ -588,9 +627,10 @@ def test_unrelated_constant_does_not_name_a_token(load_query, condition):
 def test_unrelated_constant_does_not_name_a_subtotal(load_query, item):
     files = {"t.csv": "id,ward,extent,cost\n1,a,total,2\n1,b,partial,3\n1,Total,All,5\n"}
     sql = f"SELECT id, count(cost) AS x, {item} FROM t {{}} GROUP BY 1"
-    with pytest.raises(LoadError, match="'Total' marks a summary row"):
+    with pytest.raises(LoadError, match="'Total' may mark a summary row"):
         load_query(sql.format(""), files)
-    assert load_query(sql.format("WHERE ward <> 'Total'"), files) == [20]
+    sql = sql.format("WHERE ward <> 'Total'")
+    assert load_query(sql, files, exact_spelling_columns=("extent",)) == [20]
 
 
 @pytest.mark.parametrize("joined_name", ["id", "visit"])
@@ -611,7 +651,8 @@ def test_totals_of_groups_with_a_renamed_key_are_no_patients(load_query):
 def test_join_omits_subtotals_without_a_key(load_query):
     events = "ward,cost,owner\na,2,70\nTotal,2,\nb,3,70\nTotal,3,\n"
     sql = "SELECT id, count(cost) AS x FROM p JOIN t ON id = owner GROUP BY 1"
-    assert load_query(sql, {"p.csv": "id,sex\n70,f\n", "t.csv": events}) == [20]
+    files = {"p.csv": "id,sex\n70,f\n", "t.csv": events}
+    assert load_with_exact_spelling(load_query, sql, files, "ward") == [20]
 
 
 def test_subtotal_per_visit_is_refused_in_a_join_by_patient(load_query):

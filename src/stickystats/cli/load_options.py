@@ -46,7 +46,8 @@ def _create_load_options(
         _create_option(
             "--exact-spelling",
             "COLUMN",
-            "Keys or codes that differ only in spelling are distinct. Repeatable.",
+            "Keys or codes that differ only in spelling are distinct, and Total is a value. "
+            "Repeatable.",
         ),
     ] = None,
     invalid: Annotated[

@@ -21,6 +21,8 @@ from stickystats.store.options import LoadError, LoadOptions
 DELIMITERS = (",", ";", "\t", "|")
 MAX_HEADER_LINE = 100
 
+_LOWERCASE_WORD = re.compile(r"(?<![^\W_])(?![A-Fa-f]+(\b|_))[A-Za-z][a-z]{3,}(?![^\W_])")
+
 Records = list[tuple[int, list[str]]]  # The last line number and the fields of each.
 
 
@@ -150,20 +152,38 @@ def _check_titles(
         if is_other_header(fields, header):
             header_widths.add(len(fields))
             continue
-        if len(fields) not in header_widths and _is_caption(fields, rows, key_index):
+        is_row = len(fields) in header_widths or (
+            len(fields) == len(header) and _fits_columns(fields, rows, key_index)
+        )
+        if not is_row and _is_caption(fields, rows, key_index):
             continue
         is_similar = _compare_with_rows(fields, rows)
         if (
-            len(fields) in header_widths
+            is_row
             or is_similar[0]
             or sum(is_similar) >= 2
             or not _is_title(fields, first_shapes if len(fields) == len(header) else set())
         ):
             raise LoadError(
-                f"{source_name}, line {line}: this line above the header looks like a row; move "
-                f"the header from line {header_line} to the top, or if the file has several "
-                "exports, save each as a separate file"
+                f"{source_name}, line {line}: this line above the header looks like a row; if it "
+                f"is a title, delete it, and otherwise move the header from line {header_line} to "
+                "the top, or if the file has several exports, save each as a separate file"
             )
+
+
+def _fits_columns(fields: list[str], rows: list[list[str]], key_index: int) -> bool:
+    """Return whether `fields` has any text as its key, and another field that fits its column."""
+    key = fields[key_index].strip()
+    is_similar = _compare_with_rows(fields, rows)
+    return bool(key and not key.endswith(":")) and any(
+        is_similar[index]
+        or any(
+            parse(field.strip()) and any(parse(row[index].strip()) for row in rows)
+            for parse in (parse_number, parse_date)
+        )
+        for index, field in enumerate(fields)
+        if index != key_index
+    )
 
 
 def _is_caption(fields: list[str], rows: list[list[str]], key_index: int) -> bool:
@@ -176,7 +196,8 @@ def _is_caption(fields: list[str], rows: list[list[str]], key_index: int) -> boo
         any(has_digit(row[key_index]) for row in rows)
         and not any(has_key_shape(key, row[key_index]) for row in rows)
         and (not key or key in words)
-        and (" " in key or not has_digit(key))  # A GUID can have three adjacent letters.
+        # A GUID or `1001-ICU` has three adjacent letters too, but no word as `Q1-report` does.
+        and (" " in key or not has_digit(key) or bool(_LOWERCASE_WORD.search(key)))
         and not any(it in values or it.lower() in BOOLEANS or parse_date(it) for it in words)
         and 2 * len(words) >= len(texts)
         and sum(_compare_with_rows(fields, rows)) < 2

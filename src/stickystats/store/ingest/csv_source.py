@@ -10,7 +10,6 @@ import io
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterator
-from decimal import Decimal
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NoReturn
@@ -29,27 +28,22 @@ from stickystats.store.ingest.csv_header import (
     has_key_shape,
     is_other_header,
 )
-from stickystats.store.ingest.keys import TOTAL_LABEL
 from stickystats.store.ingest.source import Source, SourceBatch
-from stickystats.store.ingest.spelling import fold_case, fold_name, has_digit
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
-MIN_HASH_LENGTH = 8  # Random keys have their length in common, but not their shape.
-TAIL_ROW_COUNT = 1000  # Of the rows with which a possible summary row is compared.
 
 # What sqlcmd, psql and SQL*Plus print around the rows.
 _FOOTER = re.compile(r"\((\d+) row(?:s|\(s\))?(?: affected)?\)|(\d+) rows? selected\.")
 _DECORATION = re.compile(r"[-+\s]*|Completion time: \S+")
 _FOOTER_LINE = rf"^\s*({_FOOTER.pattern}|Completion time: \S+)\s*$"
-_FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:[\s,.']\d{3})+|\d+)(?:[.,]0+)?")
 
 
 class CsvSource(Source):
     def __init__(self, path: Path, hints: HeaderHints, options: LoadOptions) -> None:
         self.name = str(path)
         self._options = options
-        self._schema = hints.schema
         self._compression = "gzip" if path.suffix.lower() == ".gz" else "detect"
         # The limit is process-wide, and its default of 128 KiB refuses fields that Arrow reads.
         csv.field_size_limit(max(csv.field_size_limit(), MAX_BLOCK_BYTES))
@@ -60,8 +54,6 @@ class CsvSource(Source):
         self._delimiter, self._header_line, header = find_header(self.name, lines, hints, options)
         self.column_names = [name.strip() for name in header]
         self._key_index = hints.find_key_index(header)
-        self._tail: pa.Table | None = None  # Kept if the last row starts with a label like Total.
-        self._row_count = 0
 
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
@@ -71,8 +63,6 @@ class CsvSource(Source):
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated
-        tails: list[pa.Table] = []
-        last_index = 0
 
         def skip_line(text: str) -> str:
             nonlocal needs_check
@@ -102,11 +92,6 @@ class CsvSource(Source):
                     table = table if is_row.all() else table.filter(is_row)
                     record_indexes = record_count + np.flatnonzero(is_row)
                     yield SourceBatch(table, record_indexes)
-                    if table.num_rows:
-                        tail = batch.take(np.flatnonzero(is_row)[-TAIL_ROW_COUNT:])
-                        rows = pa.concat_tables([*tails, pa.Table.from_batches([tail])])
-                        tails = [rows[-2 * TAIL_ROW_COUNT :]]
-                        last_index = int(record_indexes[-1])
                     record_count += batch.num_rows
                     row_count += table.num_rows
         except (pa.ArrowException, UnicodeError, OSError) as error:
@@ -114,14 +99,6 @@ class CsvSource(Source):
                 raise LoadError(f"{self.name} is not a readable CSV file: {error}") from None
         if needs_check:
             self._check_records()
-        if row_count > 1 and self._is_total_label(tails[0][0][-1].as_py().strip()):
-            self._tail, self._row_count = tails[0], row_count
-        if self.find_total_label(self._key_index):
-            raise LoadError(
-                f"{self.locate_records([last_index])[last_index]}: the first field marks a "
-                "summary row; remove the row, or if it is a record, pass --exact-spelling "
-                f"{self.column_names[0]!r}"
-            )
         if footer_counts and row_count not in (footer_counts[-1], sum(footer_counts)):
             raise LoadError(
                 f"{self.name} has {row_count:,} rows, but its footer states "
@@ -139,52 +116,6 @@ class CsvSource(Source):
             if index in locations:
                 locations[index] += f" (line {line})"
         return locations
-
-    def find_total_label(self, key_index: int | None, requires_key: bool = False) -> str | None:
-        """Return the first field of the last row that was read, if that row is a summary."""
-        if self._tail is None:
-            return None
-        labels: list[str] = [it.strip() for it in self._tail[0].to_pylist()]
-        if key_index is None:
-            return None if labels[-1] in labels[:-1] else labels[-1]
-        keys = [_remove_number_format(it.strip()) for it in self._tail[key_index].to_pylist()]
-        if requires_key and not keys[-1]:
-            return None
-        return labels[-1] if self._ends_with_total(labels, keys) else None
-
-    def _ends_with_total(self, last_labels: list[str], last_keys: list[str]) -> bool:
-        """A summary has no key of its own, but at most a count or the sum of the others."""
-        (*labels, label), (*keys, key), row_count = last_labels, last_keys, self._row_count
-        # An earlier row with such a label may be the summary of a group, so its key shows nothing.
-        is_labelled = list(map(self._is_total_label, labels))
-        keys = [it for it, flag in zip(keys, is_labelled, strict=True) if not flag] or keys
-        if not key.isdecimal():
-            is_hash = len(key) >= MIN_HASH_LENGTH and set(map(len, keys)) == {len(key)}
-            is_hash &= " " not in key and (has_digit(key) or not any(map(has_digit, keys)))
-            return not (is_hash or any(has_key_shape(key, it) for it in keys))
-        number, numbers = Decimal(key), [Decimal(it) for it in keys if it.isdecimal()]
-        if not numbers or number > 2 * max(numbers) + 1:
-            return True
-        if number < min(numbers) and number < 2 * row_count:
-            return True
-        if label not in labels:
-            return number < row_count or number == sum(numbers)
-        group_size, label_count = is_labelled[::-1].index(True), sum(is_labelled)
-        totals = (sum(numbers), row_count - 1, row_count - 1 - label_count, group_size)
-        return number in totals and str(number - 1) != last_keys[-2]
-
-    def _is_total_label(self, first_field: str) -> bool:
-        """A declared category value is no label. A draft validates later, with its schema."""
-        if self._schema is None or not re.match(TOTAL_LABEL, first_field):
-            return False
-        exact_names = map(fold_name, self._options.exact_spelling_columns)
-        if self._options.rebinding_markers or fold_name(self.column_names[0]) in exact_names:
-            return False
-        return not any(
-            fold_case(first_field.strip()) in map(fold_case, column.values)
-            for column in self._schema.columns
-            if fold_name(column.name) == fold_name(self.column_names[0])
-        )
 
     def _has_key(self, batch: pa.RecordBatch, index: int) -> bool:
         """Return whether the record at `index` has a key like that of an adjacent record."""
@@ -363,11 +294,6 @@ class CsvSource(Source):
                 "separate rows with stray quotes or one row with a quoted field; pass "
                 "--quoting none for separate rows, or --quoting double for one"
             )
-
-
-def _remove_number_format(text: str) -> str:
-    match = _FORMATTED_INTEGER.fullmatch(text)
-    return re.sub(r"\D", "", match[1]) if match else text
 
 
 def _fold_fields(fields: pa.Array) -> pa.Array:

@@ -41,7 +41,7 @@ class InvalidSource(LoadError):
 
     def __init__(self, problems: Iterable[Problem], column_names: Sequence[str]) -> None:
         ranks = {name: rank for rank, name in enumerate([None, *column_names])}
-        self.problems = sorted(problems, key=lambda problem: ranks[problem.column_name])
+        self.problems = sorted(problems, key=lambda problem: ranks.get(problem.column_name, 0))
         lines = _format_problems(self.problems)
         heading = [f"the sources have {len(lines)} problems:"] if len(lines) > 1 else []
         super().__init__("\n".join(heading + lines))

@@ -28,6 +28,7 @@ from stickystats.store.ingest.columns import (
 from stickystats.store.ingest.conventions import infer_conventions
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
 from stickystats.store.ingest.source import Source, SourceBatch, match_columns
+from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
 from stickystats.store.ingest.values import OUT_OF_RANGE, UNDECLARED_VALUE
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
@@ -86,6 +87,7 @@ class _Task:
     source: Source
     batch: SourceBatch
     source_names: dict[str, str]
+    label_names: list[str]
     normalizers: dict[str, ScalarNormalizer | CodesNormalizer]
     limits_row_codes: bool
 
@@ -292,9 +294,15 @@ def _iterate_tasks(
                         column, conventions, options.invalid == "null", cache_size
                     )
                 )
-            for batch in source.read_batches(list(dict.fromkeys(names.values()))) if names else ():
+            # A query checks its inputs for summary rows instead of its result.
+            is_direct = options.sql_file is None and schema.key in names
+            label_names = list_label_columns(source, options) if is_direct else []
+            read_names = list(dict.fromkeys([*names.values(), *label_names]))
+            for batch in source.read_batches(read_names) if names else ():
                 if batch.table.num_rows:
-                    yield _Task(source, batch, names, normalizers, options.limits_row_codes)
+                    yield _Task(
+                        source, batch, names, label_names, normalizers, options.limits_row_codes
+                    )
         except LoadError as error:
             errors.append(str(error))
         problems.add_problems(Problem(None, error, error) for error in errors)
@@ -302,7 +310,10 @@ def _iterate_tasks(
 
 def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
     columns = {}
-    problems = []
+    key_name = task.source_names.get(schema.key)
+    problems = list(
+        find_summary_problems(task.source, task.batch.table, task.label_names, key_name, schema)
+    )
     key_array = pa.nulls(0)
     for name, source_name in task.source_names.items():
         array = task.batch.table[source_name].combine_chunks()

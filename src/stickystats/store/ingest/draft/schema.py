@@ -30,6 +30,7 @@ from stickystats.store.ingest.problems import InvalidSource, Problem
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_name
+from stickystats.store.ingest.summary_rows import SUMMARY_LABEL
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
 from stickystats.store.ingest.values import OUT_OF_RANGE
 from stickystats.store.options import LoadError, LoadOptions
@@ -126,7 +127,8 @@ def draft_schema(
         try:
             validate_sources(parse_schema(draft.text), sources, load_options)
         except InvalidSource as error:
-            if any(it.column_name is None or it.kind == AMBIGUOUS_TOKEN for it in error.problems):
+            kinds = (AMBIGUOUS_TOKEN, SUMMARY_LABEL)  # No declaration decides these.
+            if any(it.column_name is None or it.kind in kinds for it in error.problems):
                 raise
             outliers = [it for it in error.problems if (it.column_name, it.kind) in outlier_kinds]
             others = [it for it in error.problems if it not in outliers]

@@ -105,12 +105,13 @@ class QueryAnalysis:
     def list_joined_names(self, view: str, key_names: Sequence[str]) -> list[str]:
         """Return the columns of `view` that the query joins, first those joined with a key."""
         key_joins = [join for join in self._joins if any(it.name in key_names for it in join)]
-        return [
+        names = (
             name
             for joins in (key_joins, self._joins)
             for name in self._views[view].types
             if any(InputColumn(view, name) in join for join in joins)
-        ]
+        )
+        return list(dict.fromkeys(names))
 
     def list_key_tokens(self, index: int) -> set[str]:
         """Return the tokens that can reach the result's key at `index`, and are unlike a key.
@@ -196,7 +197,7 @@ class QueryAnalysis:
         if use.kind == "null":
             self._null_tested_values |= use.origins
         for column in columns if use.is_comparison or use.kind == "pattern" else ():
-            self._constants[column] |= use.literals
+            self._constants[column] |= {""} if use.kind == "null" else use.literals
         if use.is_comparison and use.kind == "equality" and len({it.view for it in columns}) > 1:
             self._joins.append(columns)
 

@@ -36,7 +36,7 @@ from stickystats.store.ingest.sql.functions import ParseFunctions
 from stickystats.store.ingest.sql.origins import InputColumn
 from stickystats.store.ingest.sql.plans import get_plans
 from stickystats.store.ingest.sql.staging import Stager
-from stickystats.store.ingest.sql.subtotals import check_subtotals
+from stickystats.store.ingest.sql.subtotals import SubtotalChecker
 from stickystats.store.ingest.sql.tokens import analyze_query, get_input_name, quote_identifier
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
@@ -156,7 +156,8 @@ class SqlSource(Source):
             for index, name in enumerate(result.columns):
                 if fold_name(name) == fold_name(self._key_name):
                     key_names += analysis.list_input_names(index)
-            self._check_files(analysis, key_names)
+            self._check_files(analysis)
+            self._check_subtotals(analysis, key_names)
         self._check_result(analysis, result.columns)
         self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
@@ -171,21 +172,32 @@ class SqlSource(Source):
                 f"FROM {quote_identifier(get_input_name(view))}()"
             )
 
-    def _check_files(self, analysis: QueryAnalysis, key_names: list[str]) -> None:
+    def _check_subtotals(self, analysis: QueryAnalysis, key_names: list[str]) -> None:
+        if self._schema is None:  # A draft validates later, with its schema.
+            return
+        errors = []
+        for view in analysis.scanned_views:
+            staged = self._stager.views[view]
+            names = {fold_name(it): it for it in staged.types}
+            group_names = list(filter(None, map(names.get, map(fold_name, key_names))))[:1]
+            errors += SubtotalChecker(
+                self._facts_cursor,
+                staged,
+                group_names or analysis.list_joined_names(view, key_names),
+                analysis.get_constants(view),
+                self._schema,
+                self._options,
+            ).list_errors()
+        if errors:
+            raise LoadError("\n".join(errors))
+
+    def _check_files(self, analysis: QueryAnalysis) -> None:
         sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
             sorted(self._query.fallback_names - self._files_by_view.keys()), ()
         )
         for view in analysis.scanned_views:
             views.check_copies(view, self._files_by_view[view])
             sources_by_view[view] = self._stager.views[view].sources
-            check_subtotals(
-                self._facts_cursor,
-                self._stager.views[view],
-                key_names,
-                analysis.list_joined_names(view, key_names),
-                analysis.get_constants(view),
-                self._options.exact_spelling_columns,
-            )
         views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)
 
     def _check_result(self, analysis: QueryAnalysis, result_names: list[str]) -> None:

@@ -17,10 +17,11 @@ from stickystats.query.schema import Schema
 from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.nulls import get_null_tokens
-from stickystats.store.ingest.source import Source, SourceBatch, get_required_names
+from stickystats.store.ingest.source import Source, SourceBatch, find_headers, get_required_names
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, find_common_type
 from stickystats.store.ingest.sql.tokens import quote_identifier
+from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
 from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import map_in_order
 
@@ -85,6 +86,8 @@ class Stager:
 
         def write_batch(item: tuple[int, tuple[int, SourceBatch]]) -> str:
             batch_index, (part_index, batch) = item
+            if error := self._find_label_error(sources[part_index], batch):
+                view.error = error
             arrays = {PART_COLUMN: pa.repeat(part_index, batch.table.num_rows)}
             for name, data_type in view.types.items():
                 cleaner = cleaners[sources[part_index]].get(name)
@@ -103,7 +106,9 @@ class Stager:
         batches = (
             (index, batch)
             for index, source in enumerate(() if view.error else sources)
-            for batch in source.read_batches([it.header for it in cleaners[source].values()])
+            for batch in source.read_batches(
+                [it.header for it in cleaners[source].values()] + self._list_unnamed_columns(source)
+            )
         )
         paths = list(map_in_order(write_batch, enumerate(batches), self._options.threads))
         if not paths:
@@ -117,6 +122,22 @@ class Stager:
             "union_by_name = true, hive_partitioning = false)"
         )
         return view
+
+    def _list_unnamed_columns(self, source: Source) -> list[str]:
+        """The query cannot see these, but the index that pandas writes can have a label."""
+        return [it for it in list_label_columns(source, self._options) if not fold_name(it)]
+
+    def _find_label_error(self, source: Source, batch: SourceBatch) -> str | None:
+        if self._schema is None:
+            return None
+        names = self._list_unnamed_columns(source)
+        key_names = (
+            it for it in find_headers(source, self._schema.key) if it in batch.table.column_names
+        )
+        problems = find_summary_problems(
+            source, batch.table, names, next(key_names, None), self._schema
+        )
+        return next((f"{source.name}, unnamed column: {it.description}" for it in problems), None)
 
     def _describe_view(self, sources: Sequence[Source], allows_missing: bool) -> StagedView:
         view = StagedView(sources)

@@ -1,227 +1,171 @@
-"""Refusing subtotals among a table's events, such as `1,Total,5` after `1,a,2` and `1,b,3`.
+"""Refusing possible summary rows in a query's table, such as `1,Total,5` after `1,a,2` and `1,b,3`.
 
-`Total` can also be a value, as of a resection or of cholesterol. The rows' numbers decide.
+A value marks such a row if it is a label, or if its rows have the sums of the other rows.
 """
 
-import re
-from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
-from decimal import Decimal
-from itertools import accumulate
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
 
 import duckdb
 import pyarrow as pa
 
-from stickystats.store.ingest import spelling
-from stickystats.store.ingest.csv_source import CsvSource
-from stickystats.store.ingest.keys import TOTAL_LABEL
-from stickystats.store.ingest.problems import quote_value
-from stickystats.store.ingest.spelling import fold_case, fold_name
+from stickystats.query.schema import Schema
+from stickystats.store.ingest import summary_rows
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql.origins import format_argument
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
-from stickystats.store.options import DecimalSeparator, LoadError
+from stickystats.store.ingest.summary_rows import IDENTIFIER_PATTERN, LABEL_PATTERN, PHRASE_PATTERN
+from stickystats.store.options import LoadOptions
 
-MAX_EXAMINED_LABELS = 100
-MAX_EXAMINED_KEYS = 100  # Per label.
-MAX_FETCHED_KEYS = 1000
-MAX_FETCHED_ROWS = 100_000
-MIN_SUBTOTAL_SHARE = 0.5  # Of a label's keys. A real value equals a sum for a few, by chance.
-# A phrase such as `Total charges` needs more matches, since most are like `Total hip replacement`.
-# So does a table without the key, which may be a dictionary of tests.
-MIN_PHRASE_SHARE = 0.9
-MIN_PHRASE_KEYS = 10
-
-_LABEL = re.compile(TOTAL_LABEL + r"|^(sum|all|overall|average|(sub-?)?total (for|of) .*):?$")
-_PHRASE = re.compile(r"(?i)^.*\b(sub)?totals?\b|^\W*(sum|all|overall|average)\b")
-
-_Row = Sequence[str | None]
+MAX_SAMPLE_FIELDS = 200_000  # For the comparison of sums. Labels are searched in every row.
 
 
-def check_subtotals(
-    cursor: duckdb.DuckDBPyConnection,
-    view: StagedView,
-    key_names: Sequence[str],
-    joined_names: Sequence[str],
-    constants: Mapping[str, set[str]],
-    exact_names: Collection[str],
-) -> None:
-    """Raise LoadError for subtotals, unless the `constants` of a column name their label in it.
+@dataclass
+class SubtotalChecker:
+    cursor: duckdb.DuckDBPyConnection
+    view: StagedView
+    group_names: Sequence[str]  # The key, or else the columns by which the query joins `view`.
+    constants: Mapping[str, set[str]]  # What the query compares each column with. NULL is "".
+    schema: Schema
+    options: LoadOptions
 
-    The key is the first of `key_names` that `view` has, or of `joined_names`, or its first column.
-    """
-    names = {fold_name(it): it for it in view.types}
-    key = next(filter(None, map(names.get, map(fold_name, key_names))), None)
-    for name, cleaners in view.cleaners.items():
-        group_name = key or next((it for it in joined_names if it != name), None)
-        others = sorted(view.types, key=(group_name or "").__ne__)
-        others.remove(name)
-        is_exempt = name == key or fold_name(name) in map(fold_name, exact_names)
-        if view.types[name] != pa.string() or is_exempt or not (others and cleaners):
-            continue
-        declared = cleaners[0].column.values if cleaners[0].column else ()
-        known_texts = {*constants.get(name, ()), *declared}
-        condition = _format_unnamed_condition(view, constants)
-        if group_name and not key:  # The join omits a row without a key.
-            condition += f" AND {quote_identifier(group_name)} IS NOT NULL"
-        label = group_name and _find_last_total(view, name, group_name, known_texts, not key)
-        label = label or _find_subtotal_label(
-            cursor, view.scan, [name, *others], known_texts, condition, group_name is not None
+    def list_errors(self) -> list[str]:
+        """Return a message per column that has a possible label of a summary row."""
+        location = ", ".join(it.name for it in self.view.sources[:3])
+        errors = []
+        for name, label in (dict(self._find_labels()) or dict(self._find_sum_labels())).items():
+            comparison = f"IS DISTINCT FROM {format_argument(label)}" if label else "IS NOT NULL"
+            exclusion = f"exclude it with WHERE {quote_identifier(name)} {comparison}"
+            description = summary_rows.describe_label(name, label, exclusion)
+            errors.append(f"{location}, column {name!r}: {description}")
+        return errors
+
+    @cached_property
+    def _text_names(self) -> list[str]:
+        names = [name for name, it in self.view.types.items() if it == pa.string()]
+        # The result's key has its own check, and a join omits a row that no other table has.
+        return [name for name in names if [name] != list(self.group_names)]
+
+    @cached_property
+    def _unique_name(self) -> str | None:
+        """The first of `group_names`, if it has one row per value, as in a table of persons."""
+        for name in self.group_names[:1]:
+            query = f"SELECT count(DISTINCT {quote_identifier(name)}) = count(*)"
+            if self.cursor.execute(f"{query} FROM {self.view.scan}").fetchall() == [(True,)]:
+                return name
+        return None
+
+    def _find_labels(self) -> Iterator[tuple[str, str]]:
+        named_totals = (
+            f"({_format_match(it, LABEL_PATTERN)} AND {self._format_named_test(it)})"
+            for it in self._text_names
+            if self.constants.get(it)
         )
-        file_order = sorted(view.types, key=name.__ne__)
-        if not (label or key) and file_order[1] != others[0]:  # Such as subtotals per visit.
-            label = _find_subtotal_label(
-                cursor, view.scan, file_order, known_texts, condition, has_key=False
+        has_named_total = " OR ".join(["false", *named_totals])
+        for name in self._text_names:
+            # In the row `Total,All`, naming `Total` also covers `All`, but not the reverse.
+            condition = (
+                f"{_format_match(name, PHRASE_PATTERN)} AND NOT {self._format_stated_test(name)} "
+                f"AND ({_format_match(name, LABEL_PATTERN)} OR ({has_named_total}) IS NOT TRUE)"
             )
-        if label:
-            raise LoadError(
-                f"{', '.join(it.name for it in view.sources[:3])}, column {name!r}: "
-                f"{quote_value(label)} marks a summary row, which the query would read as an "
-                f"event; remove those rows, select or exclude {quote_value(label)} in the query, "
-                f"or if they are events, pass --exact-spelling {name!r}"
-            )
+            label = self._find_value(name, condition)
+            if label and (key_name := self._unique_name):  # The rules of a direct load apply.
+                pattern = summary_rows.choose_label_pattern(list(self.view.types), name, key_name)
+                condition += f" AND {_format_match(name, pattern)}"
+                condition += f" AND NOT {_format_match(key_name, IDENTIFIER_PATTERN)}"
+                label = self._find_value(name, condition)
+            if label:
+                yield name, label
 
+    def _find_value(self, name: str, condition: str) -> str | None:
+        query = f"SELECT min({quote_identifier(name)}) FROM {self.view.scan} WHERE {condition}"
+        value: str | None = self.cursor.execute(query).fetchall()[0][0]
+        return value
 
-def _find_last_total(
-    view: StagedView, name: str, key: str, known_texts: set[str], requires_key: bool
-) -> str | None:
-    """A CSV file's reader does not know a key that the query renames."""
-    for source in (it for it in view.sources if isinstance(it, CsvSource)):
-        names = list(map(fold_name, source.column_names))
-        if names[0] == fold_name(name) and fold_name(key) in names:
-            label = source.find_total_label(names.index(fold_name(key)), requires_key)
-            if label and not any(_is_named(label, text) for text in known_texts):
-                return label
-    return None
+    def _find_sum_labels(self) -> Iterator[tuple[str, str]]:
+        """Yield a value whose rows have the sum of the other rows, for most keys with 3 rows."""
+        for group_name in self.group_names if self._text_names else ():
+            if not self._create_sample(group_name):
+                continue
+            suspects = [
+                (name, label, is_stated)
+                for name in self._text_names
+                for label, is_stated in self._query_sum_labels(name)
+            ]
+            # A subtotal often differs from the events in several columns, such as an empty date.
+            if suspects and not any(is_stated for _, _, is_stated in suspects):
+                yield max(suspects, key=lambda it: bool(it[1]))[:2]
 
-
-def _format_unnamed_condition(view: StagedView, constants: Mapping[str, set[str]]) -> str:
-    """Return SQL that is false for the row `Total,All` if the query names either label."""
-    return (
-        " AND ".join(
-            f"({quote_identifier(name)} ILIKE {format_argument(text)}) IS NOT TRUE"
-            for name, texts in constants.items()
-            for text in filter(_PHRASE.match, texts)
-            if view.types[name] == pa.string()
+    def _create_sample(self, group_name: str) -> int:
+        """Fill `_sample` with the rows of some keys that have 3 or more. Return the row count."""
+        key, scan = quote_identifier(group_name), self.view.scan
+        max_row_count = MAX_SAMPLE_FIELDS // len(self.view.types)
+        ((row_count,),) = self.cursor.execute(f"SELECT count(*) FROM {scan}").fetchall()
+        # Each column is read with both decimal separators, and without a currency or a unit.
+        numbers = ", ".join(
+            f"try_cast(replace(regexp_replace({quote_identifier(name)}::VARCHAR, "
+            f"'^\\pL{{1,2}}\\d.*|[^-/:\\d{separator}]', '', 'g'), ',', '.') AS DOUBLE)"
+            for name, data_type in self.view.types.items()
+            if name != group_name and not pa.types.is_nested(data_type)
+            for separator in ".,"
         )
-        or "true"
-    )
+        texts = ", ".join(map(quote_identifier, self._text_names))
+        query = f"""
+            CREATE OR REPLACE TEMP TABLE _sample AS
+            WITH events AS (
+                FROM (FROM {scan} WHERE hash({key}) % {1 + 2 * row_count // max_row_count} = 0
+                      AND {key} IS NOT NULL LIMIT {max_row_count})
+                QUALIFY count(*) OVER (PARTITION BY {key}) >= 3)
+            SELECT {texts}, {key} AS "#key", [{numbers}] AS "#numbers" FROM events
+            """
+        return int(self.cursor.execute(query).fetchall()[0][0])
 
-
-def _find_subtotal_label(
-    cursor: duckdb.DuckDBPyConnection,
-    scan: str,
-    names: list[str],
-    known_texts: set[str],
-    condition: str,
-    has_key: bool,
-) -> str | None:
-    """`names` has the column of the labels, the key, and then the other columns."""
-    fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
-    candidates = cursor.execute(
-        f"SELECT {fields[0]}, list_sort(list(DISTINCT {fields[1]}))[:{MAX_EXAMINED_KEYS}] "
-        f"FROM {scan} WHERE regexp_matches({fields[0]}, ?) AND {condition} "
-        f"GROUP BY 1 ORDER BY regexp_matches({fields[0]}, ?) DESC, count(*) DESC, 1",
-        [_PHRASE.pattern, _LABEL.pattern],
-    ).fetchmany(MAX_EXAMINED_LABELS)
-    keys_by_label: dict[str, list[str | None]] = {
-        label: keys
-        for label, keys in candidates
-        if not any(_is_named(label, text) for text in known_texts)
-    }
-    all_keys = dict.fromkeys(key for keys in keys_by_label.values() for key in keys if key)
-    rows_by_key = _fetch_rows(cursor, scan, fields, list(all_keys)[:MAX_FETCHED_KEYS])
-    for label, keys in keys_by_label.items():
-        is_phrase = not _LABEL.match(label)
-        if keys == [None] and has_key and not is_phrase:  # No patient has this value.
-            return label
-        groups = [rows_by_key[it] for it in keys if it in rows_by_key]
-        index_counts = Counter(index for rows in groups for index in _find_subtotals(rows, label))
-        key_count = sum(_has_number(rows, label) for rows in groups)
-        required_count = MIN_SUBTOTAL_SHARE * key_count
-        if is_phrase or not has_key:
-            required_count = max(MIN_PHRASE_KEYS, MIN_PHRASE_SHARE * key_count)
-        if any(count >= required_count for count in index_counts.values()):
-            return label
-    return None
-
-
-def _fetch_rows(
-    cursor: duckdb.DuckDBPyConnection, scan: str, fields: list[str], keys: list[str]
-) -> dict[str, list[tuple[str | None, _Row]]]:
-    """Return the label and the other fields of each row, for the `keys` within MAX_FETCHED_ROWS."""
-    rows_by_key: dict[str, list[tuple[str | None, _Row]]] = defaultdict(list)
-    if not keys:
-        return rows_by_key
-    selection = f"FROM {scan} WHERE list_contains(?::VARCHAR[], {fields[1]})"
-    query = f"SELECT {fields[1]}, count(*) {selection} GROUP BY 1"
-    row_counts = dict(cursor.execute(query, [keys]).fetchall())
-    totals = accumulate(map(row_counts.__getitem__, keys))
-    keys = [key for key, total in zip(keys, totals, strict=True) if total <= MAX_FETCHED_ROWS]
-    query = f"SELECT {', '.join(fields)} {selection}"
-    for text, key, *row in cursor.execute(query, [keys]).fetchall():
-        rows_by_key[key].append((text, row))
-    return rows_by_key
-
-
-def _is_named(label: str, constant: str) -> bool:
-    text = fold_case(constant.strip("%"))
-    return text == fold_case(label) or ("%" in constant and "total" in text in fold_case(label))
-
-
-def _has_number(rows: list[tuple[str | None, _Row]], label: str) -> bool:
-    """A total of zero shows nothing either way."""
-    fields = next(row for text, row in rows if text == label)
-    return any(
-        _read_number(it, separator) for it in fields for separator in spelling.DECIMAL_SEPARATORS
-    )
-
-
-def _find_subtotals(rows: list[tuple[str | None, _Row]], label: str) -> set[int]:
-    """A subtotal covers all events of its key, or those since the previous subtotal."""
-    pattern = _LABEL if _LABEL.match(label) else _PHRASE
-    events = [row for text, row in rows if not pattern.match(text or "")]
-    block: list[_Row] = []
-    for text, row in rows:
-        if text == label:
-            return {
-                index
-                for others in (events, block or events)
-                for separator in spelling.DECIMAL_SEPARATORS
-                for index in _find_aggregates(row, others, separator)
-            }
-        block.append(row)
-        if pattern.match(text or ""):
-            block = []
-    return set()
-
-
-def _find_aggregates(row: _Row, events: list[_Row], separator: DecimalSeparator) -> list[int]:
-    """Return the indexes of the fields of `row` that are the sum, mean or count of `events`."""
-    is_match_by_index = {}
-    for index, text in enumerate(row if events else ()):
-        if total := _read_number(text, separator):
-            read = (_read_number(event[index], separator) for event in events)
-            numbers = [it for it in read if it is not None]
-            # The total may have been rounded to its last decimal place, and so may each number.
-            place_count = min(6, -int(total.normalize().as_tuple().exponent))
-            is_count = place_count <= 0 and abs(total) < 100 * len(events)
-            unit = Decimal(0) if is_count else Decimal(1).scaleb(-max(0, place_count))
-            difference = sum(numbers, Decimal()) - total
-            mean_difference = sum((it - total for it in numbers), Decimal())  # Times their count.
-            tolerance = unit * len(events) / 2
-            # A constant and a serial number can equal the mean too.
-            has_mean = bool(numbers) and max(numbers) - min(numbers) not in (0, len(numbers))
-            is_match_by_index[index] = (
-                abs(difference) <= tolerance
-                or (has_mean and abs(mean_difference) <= 2 * tolerance)
-                or (total == len(events) and set(numbers) != {total})  # A constant is no count.
+    def _query_sum_labels(self, name: str) -> list[tuple[str, bool]]:
+        field = quote_identifier(name)
+        query = f"""
+            WITH numbers AS (
+                SELECT "#key", coalesce({field}, '') AS label, unnest("#numbers") AS number,
+                       generate_subscripts("#numbers", 1) AS index
+                FROM _sample
+            ), matches AS (
+                SELECT label, index, sum(number) AS total, count(*) AS row_count
+                FROM numbers WHERE number <> 0 GROUP BY "#key", label, index
+                WINDOW key_rows AS (PARTITION BY "#key", index)
+                QUALIFY 2 * row_count < sum(row_count) OVER key_rows
+                    AND abs(sum(total) OVER key_rows - 2 * total)  -- At most a rounding error.
+                        <= least(0.005 * sum(row_count) OVER key_rows, 0.001 * abs(total))
             )
-    if len(events) == 1 and not all(is_match_by_index.values()):
-        return []  # Any constant, such as a year, equals the sum of one event.
-    return [index for index, is_match in is_match_by_index.items() if is_match]
+            SELECT {field}, {self._format_stated_test(name)} FROM (
+                SELECT DISTINCT label AS {field} FROM matches
+                WHERE NOT regexp_matches(label, '\\d') GROUP BY matches.label, matches.index
+                HAVING 2 * count(*) > (SELECT count(DISTINCT "#key") FROM _sample))
+            ORDER BY 1
+            """
+        return self.cursor.execute(query).fetchall()
+
+    def _format_stated_test(self, name: str) -> str:
+        """Return SQL for whether an option, the schema or the query states a value's reading."""
+        if fold_name(name) in map(fold_name, self.options.exact_spelling_columns):
+            return "true"
+        values = ", ".join(
+            map(format_argument, summary_rows.get_declared_values(self.schema, name))
+        )
+        is_declared = f"list_contains([{values}]::VARCHAR[], lower({quote_identifier(name)}))"
+        return f"({is_declared} OR {self._format_named_test(name)})"
+
+    def _format_named_test(self, name: str) -> str:
+        """A pattern names a label only if it has the label's word, which `LIKE 'T%'` lacks."""
+        field, constants = quote_identifier(name), sorted(self.constants.get(name, ()))
+        texts = ", ".join(format_argument(it.lower()) for it in constants)
+        tests = [f"list_contains([{texts}]::VARCHAR[], lower({field}))"] + [
+            f"{field} ILIKE {it} AND regexp_matches({it}, {format_argument(PHRASE_PATTERN)})"
+            for it in map(format_argument, constants)
+            if "%" in it
+        ]
+        return f"({' OR '.join(tests)})"
 
 
-def _read_number(text: str | None, separator: DecimalSeparator) -> Decimal | None:
-    """Ignore a currency or a unit."""
-    return spelling.parse_number(re.sub(r"^[^\w.,-]+|\D+$", "", text or "")).get(separator)
+def _format_match(name: str, pattern: str) -> str:
+    return f"regexp_matches({quote_identifier(name)}::VARCHAR, {format_argument(pattern)})"

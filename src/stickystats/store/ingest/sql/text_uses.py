@@ -295,7 +295,7 @@ class PlanTracer:
         elif _SUBSTRING_FUNCTION.fullmatch(function):
             self._uses.append(TextUse("substring", operands[0]))
         elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
-            self._uses.append(TextUse("null", origins))
+            self._uses.append(TextUse("null", origins, is_comparison=kind != "OPERATOR_COALESCE"))
         elif _PATTERN_FUNCTION.fullmatch(function):
             self._add_pattern(function, operands)
         elif kind == "OPERATOR_CAST":

@@ -1,0 +1,96 @@
+"""Labels such as `Total`, which mark either a summary row or a value of a record.
+
+The row's numbers cannot decide: a total can be outdated or empty, and a value can equal a sum. So
+a label stops the load until the schema, the options or the query state which reading applies.
+"""
+
+import shlex
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from stickystats.query.schema import Schema
+from stickystats.store.ingest.arrays import is_text_type
+from stickystats.store.ingest.problems import Problem, quote_value
+from stickystats.store.ingest.source import Source
+from stickystats.store.ingest.spelling import fold_case, fold_name
+from stickystats.store.options import LoadOptions
+
+SUMMARY_LABEL = "may mark a summary row"
+
+# The patterns are for RE2, whose `\b` supports only ASCII.
+_TOTAL = (
+    r"((sub|sous|eind)?-?tota(ls?|le|lt|al|ux)|(zwischen|gesamt)?summe|(ins)?gesamt|gesamtergebnis"
+    r"|razem|celkem|toplam|yhteensä|итого|всего|[合小総总總][計计])"
+)
+_AGGREGATE = r"(sum|all|overall|average|somm[ae]|summ?a|grand (count|average))"
+# A code such as TOTAL-7 is no label. Excel writes `North Total`.
+LABEL_PATTERN = rf"(?i)^[^\pL\pN]*(\S+ )?{_TOTAL}(\s*[:(=].*|\s+(\d|for |of ).*|[^\pL\pN]*)$"
+# A superset, which also has `Total charges` and `Total hip replacement`.
+PHRASE_PATTERN = rf"(?i)(^|\PL){_TOTAL}(\PL|$)|^[^\pL\pN]*({_AGGREGATE}(\PL|$)|(mean|count):?\s*$)"
+# A key such as P17 or a GUID, which is neither a count nor a sum. `1e5` and `30rows` may be.
+IDENTIFIER_PATTERN = r"^\s*(\pL[\pL_-]*\d[\w-]*|\{?\d[\d-]*\pL+[\d-][\w-]{3,}\}?)\s*$"
+
+
+def list_label_columns(source: Source, options: LoadOptions) -> list[str]:
+    """Return the text columns of `source` whose labels `options` do not declare to be values."""
+    exact_names = set(map(fold_name, options.exact_spelling_columns))
+    return [
+        name
+        for name in dict.fromkeys(() if options.rebinding_markers else source.column_names)
+        if fold_name(name) not in exact_names and is_text_type(source.get_column_type(name))
+    ]
+
+
+def choose_label_pattern(column_names: Sequence[str], name: str, key_name: str) -> str:
+    """In a table with one row per key, a phrase is a label only to the left of the key."""
+    is_before_key = column_names.index(name) < column_names.index(key_name)
+    return PHRASE_PATTERN if is_before_key else LABEL_PATTERN
+
+
+def get_declared_values(schema: Schema, name: str) -> set[str]:
+    """Return the case-folded category values of the column that the header `name` matches."""
+    columns = (it for it in schema.columns if fold_name(it.name) == fold_name(name))
+    return {fold_case(value) for column in columns for value in column.values}
+
+
+def describe_label(name: str, label: str, exclusion: str = "remove the row") -> str:
+    return (
+        f"{quote_value(label)} {SUMMARY_LABEL}; if it does, {exclusion}, and if it is a "
+        f"value, pass --exact-spelling {shlex.quote(name)}"
+    )
+
+
+def find_summary_problems(
+    source: Source, table: pa.Table, names: Sequence[str], key_name: str | None, schema: Schema
+) -> Iterator[Problem]:
+    """Report each of the columns `names` that has a label in `table`, a batch of `source`."""
+    for name in (it for it in names if it != key_name):
+        pattern = PHRASE_PATTERN
+        if key_name is not None:
+            pattern = choose_label_pattern(source.column_names, name, key_name)
+        mask = _match_texts(table[name], pattern)
+        if mask.true_count and key_name is not None and is_text_type(table[key_name].type):
+            mask = pc.and_not(mask, _match_texts(table[key_name], IDENTIFIER_PATTERN))
+        if not mask.true_count:
+            continue
+        indexes = pc.indices_nonzero(mask)
+        texts = table[name].cast(pa.large_binary()).take(indexes).to_pylist()
+        declared = get_declared_values(schema, name)
+        labels = {
+            index: label
+            for index, text in zip(indexes.to_pylist(), texts, strict=True)
+            if fold_case(label := text.decode(errors="replace").strip()) not in declared
+        }
+        if labels:
+            index, counts = min(labels), Counter(labels.values())
+            description = describe_label(name, labels[index])
+            yield Problem(name, SUMMARY_LABEL, description, len(labels), counts, index)
+
+
+def _match_texts(texts: pa.ChunkedArray, pattern: str) -> pa.Array:
+    encoded = pc.dictionary_encode(texts.combine_chunks())
+    distinct = encoded.dictionary.cast(pa.large_string(), safe=False)  # A hash is not UTF-8.
+    return pc.match_substring_regex(distinct, pattern).take(encoded.indices).fill_null(False)
