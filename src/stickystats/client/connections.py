@@ -18,6 +18,9 @@ MAX_RESPONSE_TIMEOUT_S = 60.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
+# A coordinator does not log these outcomes, so they do not bind the other copies of a call.
+UNLOGGED_STATUSES = frozenset({401, 429})
+UNKNOWN_OUTCOME_DETAIL = "an earlier copy of the call has no outcome, and may still take effect"
 
 
 class ConnectionPool:
@@ -59,6 +62,7 @@ class ConnectionPool:
         call_ids = None if method == "GET" else map(f"{call_id}.{{}}".format, itertools.count())
         request = Request(method, path, body, {**self._headers, **(headers or {})}, call_ids)
         timeout_s, backoff_s = INITIAL_RESPONSE_TIMEOUT_S, MIN_BACKOFF_S
+        has_undecided_copy = False
         while True:
             failures: list[tuple[str, Exception]] = []
             reconnected_endpoints: set[Endpoint] = set()
@@ -66,6 +70,7 @@ class ConnectionPool:
             failover = Failover(self._get_endpoint_order(), request, wait_s, is_hedged)
             while result := failover.wait_for_result(timeout_s):
                 endpoint, response = result
+                has_undecided_copy |= call_ids is not None and _may_take_effect(response)
                 is_expired = isinstance(response, ExpiredConnection)
                 if is_expired and endpoint not in reconnected_endpoints:
                     reconnected_endpoints.add(endpoint)
@@ -84,9 +89,9 @@ class ConnectionPool:
                         failover.faster_endpoint or endpoint
                     )
                     if response.status >= 400:
-                        raise decode_problem(response.status, response.body)
+                        raise _decode_error(response, has_undecided_copy)
                     return response
-                failures.append((endpoint.url, decode_problem(response.status, response.body)))
+                failures.append((endpoint.url, _decode_error(response, has_undecided_copy)))
                 retry_after_s = max(retry_after_s, _get_retry_after_s(response))
                 if response.status == 429:
                     # The limit is the analyst's, so another coordinator is no remedy.
@@ -116,6 +121,20 @@ class ConnectionPool:
     def _get_endpoint_order(self) -> list[Endpoint]:
         first_index = self._preferred_index
         return self._endpoints[first_index:] + self._endpoints[:first_index]
+
+
+def _may_take_effect(result: Response | Exception) -> bool:
+    """Return whether a coordinator can still apply the copy of a call that ended with `result`."""
+    if isinstance(result, Exception):
+        return not isinstance(result, ConnectionRefusedError)
+    return result.status >= 500
+
+
+def _decode_error(response: Response, has_undecided_copy: bool) -> ApiError:
+    error = decode_problem(response.status, response.body)
+    if has_undecided_copy and response.status in UNLOGGED_STATUSES:
+        return type(error)(f"{error.detail}; {UNKNOWN_OUTCOME_DETAIL}", error.status, error.sites)
+    return error
 
 
 def _get_retry_after_s(response: Response) -> float:

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
+from stickystats.coordinator.commit.first_payers import FirstPayers, iterate_commits, read_votes
 from stickystats.coordinator.commit.recovery_run import (
     CONNECTION_TIMEOUT_MS,
     RecoveryError,
@@ -37,7 +38,6 @@ WINDOW_BYTES = 8 << 20
 MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
 MAX_POSSIBLE_CONTEXTS = 4  # Each costs a request one more canonicalization.
 REPEAT_TIMEOUT_MS = 300_000.0
-MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
 
 
 @dataclass(slots=True, eq=False)
@@ -71,6 +71,7 @@ class ReleaseRecovery:
         self._site = site
         self._machine = run.machine
         self._network_ids = network_ids
+        self._first_payers = FirstPayers(run)
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
@@ -97,18 +98,11 @@ class ReleaseRecovery:
     ) -> dict[int, recovery.AttemptEvent]:
         """Return the commits of lost releases, by the sequence of their vote."""
         commits = {}
-        for event in page.events:
-            vote_sequence = votes.pop(event.release_id, None)
-            if event.is_restored:
-                vote_sequence = event.sequence
-            if not event.is_commit:
-                votes[event.release_id] = event.sequence
-            elif vote_sequence is not None and self._is_commit_lost(event):
+        for vote_sequence, event in iterate_commits(page, votes):
+            if self._is_commit_lost(event):
                 commits[vote_sequence] = event
-            elif vote_sequence is not None and self._is_open(event):
+            elif self._is_open(event):
                 self._open_commits[vote_sequence] = event
-        while len(votes) > MAX_OPEN_VOTES:
-            del votes[next(iter(votes))]
         return commits
 
     def _is_lost(self, release_id: bytes) -> bool:
@@ -143,20 +137,13 @@ class ReleaseRecovery:
         yield from self._recover_window((yield from self._read_requests(lost)))
 
     def _read_requests(self, commits: dict[int, recovery.AttemptEvent]) -> Task[list[_LostRelease]]:
-        releases, sequences = [], tuple(commits)
-        while sequences:
-            query = recovery.ReadVotes(sequences)
-            requests = yield from self._run.query_site(
-                self._site, query, list[recovery.VotedRequest]
-            )
-            if not requests:
-                raise RecoveryError(f"{self._site} has no vote at sequence {sequences[0]}")
-            for sequence, request in zip(sequences, requests, strict=False):
-                try:
-                    releases.append(self._identify_release(commits[sequence], request))
-                except RecoveryError as error:
-                    self._failure_counts[str(error)] += 1
-            sequences = sequences[len(requests) :]
+        releases = []
+        requests = yield from read_votes(self._run, self._site, tuple(commits))
+        for commit, request in zip(commits.values(), requests, strict=True):
+            try:
+                releases.append(self._identify_release(commit, request))
+            except RecoveryError as error:
+                self._failure_counts[str(error)] += 1
         return releases
 
     def _identify_release(
@@ -212,6 +199,12 @@ class ReleaseRecovery:
                 yield from self._find_commits(releases, sites)
                 # The other releases never opened, since some site has not committed them.
                 published = [lost for lost in releases.values() if len(lost.commits) == len(sites)]
+                ends = {
+                    site: max((lost.commits[site].sequence for lost in published), default=0)
+                    for site in sites
+                }
+                published_ids = {lost.release.release_id for lost in published}
+                yield from self._first_payers.read_commits(ends, published_ids)
                 for batch in _split_batches(published):
                     yield from self._recover_batch(batch, sites)
             except RecoveryError as error:
@@ -299,6 +292,16 @@ class ReleaseRecovery:
         counts = [*range(site_count, max_count)[:MAX_POSSIBLE_CONTEXTS], max_count]
         return tuple((version, count) for count in counts)
 
+    def _list_earlier_payers(self, lost: _LostRelease) -> tuple[tuple[str, bytes, str], ...]:
+        payers, network = [], lost.network
+        for site, commit in lost.commits.items():
+            source = (site, network.record.dataset, network.snapshots_by_site[site])
+            for drawn_id in commit.restricted_ids or lost.statistic_ids:
+                analyst = self._first_payers.find_analyst(source, drawn_id, commit.sequence)
+                if analyst not in ("", lost.analyst):
+                    payers.append((site, drawn_id, analyst))
+        return tuple(payers)
+
     def _save_batch(self, batch: list[_LostRelease], replies: list[bytes]) -> Task[None]:
         jobs = [create_assembly_job(self._machine.archive, lost.release) for lost in batch]
         documents = yield from self._run.assemble_documents(jobs, replies)
@@ -313,6 +316,7 @@ class ReleaseRecovery:
                 {site: commit.time_ms for site, commit in lost.commits.items()},
                 lost.list_restrictions(),
                 inherited_contexts=self._list_possible_contexts(lost),
+                earlier_payers=self._list_earlier_payers(lost),
             )
             for lost, document in zip(batch, documents, strict=True)
             if document

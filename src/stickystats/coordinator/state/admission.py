@@ -109,6 +109,19 @@ class Admission:
         contexts = self._archive.list_inherited_contexts(release_id)
         return context in contexts and self.is_admitted(release_id)
 
+    def prefers_own_form(self, own_id: bytes, recovered_id: bytes) -> bool:
+        """Return whether `own_id` answers a margin instead of the recovered release `recovered_id`.
+
+        That has the margin's cost for a larger roster, but no site knows whether it was inherited.
+        So it yields to a release from before the rollback or the recovery.
+        """
+        if (request := self._state.requests.get(own_id)) is not None:
+            return self._state.predates_rollback(request)
+        own, recovered = map(self._archive.get_release, (own_id, recovered_id))
+        if not isinstance(own, Saved) or not isinstance(recovered, Saved):
+            return False
+        return own.number < recovered.number or bool(self._archive.list_inherited_contexts(own_id))
+
     def is_admitted(self, release_id: bytes) -> bool:
         """Return whether the release is open, saved or superseded."""
         return release_id in self._state.requests or isinstance(
@@ -191,6 +204,8 @@ class Admission:
         if isinstance(entry, Publish):
             self.ledger.publish(request)
             self._save_release(request, entry.document, entry.part_keys)
+            if self._state.predates_rollback(request):
+                self._record_own_context(request)
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
@@ -507,6 +522,12 @@ class Admission:
         self._archive.put_document(number, document)
         self._archive.put_release(request.release_id, Saved(number, part_keys))
         index_release(self._state, self._archive, request)
+
+    def _record_own_context(self, request: Request) -> None:
+        """Rank a release from before a rollback with the recovered ones; see `prefers_own_form`."""
+        if not self._archive.list_inherited_contexts(request.release_id):
+            record = self._archive.get_network(request.network_snapshot_id).record
+            self._archive.add_inherited_contexts(request.release_id, [record.context])
 
     def _charge_sites(self, request: Request, sites: tuple[str, ...]) -> None:
         """Record charges that only `sites` made, under a network snapshot of those sites alone."""

@@ -271,6 +271,8 @@ class RecoveredRelease(Message, frozen=True):
     site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # Of each site's commit.
     restrictions: tuple[Restriction, ...] = ()
     inherited_contexts: tuple[tuple[int, int], ...] = ()  # As in `Archive`.
+    # The site, drawn statistic id and analyst of each draw that another analyst committed first.
+    earlier_payers: tuple[tuple[str, bytes, str], ...] = ()
 
 
 class RecoverReleases(Message, frozen=True, tag=45):

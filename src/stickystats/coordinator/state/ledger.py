@@ -5,7 +5,7 @@ network snapshot with the same site snapshot, and otherwise reserved while a res
 needs it. So requests that share a draw hold its budget once, exactly as at the site.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -172,6 +172,27 @@ class Ledger:
                     costs[site] += cost
         if costs:
             self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))
+
+    def charge_earlier_payers(
+        self, request: Request, payers: Iterable[tuple[str, bytes, str]]
+    ) -> None:
+        """Call first for a recovered release. `payers` is `RecoveredRelease.earlier_payers`."""
+        dataset, network_id = request.dataset, request.network_snapshot_id
+        network = self._archive.get_network(network_id)
+        draws = list_draws(request, network.record.sites)
+        costs: dict[str, Counter[str]] = defaultdict(Counter)  # By analyst, then site.
+        for site, key, analyst in payers:
+            sites, cost = draws.get(key, ((), 0))
+            if site not in sites:
+                continue
+            draw = (dataset, site, network.snapshots_by_site[site], key)
+            partial_id = self._archive.put_partial_network(network_id, (site,))
+            is_new = self.charge_site(dataset, key, partial_id, cost)
+            if is_new or self._archive.clear_deferred_quota(draw):
+                costs[analyst][site] += cost
+        for analyst, site_costs in costs.items():
+            amounts = SiteAmounts(network.record.sites, 0, site_costs)
+            self.quotas.add_charge(analyst, dataset, network.record.roster_id, amounts)
 
     def publish(self, request: Request) -> None:
         amounts = self.charge(request, request.network_snapshot_id)

@@ -274,6 +274,7 @@ class CoordinatorMachine:
                 (network_id, request.release_id) if release.inherited_contexts else ()
             ):
                 self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
+            self.admission.ledger.charge_earlier_payers(request, release.earlier_payers)
             self.admission.save_recovered_release(request, release.document)
 
     def _list_drained_names(
