@@ -1,5 +1,7 @@
 """A site refuses a code that its snapshot's schema may spell in another way."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from stickystats.site.commit import code_spelling, planning
 from tests.coordinator.test_schemas import create_schema, extend_schema
 from tests.simulation import fixtures
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_checks import defer_checks, finish_checks
 
 DOTTED, UNDOTTED = "[A-Z][0-9]{2}([.][0-9]+)?", "[0-9A-Z]+"
 
@@ -43,8 +46,13 @@ def create_query(coordinator, codes):
     return query._replace(statistic=statistic, definition=encode_statistic(statistic))
 
 
-def request_codes(coordinator, codes):
-    return coordinator.request_release(create_query(coordinator, codes))
+def request_codes(coordinator, *code_lists, source=b"{}"):
+    """Version 0.5.0 logged no `source`."""
+    queries = [create_query(coordinator, codes) for codes in code_lists]
+    command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, queries)
+    version = len(coordinator.dataset.schemas)
+    command = replace(command, schema_version=version, source=source)
+    return coordinator.apply_command(command).release_id
 
 
 @pytest.mark.parametrize("approving_sites", [(), ("site-a",)])
@@ -70,11 +78,24 @@ def test_ambiguous_code_is_refused_at_no_cost(old_pattern, new_pattern, codes, a
     assert coordinator.read_document(request_codes(coordinator, codes))
 
 
-def test_list_with_both_spellings_is_accepted_up_to_a_limit(monkeypatch):
-    monkeypatch.setattr(code_spelling, "MAX_CHECKED_PATTERNS", 2)
-    coordinator = create_network(DOTTED, f"{DOTTED}|{UNDOTTED}")
+@pytest.mark.parametrize("is_ambiguous", [False, True])
+def test_long_lists_are_checked_off_the_event_loop(monkeypatch, is_ambiguous):
+    coordinator = create_network("", "[0-9A-Za-z.]+")
+    jobs = defer_checks(coordinator)
+    lists = [", ".join(f"'{it}{n // 10:02}.{n % 10}'" for n in range(800)) for it in "ABC"]
+    with monkeypatch.context() as patch:
+        patch.setattr(code_spelling, "find_ambiguous_pattern", Mock(side_effect=AssertionError))
+        release_id = request_codes(coordinator, *lists, "'e11.9'" if is_ambiguous else "'E11.9'")
     assert coordinator.read_document(request_codes(coordinator, "'E119', 'E11.9'"))
-    assert not coordinator.read_document(request_codes(coordinator, "'E119', 'E11.9', 'I10'"))
+    assert list(coordinator.machine.state.requests) == [release_id]
+    finish_checks(coordinator, jobs)
+    assert not coordinator.machine.state.requests
+    assert (coordinator.read_document(release_id) is None) == is_ambiguous
+
+
+def test_release_that_an_earlier_version_admitted_finishes():
+    coordinator = create_network("", UNDOTTED)
+    assert coordinator.read_document(request_codes(coordinator, "'99213'", source=b""))
 
 
 def test_charged_draw_is_still_served(monkeypatch):
@@ -86,19 +107,15 @@ def test_charged_draw_is_still_served(monkeypatch):
     assert coordinator.read_document(request_codes(coordinator, "'E119'"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="charged draws are checked too")
 def test_charged_draw_is_served_with_a_new_one(monkeypatch):
     coordinator = create_network("", UNDOTTED)
     with monkeypatch.context() as patch:
         patch.setattr(planning, "check_code_spelling", lambda *_: None)
         request_codes(coordinator, "'E119'")
-    queries = [create_query(coordinator, codes) for codes in ("'E119'", "'I10'")]
-    command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, queries)
-    outcome = coordinator.apply_command(replace(command, schema_version=3))
-    assert coordinator.read_document(outcome.release_id)
+    assert coordinator.read_document(request_codes(coordinator, "'E119'", "'I10'"))
+    assert not coordinator.read_document(request_codes(coordinator, "'E119'", "'E118'"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias has the request's version")
 def test_ambiguous_code_is_refused_under_a_recovered_schema():
     coordinator = RestorableCoordinator()
     with coordinator.roll_back_on_exit():
@@ -112,7 +129,6 @@ def test_ambiguous_code_is_refused_under_a_recovered_schema():
     assert not coordinator.read_document(request_codes(coordinator, "'E119'"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10 checks block the event loop")
 def test_each_spelling_of_a_code_is_checked_once(monkeypatch):
     checked_texts = []
     describe_code_error = code_patterns.describe_code_error

@@ -14,9 +14,9 @@ import pytest
 import uvloop
 
 from benchmarks.usage import list_process_tree
-from stickystats.coordinator.server import pool as pool_module
 from stickystats.coordinator.server.fork_server import ForkServer
-from stickystats.coordinator.server.pool import WorkerError, WorkerPool
+from stickystats.runtime import pool as pool_module
+from stickystats.runtime.pool import WorkerError, WorkerPool
 from tests.support.network import wait_until
 
 
@@ -203,7 +203,8 @@ def test_worker_runs_the_version_that_its_replica_imported(tmp_path, monkeypatch
 def test_busy_workers_exit_when_the_parent_is_killed():
     program = (
         "import asyncio, os, signal\n"
-        "from stickystats.coordinator.server.pool import ForkServer, WorkerPool\n"
+        "from stickystats.coordinator.server.fork_server import ForkServer\n"
+        "from stickystats.runtime.pool import WorkerPool\n"
         "def kill_parent(pid=os.getpid()):\n"
         "    os.kill(pid, 9)\n"
         "    signal.pause()\n"

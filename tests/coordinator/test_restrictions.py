@@ -2,17 +2,19 @@
 
 import json
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.state import commands
+from stickystats.coordinator.api.endpoints import releases
+from stickystats.coordinator.state import admission, commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.site.commit import requests
+from stickystats.site.commit import requests, restrictions
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
 from stickystats.steward.reconciliation import compare_ledgers
 from tests.coordinator.test_recovery import assert_recovered
@@ -22,6 +24,7 @@ from tests.simulation import direct, fixtures
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_checks import defer_checks, finish_checks
 from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
 
 NOT_A = "arm <> 'a'"
@@ -146,6 +149,15 @@ def test_rotation_makes_the_repeat_of_a_saved_release_stale(coordinator):
     assert_draw_counts(coordinator, 2, 1, 1)
 
 
+def test_repeat_of_a_saved_release_hashes_no_definition(coordinator, monkeypatch):
+    publish_values(coordinator, "abc", "site-a")
+    release_id = coordinator.apply_command(build_command(coordinator, NOT_A)).release_id
+    command, parsed = build_command(coordinator, NOT_A), Mock(get_release_id=lambda _: release_id)
+    monkeypatch.setattr(admission, "get_statistic_id", Mock(side_effect=AssertionError))
+    find_saved_release = releases.ReleaseHandlers._find_saved_release
+    assert find_saved_release(Mock(_backend=coordinator), command, parsed) == release_id
+
+
 @pytest.mark.parametrize("lineage", [fixtures.LINEAGE], ids=["original"])
 class TestOriginalLineage:
     def test_draw_has_the_identity_of_version_0_5_0(self, coordinator, lineage):
@@ -171,21 +183,7 @@ class TestOriginalLineage:
         assert_draw_counts(coordinator, 2, 1, 1)
 
 
-@pytest.fixture
-def validation_times_ms(monkeypatch):
-    """Let each validation restrict one predicate, and return the times of the validations."""
-    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 1)
-    times_ms, create_entry = [], requests.RequestValidator.create_entry
-
-    def create_later_entry(self, dataset, call, request, time_ms):
-        times_ms.append(len(times_ms) * requests.RESTRICTION_INTERVAL_MS)
-        return create_entry(self, dataset, call, request, times_ms[-1])
-
-    monkeypatch.setattr(requests.RequestValidator, "create_entry", create_later_entry)
-    return times_ms
-
-
-def test_site_spreads_the_check_of_a_repeat_over_several_polls(coordinator, validation_times_ms):
+def test_site_postpones_the_check_of_a_repeat_until_a_later_poll(coordinator, monkeypatch):
     publish_values(coordinator, "abc", "site-a")
     backup = save_site(site := coordinator.sites["site-b"])
     with coordinator.roll_back_on_exit():
@@ -196,9 +194,11 @@ def test_site_spreads_the_check_of_a_repeat_over_several_polls(coordinator, vali
         assert document is not None
         roll_back_site(site, backup)
         restore_site(coordinator, site)
-    validation_times_ms.clear()
+    monkeypatch.setattr(restrictions, "MAX_INLINE_STEPS", 0)
+    checks = site.application.checks
+    checks.start_job = Mock(side_effect=lambda job: checks.finish_job(job, job.check(False)))
     assert_recovered(coordinator, {release_id: document})
-    assert len(validation_times_ms) == 2
+    checks.start_job.assert_called_once()
 
 
 @pytest.mark.parametrize("is_site_restored", [False, True])
@@ -264,42 +264,50 @@ def test_false_restricted_id_in_a_restore_makes_no_draw_cheaper(coordinator):
     assert "a restore recorded the cost" in release.refusal.detail
 
 
-def test_site_spreads_costly_checks_over_several_calls(coordinator, validation_times_ms):
+def create_costly_filter(age):
+    return " OR ".join(
+        f"arm {operator} 'a' AND age > {age + offset} AND (age < {age + offset + 5} OR {flag})"
+        for offset, operator, flag in [(0, "=", "smoker"), (2, "<>", "NOT smoker")]
+    )
+
+
+def test_count_does_not_wait_for_costly_checks(coordinator):
     publish_values(coordinator, "abc", "site-a")
-    coordinator.apply_command(build_command(coordinator, NOT_A, "arm <> 'b'"))
-    coordinator.settle_messages()
-    assert len(validation_times_ms) == 1 + 2 + 2
-    assert_draw_counts(coordinator, 2, 2, 2)
+    jobs = defer_checks(coordinator)
+    costly_ids = [
+        coordinator.apply_command(build_command(coordinator, create_costly_filter(age))).release_id
+        for age in range(20)
+    ]
+    request_counts(coordinator, NOT_A)
+    assert list(coordinator.machine.state.requests) == costly_ids
+    assert len(jobs) == 2 * len(costly_ids)
+    finish_checks(coordinator, jobs)
+    assert_draw_counts(coordinator, 21, 21, 21)
 
 
-def test_light_release_does_not_wait_for_the_check_of_a_heavy_one(coordinator, monkeypatch):
-    """The sites' clocks are constant, so the step allowance is never renewed."""
+def test_request_is_not_validated_again_while_its_check_runs(coordinator, monkeypatch):
     publish_values(coordinator, "abc", "site-a")
-    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 100)
-    filters = [f"{NOT_A} AND age = {age}" for age in range(50)]
-    heavy_id = coordinator.apply_command(build_command(coordinator, *filters)).release_id
-    coordinator.apply_command(build_command(coordinator, NOT_A))
-    assert list(coordinator.machine.state.requests) == [heavy_id]
+    jobs = defer_checks(coordinator)
+    coordinator.apply_command(build_command(coordinator, create_costly_filter(0)))
+    with monkeypatch.context() as patch:
+        patch.setattr(requests.RequestValidator, "create_entry", Mock(side_effect=AssertionError))
+        finish_checks(coordinator, [])
+    runner, job = jobs.pop()
+    runner.cancel_job(job)
+    finish_checks(coordinator, jobs)
+    assert len(jobs) == 1  # The cancelled job has started again.
+    finish_checks(coordinator, jobs)
+    assert_draw_counts(coordinator, 1, 1, 1)
 
 
-@pytest.mark.parametrize("axis", [{"column": "smoker"}, {"cases": ["smoker"]}])
-def test_small_release_does_not_wait_for_the_check_of_a_large_one(coordinator, monkeypatch, axis):
-    def request_histograms(*filters):
-        fields = {"kind": "histogram", "epsilon": "0.001", "by": [axis]}
-        body = {"dataset": DATASET, "statistics": [fields | {"where": item} for item in filters]}
-        return coordinator.apply_command(build_admit_command(coordinator, body)).release_id
-
+def test_result_of_a_check_does_not_apply_to_other_restricted_ids(coordinator):
     publish_values(coordinator, "abc", "site-a")
-    monkeypatch.setattr(requests, "RESTRICTION_STEPS_PER_INTERVAL", 100)
-    large_id = request_histograms(*(f"{NOT_A} AND age IN ({age}, 20, 30, 40)" for age in range(8)))
-    request_histograms(NOT_A)
-    assert list(coordinator.machine.state.requests) == [large_id]
-
-
-@pytest.mark.parametrize(("statistic_count", "expected"), [(1, True), (9, False)])
-def test_light_release_is_restricted_in_its_own_queue(coordinator, statistic_count, expected):
-    publish_values(coordinator, "abc", "site-a")
-    statistics = [{"kind": "count", "epsilon": "0.001", "where": NOT_A}] * statistic_count
-    body, job_options = {"dataset": DATASET, "statistics": statistics}, []
-    build_admit_command(coordinator, body, on_job=job_options.append)
-    assert job_options[-1] == {"is_light_release": expected}
+    jobs, command = defer_checks(coordinator), build_command(coordinator, create_costly_filter(0))
+    other_ids = build_command(coordinator, NOT_A).restricted_ids
+    release_id = coordinator.apply_command(replace(command, restricted_ids=other_ids)).release_id
+    finish_checks(coordinator, jobs)
+    assert "does not match" in coordinator.machine.get_release(release_id).refusal.detail
+    coordinator.apply_command(command)
+    while jobs:
+        finish_checks(coordinator, jobs)
+    assert_draw_counts(coordinator, 1, 1, 1)

@@ -21,9 +21,9 @@ import msgspec
 import pytest
 
 from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
-from stickystats.coordinator.server.pool import get_core_count
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.net.connection import WIRE_VERSION, Hello, create_tls_context
+from stickystats.runtime.pool import get_core_count
 from tests.support.api import build_count, check_problem, create_analyst
 from tests.support.network import start_network, wait_until
 

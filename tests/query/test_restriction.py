@@ -4,7 +4,7 @@ from itertools import permutations
 
 import pytest
 
-from stickystats.query import restriction
+from stickystats.query.errors import TooLarge
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CASES
 from stickystats.query.request import Pooling, ReleaseRequest, define_statistics
@@ -71,18 +71,13 @@ def test_histogram_with_the_most_cases_is_restricted():
     assert_same_draw(**create_histogram_fields(MAX_CASES))
 
 
-def test_step_limit_does_not_depend_on_the_previous_statistic(monkeypatch):
-    monkeypatch.setattr(restriction, "MAX_STATISTIC_STEPS", 5000)
-    restrictor, outcomes = Restrictor(OLD_SCHEMA), set()
-    for case_count in range(1, 16):
-        definition = create_definition(NEW_SCHEMA, **create_histogram_fields(case_count))
-        expected_id = Restrictor(OLD_SCHEMA).get_restricted_id(definition)
-        assert restrictor.get_restricted_id(definition) == expected_id
-        outcomes.add(expected_id == get_statistic_id(definition))
-    assert outcomes == {False, True}
+def test_step_limit_refuses_the_request_and_changes_no_id():
+    definitions = [create_definition(NEW_SCHEMA, **create_histogram_fields(16))]
+    schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})
+    with pytest.raises(TooLarge, match="older schemas takes more than 5,000 steps"):
+        restrict_definitions(definitions, *schemas, 5000)
 
 
-@pytest.mark.xfail(strict=True, reason="a filter above MAX_PREDICATE_STEPS is not restricted")
 def test_costly_filter_is_restricted():
     where = """
         (sex IS NULL OR age < 70 AND (age > 65 OR has_code(diagnoses, 'N18*'))

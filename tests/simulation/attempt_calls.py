@@ -18,6 +18,7 @@ class Prepare(Message, frozen=True):
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False
     restrictions: tuple = ()
+    schema_digest: bytes = b""
 
 
 class Commit(Message, frozen=True):

@@ -60,7 +60,7 @@ def find_ambiguous_pattern(column: Column, patterns: set[str], listed: set[str])
     for pattern in sorted(patterns):
         spellings = _list_other_spellings(column, pattern)
         if not spellings and _describe_pattern_error(column, pattern):
-            spellings = list(filter(None, [_find_valid_spelling(column, pattern)]))
+            spellings = list(filter(None, [_find_valid_spelling(column, pattern, is_invalid=True)]))
         if spellings and not _is_any_listed(spellings, listed):
             return pattern
     return None
@@ -166,7 +166,8 @@ def _insert_point(code: str) -> str:
     return re.sub(r"^([Ee]9\d\d|\w{3})(?=\w)", r"\g<0>.", code)
 
 
-def _find_valid_spelling(column: Column, pattern: str) -> str | None:
+def _find_valid_spelling(column: Column, pattern: str, is_invalid: bool = False) -> str | None:
+    excluded = pattern if is_invalid else None
     stem = pattern.removesuffix("*")
     if match := PLACEHOLDER_CODE.fullmatch(stem) or CATEGORY_NOTATION.fullmatch(stem):
         pattern = match[1] + "*"
@@ -174,5 +175,6 @@ def _find_valid_spelling(column: Column, pattern: str) -> str | None:
         pattern = re.sub(r"\.0+$", "", pattern)
     pattern = _FOREIGN_WILDCARD.sub("*", pattern)
     spellings = [pattern, pattern.replace(".", ""), _insert_point(pattern)]
-    candidates = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
+    texts = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
+    candidates = (text for text in dict.fromkeys(texts) if text != excluded)
     return next((text for text in candidates if not _describe_pattern_error(column, text)), None)

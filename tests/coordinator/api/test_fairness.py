@@ -5,6 +5,7 @@ import pytest
 
 from stickystats.coordinator.api.fairness import MAX_QUEUED_BYTES_PER_ANALYST, AnalystQueues
 from stickystats.coordinator.api.responses import Problem
+from stickystats.query.errors import TooLarge
 
 
 async def run_ready_callbacks():
@@ -63,17 +64,39 @@ def test_job_that_fails_after_a_disconnect_logs_nothing(caplog):
     assert caplog.records == []
 
 
-def test_job_of_a_light_release_does_not_wait_for_other_jobs():
+@pytest.mark.parametrize("is_costly", [False, True])
+def test_only_a_bounded_job_runs_beside_a_costly_one(is_costly):
+    async def run_bounded_job():
+        if is_costly:
+            raise TooLarge("the step limit is exceeded")
+        return "bounded"
+
     async def run_scenario():
         queues = AnalystQueues(SimpleNamespace(run_job=lambda job, is_heavy: job()))
         can_finish = asyncio.Event()
-        heavy = asyncio.create_task(queues.run_job("a", 0, can_finish.wait))
-        light = asyncio.create_task(
-            queues.run_job("a", 0, lambda: asyncio.sleep(0), is_light_release=True)
+        first = asyncio.create_task(queues.run_job("a", 0, can_finish.wait))
+        second = asyncio.create_task(
+            queues.run_job("a", 0, lambda: asyncio.sleep(0, "full"), bounded_job=run_bounded_job)
         )
         await run_ready_callbacks()
-        assert light.done()
+        assert second.done() != is_costly
         can_finish.set()
-        await heavy
+        await first
+        assert await second == ("full" if is_costly else "bounded")
+
+    asyncio.run(run_scenario())
+
+
+def test_bounded_job_counts_towards_the_limit_on_queued_bytes():
+    async def run_scenario():
+        queues = AnalystQueues(SimpleNamespace(run_job=lambda job, is_heavy: job()))
+        can_finish = asyncio.Event()
+        job = can_finish.wait
+        first = asyncio.create_task(queues.run_job("a", MAX_QUEUED_BYTES_PER_ANALYST, job))
+        await run_ready_callbacks()
+        with pytest.raises(Problem, match="waiting for a worker"):
+            await queues.run_job("a", 0, job, bounded_job=job)
+        can_finish.set()
+        await first
 
     asyncio.run(run_scenario())

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stickystats.coordinator.api.responses import Problem
-from stickystats.coordinator.server.pool import WorkerPool
+from stickystats.query.errors import TooLarge
+from stickystats.runtime.pool import WorkerPool
 
 T = TypeVar("T")
 
@@ -19,18 +21,19 @@ HEAVY_JOB_BYTES = 16 << 10
 @dataclass(slots=True)
 class _Queue:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    bounded_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     size_bytes: int = 0
 
 
 class AnalystQueues:
-    """Runs each analyst's jobs one at a time, so the pool serves analysts in rotation.
+    """Runs each analyst's costly jobs one at a time, so the pool serves analysts in rotation.
 
-    The restrictions of light releases have a second queue, so that they wait for no heavy job.
+    Meanwhile, jobs with a small limit on their work also run one at a time.
     """
 
     def __init__(self, pool: WorkerPool) -> None:
         self._pool = pool
-        self._queues: dict[tuple[str, bool], _Queue] = {}
+        self._queues: dict[str, _Queue] = {}
         self._size_bytes = 0
 
     async def run_job(
@@ -40,12 +43,32 @@ class AnalystQueues:
         job: Callable[[], T],
         *,
         is_heavy: bool = False,
-        is_light_release: bool = False,
+        bounded_job: Callable[[], T] | None = None,
     ) -> T:
-        """As `WorkerPool.run_job`. `size_bytes` is that of the input; a large job is heavy."""
+        """As `WorkerPool.run_job`. `size_bytes` is that of the input; a large job is heavy.
+
+        `bounded_job` soon returns the result of `job`, or raises `TooLarge`. It is tried first if
+        `job` is not heavy and would have to wait.
+        """
         is_heavy |= size_bytes > HEAVY_JOB_BYTES
+        queue = self._queues.setdefault(analyst, _Queue())
+        if bounded_job is not None and not is_heavy and queue.size_bytes:
+            with suppress(TooLarge):
+                return await self._run_locked(
+                    analyst, queue.bounded_lock, size_bytes, bounded_job, is_heavy
+                )
+        return await self._run_locked(analyst, queue.lock, size_bytes, job, is_heavy)
+
+    async def _run_locked(
+        self,
+        analyst: str,
+        lock: asyncio.Lock,
+        size_bytes: int,
+        job: Callable[[], T],
+        is_heavy: bool,
+    ) -> T:
+        queue = self._queues[analyst]
         size_bytes += JOB_OVERHEAD_BYTES
-        queue = self._queues.setdefault((analyst, is_light_release), _Queue())
         if queue.size_bytes and queue.size_bytes + size_bytes > MAX_QUEUED_BYTES_PER_ANALYST:
             detail = (
                 f"analyst {analyst!r} has {queue.size_bytes:,} bytes of requests waiting for a "
@@ -61,14 +84,14 @@ class AnalystQueues:
             self._size_bytes += added_bytes
 
         def finish_job(task: asyncio.Task[T]) -> None:
-            queue.lock.release()
+            lock.release()
             add_size(-size_bytes)
             if not task.cancelled():
                 task.exception()  # Marks it as retrieved, in case the caller has disconnected.
 
         add_size(size_bytes)
         try:
-            await queue.lock.acquire()
+            await lock.acquire()
         except asyncio.CancelledError:
             add_size(-size_bytes)
             raise

@@ -9,7 +9,6 @@ from pathlib import Path
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
-from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.coordinator.server.search_index import (
     INDEX_NAME,
     OLD_INDEX_PATTERN,
@@ -20,6 +19,7 @@ from stickystats.coordinator.server.search_index import (
 )
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.runtime.pool import WorkerError, WorkerPool
 
 logger = logging.getLogger(__name__)
 

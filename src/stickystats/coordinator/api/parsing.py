@@ -18,7 +18,11 @@ from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.requests import parse_id
 from stickystats.coordinator.api.responses import Problem
-from stickystats.coordinator.server.canonicalization import CanonicalRequest, canonicalize_body
+from stickystats.coordinator.server.canonicalization import (
+    MAX_BOUNDED_STEPS,
+    CanonicalRequest,
+    canonicalize_body,
+)
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.idempotency import check_idempotency_key, create_conflict_error
@@ -30,7 +34,6 @@ from stickystats.query.form_version import get_form_version
 from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.restriction import has_category, restrict_definitions
-from stickystats.query.weight import is_heavy_release
 
 
 class _Target(msgspec.Struct):
@@ -187,8 +190,8 @@ class BodyParser:
         schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
         job = partial(restrict_definitions, definitions, schema, older_schemas)
         size_bytes = sum(map(len, definitions))
-        is_light = not is_heavy_release(definitions, command.value_count)
-        ids = await self._queues.run_job(caller.name, size_bytes, job, is_light_release=is_light)
+        bounded_job = partial(job, MAX_BOUNDED_STEPS)
+        ids = await self._queues.run_job(caller.name, size_bytes, job, bounded_job=bounded_job)
         return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
 
     async def _find_inherited_form(

@@ -27,11 +27,11 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_problem_response
 from stickystats.coordinator.api.waiting import WaitingSites
-from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.coordinator.state.commands import RecordOutcome
 from stickystats.coordinator.state.model import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.runtime.net.transport import Transport
+from stickystats.runtime.pool import WorkerError, WorkerPool
 
 logger = logging.getLogger(__name__)
 

@@ -5,8 +5,10 @@ from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.schemas import get_schema_versions
 from stickystats.protocol import messages
+from stickystats.protocol.schema_transfer import get_schema_digest
 
 MAX_NETWORK_DIGESTS = 1024
 
@@ -30,6 +32,8 @@ class CallBuilder:
 
     def create_prepare(self, batch: list[Attempt], links: Links, time_ms: int) -> messages.Prepare:
         digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
+        dataset = batch[0].request.dataset
+        schemas = self._state.datasets[dataset].schemas
         requests = tuple(
             messages.ReleaseRequest(
                 request.attempt,
@@ -40,15 +44,16 @@ class CallBuilder:
                 request.analyst,
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
-                request.inherited_schema_version
-                or self._archive.get_network(request.network_snapshot_id).record.schema_version,
+                version := self._get_schema_version(request),
                 vote_signatures=b"".join(request.vote_signatures.values()),
                 requires_charged_draws=request.requires_charged_draws,
                 restrictions=request.restrictions,
+                schema_digest=get_schema_digest(schemas[version - 1])
+                if request.sources or request.senders
+                else b"",
             )
             for request in (attempt.request for attempt in batch)
         )
-        dataset = batch[0].request.dataset
         versions = get_schema_versions(self._state.datasets[dataset])
         return messages.Prepare(
             dataset, self._get_floor(dataset, links), requests, versions, time_ms=time_ms
@@ -76,6 +81,10 @@ class CallBuilder:
         return messages.Abort(
             dataset, tuple(numbers), keeps_charge, self._get_floor(dataset, links)
         )
+
+    def _get_schema_version(self, request: Request) -> int:
+        network = self._archive.get_network(request.network_snapshot_id)
+        return request.inherited_schema_version or network.record.schema_version
 
     def _get_floor(self, dataset: str, links: Links) -> int:
         """A site must remember an attempt until it is closed, and that site has settled it."""

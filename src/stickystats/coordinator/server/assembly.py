@@ -8,11 +8,11 @@ from typing import TypeVar
 
 import msgspec
 
-from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.protocol.batch import BatchJob, open_batch
 from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.parallel import MAX_THREAD_COUNT
 from stickystats.protocol.seal import SHARE_SIZE_BYTES, InvalidReply
+from stickystats.runtime.pool import WorkerError, WorkerPool
 
 logger = logging.getLogger(__name__)
 

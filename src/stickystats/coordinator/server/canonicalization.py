@@ -7,7 +7,13 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_cost
-from stickystats.query.errors import ExpressionTooLong, InvalidRequest, TooLarge, UnmatchableCode
+from stickystats.query.errors import (
+    ExpressionTooLong,
+    InvalidRequest,
+    TooLarge,
+    UnmatchableCode,
+    check_limit,
+)
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
@@ -24,6 +30,9 @@ from stickystats.runtime.memory import pause_garbage_collection
 # These limits keep the work on a front end's event loop under about 10 ms.
 MAX_INLINE_BODY_BYTES = 32 << 10
 MAX_INLINE_STEPS = 10_000
+# These keep a job under about 0.1 s. It then need not wait for its analyst's costly jobs.
+MAX_BOUNDED_STEPS = 50_000
+MAX_BOUNDED_MARGIN_SITES = 1000  # The number of margins times the number of sites.
 
 decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 _encode_source = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
@@ -60,13 +69,21 @@ def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> Canonical
             raise
 
 
+def canonicalize_bounded(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
+    """As `canonicalize_body`, for a small `body`. Raises `TooLarge` if it is costly."""
+    request = decode_request(body)
+    margin_work = _count_margins(request) * pooling.site_count
+    check_limit("the number of margins times that of sites", margin_work, MAX_BOUNDED_MARGIN_SITES)
+    return _define_request(request, schema, pooling, MAX_BOUNDED_STEPS)
+
+
 def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
     """Return None if `body` is too costly for an event loop. Raises `InvalidRequest`."""
     if len(body) > MAX_INLINE_BODY_BYTES:
         return None
     request = decode_request(body)
     # Resolving a margin in epsilon takes about 0.1 ms per site, so it never runs on the loop.
-    if _has_margin(request):
+    if _count_margins(request):
         return None
     try:
         return _define_request(request, schema, pooling, MAX_INLINE_STEPS)
@@ -74,8 +91,8 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
         return None
 
 
-def _has_margin(request: ReleaseRequest) -> bool:
-    return any([fields.get("margin") is not None for fields in request.statistics])
+def _count_margins(request: ReleaseRequest) -> int:
+    return sum([fields.get("margin") is not None for fields in request.statistics])
 
 
 def _define_request(
@@ -92,7 +109,10 @@ def _define_request(
     except UnmatchableCode as error:
         try:
             pairs, spelling_error = define_pairs(checks_spelling=False), str(error)
-        except InvalidRequest:
+        except InvalidRequest as other_error:
+            # Under the full limit, the request may turn out to repeat an admitted release.
+            if isinstance(other_error, TooLarge) and max_step_count < MAX_CANONICALIZATION_STEPS:
+                raise
             raise error from None
     statistics, definitions = zip(*pairs, strict=True)
     return CanonicalRequest(
@@ -104,6 +124,6 @@ def _define_request(
         sum([statistic.word_count for statistic in statistics]),
         tuple(sorted(set().union(*map(get_columns, statistics)))),
         _encode_source(replace(request, snapshot=None, purpose="")),
-        _has_margin(request),
+        _count_margins(request) > 0,
         spelling_error,
     )

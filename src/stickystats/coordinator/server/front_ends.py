@@ -20,8 +20,8 @@ from stickystats.coordinator.api.messages import (
     ResponseSample,
 )
 from stickystats.coordinator.api.router import Router
-from stickystats.coordinator.server.channel import Channel, create_socket_pair
 from stickystats.coordinator.server.fork_server import ForkServer, ProcessMain
+from stickystats.runtime.channel import Channel, create_socket_pair
 
 logger = logging.getLogger(__name__)
 

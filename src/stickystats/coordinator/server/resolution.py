@@ -13,7 +13,6 @@ from msgspec.structs import asdict, replace
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import canonicalize_body
-from stickystats.coordinator.server.pool import WorkerError, WorkerPool
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request, get_source_digest
@@ -25,6 +24,7 @@ from stickystats.query.limits import MAX_REQUEST_DEFINITION_BYTES
 from stickystats.query.pricing import get_definition_cost
 from stickystats.query.request import Pooling
 from stickystats.query.restriction import restrict_definitions
+from stickystats.runtime.pool import WorkerError, WorkerPool
 
 logger = logging.getLogger(__name__)
 
@@ -91,9 +91,9 @@ def _resolve_source(empty: ResolvedForm, source: bytes, target: _Target) -> Reso
     try:
         result = canonicalize_body(source, schema, pooling)
         costs = tuple(get_definition_cost(item, pooling.unit) for item in result.definitions)
+        ids = restrict_definitions(result.definitions, schema, older_schemas)
     except InvalidRequest:
         return form
-    ids = restrict_definitions(result.definitions, schema, older_schemas)
     return replace(
         form,
         definitions=result.definitions,

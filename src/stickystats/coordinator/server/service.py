@@ -25,7 +25,6 @@ from stickystats.coordinator.server.fork_server import ForkServer
 from stickystats.coordinator.server.front_ends import FrontEnds
 from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
-from stickystats.coordinator.server.pool import WorkerPool, get_core_count
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
@@ -50,6 +49,7 @@ from stickystats.runtime.memory import (
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Lifecycle, OperationsServer
+from stickystats.runtime.pool import WorkerPool, get_core_count
 
 logger = logging.getLogger(__name__)
 

@@ -17,6 +17,7 @@ from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.recovery import decode_query
 from stickystats.protocol.state_format import encode_state
+from stickystats.site.commit.checks import CheckRunner
 from stickystats.site.commit.delegation import (
     DelegatedPrepare,
     Delegator,
@@ -87,12 +88,13 @@ class Participant:
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
         self.machine: SiteMachine
+        self.checks = CheckRunner()
         self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
         self.backup_chain_hash = b""  # Of the backup that this replica's disk was restored from.
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
-        self._planner = PreparePlanner(self.machine, self._sealer)
+        self._planner = PreparePlanner(self.machine, self._sealer, self.checks)
 
     def serialize(self) -> bytes:
         return encode_state(self.machine.state)

@@ -3,9 +3,10 @@
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
+from stickystats.site.commit.checks import CheckRunner, ValidationPostponed
 from stickystats.site.commit.code_spelling import check_code_spelling
 from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.requests import RequestValidator, ValidationPostponed, get_validator
+from stickystats.site.commit.requests import RequestValidator, get_validator
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.ledger import are_draws_charged
@@ -28,9 +29,10 @@ def plan_vote_without_rows(entry: PrepareAttempt) -> PrepareAttempt | None:
 
 
 class PreparePlanner:
-    def __init__(self, machine: SiteMachine, sealer: ReplySealer) -> None:
+    def __init__(self, machine: SiteMachine, sealer: ReplySealer, checks: CheckRunner) -> None:
         self._machine = machine
-        self._validator = RequestValidator(machine.name, machine.get_roster)
+        self._validator = RequestValidator(machine.name, machine.get_roster, checks)
+        self._checks = checks
         self._sealer = sealer
 
     def plan_call(self, call: Prepare, time_ms: int, drafts: dict[int, Draft]) -> list[PrepareStep]:
@@ -97,11 +99,18 @@ class PreparePlanner:
     def plan_request(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
     ) -> PrepareStep:
-        ledger = self._machine.ledger
+        if request.release_id in self._checks.pending_release_ids:
+            return None
         try:
-            entry, statistics = self._validator.create_entry(dataset, call, request, time_ms)
+            return self._plan_vote(dataset, call, request, time_ms)
         except ValidationPostponed:
             return None
+
+    def _plan_vote(
+        self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
+    ) -> PrepareStep:
+        ledger = self._machine.ledger
+        entry, statistics = self._validator.create_entry(dataset, call, request, time_ms)
         if entry.refusal is None and self._machine.networks.should_record(request.network_snapshot):
             entry = replace(entry, network_snapshot=request.network_snapshot)
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):
@@ -122,7 +131,12 @@ class PreparePlanner:
         # Checked again when the entry is applied. Here it only saves a scan.
         refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
         if refusal is None and added_cost and not entry.signed_attempt:
-            refusal = check_code_spelling(dataset, entry.snapshot, call, request, statistics)
+            unpaid = [
+                statistic
+                for draw, statistic in zip(entry.draws, statistics, strict=True)
+                if (record := saved[draw.draw_id][1]) is None or record.state == "refunded"
+            ]
+            refusal = check_code_spelling(self._checks, dataset, entry.snapshot, request, unpaid)
         if refusal is not None:
             return replace(entry, refusal=refusal)
         fingerprint = snapshot.fingerprint

@@ -1,8 +1,8 @@
 """Validation of a coordinator's prepare call. Nothing in it is taken on trust."""
 
-from collections import defaultdict
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
+from hashlib import sha256
 
 from stickystats.privacy.amounts import Cost, Unit, format_amount
 from stickystats.protocol.messages import (
@@ -25,72 +25,31 @@ from stickystats.query.identity import (
     get_statistic_id,
 )
 from stickystats.query.pooled import check_mechanisms
-from stickystats.query.restriction import Restrictor
 from stickystats.query.schema import decode_schema
 from stickystats.query.statistic import Statistic
-from stickystats.query.validation import DefinitionValidator
-from stickystats.query.weight import is_heavy_release
+from stickystats.query.validation import DefinitionValidator, ValidStatistic
+from stickystats.site.commit.checks import CheckRunner
+from stickystats.site.commit.restrictions import check_restricted_ids
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from stickystats.site.state.spending import MAX_CLOCK_SKEW_MS
 
 MAX_DETAIL_LENGTH = 1000
-# Restrictions are checked on the event loop, and a step takes about a microsecond.
-RESTRICTION_INTERVAL_MS = 200
-RESTRICTION_STEPS_PER_INTERVAL = 20_000
-MAX_SMALL_RELEASE_BYTES = 2048  # Of definitions. Such releases have step allowances of their own.
-
-
-class ValidationPostponed(Exception):
-    """The validator has used its time. It keeps its results, so a repeated call gets further."""
-
-
-class _RestrictionChecker:
-    def __init__(self) -> None:
-        self._get_restrictor = lru_cache(maxsize=16)(_create_restrictor)
-        self._interval_index = self._interval_step_count = 0
-
-    def check_ids(
-        self,
-        dataset: Dataset,
-        snapshot: str,
-        definitions: tuple[bytes, ...],
-        restricted_ids: tuple[bytes, ...],
-        time_ms: int,
-    ) -> None:
-        """Under the id of another statistic, one noise stream would cover two different values."""
-        if get_form_version(dataset.lineage) == ORIGINAL_FORM_VERSION:
-            raise InvalidRequest("a dataset from before version 0.6.0 accepts no restriction")
-        if len(restricted_ids) != len(definitions):
-            raise InvalidRequest("a restriction must have one statistic id per definition")
-        schema = dataset.schemas[dataset.snapshots[snapshot].schema_version - 1]
-        restrictor = self._get_restrictor(schema)
-        if (index := time_ms // RESTRICTION_INTERVAL_MS) != self._interval_index:
-            self._interval_index, self._interval_step_count = index, 0
-        for definition, restricted_id in zip(definitions, restricted_ids, strict=True):
-            if restricted_id == (statistic_id := get_statistic_id(definition)):
-                continue
-            while (expected_id := restrictor.find_restricted_id(statistic_id)) is None:
-                if self._interval_step_count >= RESTRICTION_STEPS_PER_INTERVAL:
-                    raise ValidationPostponed
-                self._interval_step_count += restrictor.advance_restriction(definition)
-            if restricted_id != expected_id:
-                raise InvalidRequest(
-                    f"a restriction does not match its definition under the schema of {snapshot!r}"
-                )
 
 
 class RequestValidator:
-    def __init__(self, site_name: str, get_roster: Callable[[bytes], Roster]) -> None:
+    def __init__(
+        self,
+        site_name: str,
+        get_roster: Callable[[bytes], Roster],
+        checks: CheckRunner | None = None,
+    ) -> None:
         self._site_name = site_name
         self._get_roster = get_roster
         self._decode_network_snapshot = lru_cache(maxsize=16)(decode_network_snapshot)
         self._resolve_snapshot = lru_cache(maxsize=16)(self._resolve_uncached_snapshot)
-        # By (is_heavy, is_small). A release waits only for the checks of its own class.
-        self._checkers: dict[tuple[bool, bool], _RestrictionChecker] = defaultdict(
-            _RestrictionChecker
-        )
+        self._checks = checks or CheckRunner()
 
     def create_entry(
         self, dataset: Dataset, call: Prepare, request: ReleaseRequest, time_ms: int
@@ -112,11 +71,7 @@ class RequestValidator:
             if get_release_id(network_snapshot_id, statistic_ids) != request.release_id:
                 raise InvalidRequest("the release id does not match the request")
             if restricted_ids := get_restricted_ids(request.restrictions, self._site_name):
-                value_count = sum(result.statistic.value_count for result in results)
-                is_heavy = is_heavy_release(request.definitions, value_count)
-                is_small = sum(map(len, request.definitions)) <= MAX_SMALL_RELEASE_BYTES
-                checker = self._checkers[is_heavy, is_small]
-                checker.check_ids(dataset, snapshot, request.definitions, restricted_ids, time_ms)
+                self._check_restrictions(dataset, snapshot, request, results, restricted_ids)
             draw_ids = get_draw_ids(dataset.lineage, snapshot, restricted_ids or statistic_ids)
             draws, statistics = [], []
             cost, charge = None, ""
@@ -137,6 +92,30 @@ class RequestValidator:
         entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
         return entry, statistics
 
+    def _check_restrictions(
+        self,
+        dataset: Dataset,
+        snapshot: str,
+        request: ReleaseRequest,
+        results: list[ValidStatistic],
+        restricted_ids: tuple[bytes, ...],
+    ) -> None:
+        if get_form_version(dataset.lineage) == ORIGINAL_FORM_VERSION:
+            raise InvalidRequest("a dataset from before version 0.6.0 accepts no restriction")
+        if len(restricted_ids) != len(request.definitions):
+            raise InvalidRequest("a restriction must have one statistic id per definition")
+        schema = get_snapshot_schema(dataset, snapshot)
+        pairs = [
+            (definition, restricted_id)
+            for definition, restricted_id in zip(request.definitions, restricted_ids, strict=True)
+            if restricted_id != get_statistic_id(definition)
+        ]
+        check = partial(check_restricted_ids, schema, pairs)
+        digest = sha256(get_schema_digest(schema) + b"".join(restricted_ids)).digest()
+        statistics = [result.statistic for result in results]
+        if refusal := self._checks.run_check(check, digest, request, statistics):
+            raise InvalidRequest(refusal.detail)
+
     def _resolve_uncached_snapshot(self, encoded: bytes) -> tuple[bytes, str]:
         """Return the network snapshot id and this site's snapshot id."""
         network = self._decode_network_snapshot(encoded)
@@ -153,18 +132,22 @@ class RequestValidator:
 
 
 def get_validator(dataset: Dataset, snapshot: str) -> DefinitionValidator:
-    """Return the validator for the schema version that `snapshot` is bound to."""
+    return _create_validator(get_snapshot_schema(dataset, snapshot))
+
+
+def get_snapshot_schema(dataset: Dataset, snapshot: str) -> bytes:
+    """Return the schema version that `snapshot` is bound to."""
     if snapshot not in dataset.snapshots:
         raise InvalidRequest(f"this site has no snapshot {snapshot!r}")
     schema_version = dataset.snapshots[snapshot].schema_version
     if not 1 <= schema_version <= len(dataset.schemas):
         raise InvalidRequest(f"the steward has not approved schema version {schema_version}")
-    return _create_validator(dataset.schemas[schema_version - 1])
+    return dataset.schemas[schema_version - 1]
 
 
 def _check_schema(dataset: Dataset, snapshot: str, call: Prepare, request: ReleaseRequest) -> None:
     """Under a schema that lacks some of the snapshot's values, a negation would omit those rows."""
-    digest = get_schema_digest(dataset.schemas[dataset.snapshots[snapshot].schema_version - 1])
+    digest = get_schema_digest(get_snapshot_schema(dataset, snapshot))
     version = call.schema_versions.get(digest)
     if request.schema_version and (version is None or version > request.schema_version):
         raise InvalidRequest(
@@ -177,10 +160,6 @@ def _check_schema(dataset: Dataset, snapshot: str, call: Prepare, request: Relea
 @lru_cache(maxsize=16)
 def _create_validator(encoded_schema: bytes) -> DefinitionValidator:
     return DefinitionValidator(decode_schema(encoded_schema))
-
-
-def _create_restrictor(encoded_schema: bytes) -> Restrictor:
-    return Restrictor(_create_validator(encoded_schema).schema)
 
 
 @lru_cache(maxsize=256)

@@ -17,6 +17,7 @@ from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
 from stickystats.site.server.backup_marker import read_backup_marker
 from stickystats.site.server.builds import BuildRecords
+from stickystats.site.server.check_workers import CheckWorkers
 from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
 from stickystats.site.server.history_server import HistoryServer
@@ -100,6 +101,8 @@ def _start_services(
     workers = DrawWorkers(
         replica, stores, store_sync, confirmation.finish_job, task_group, keys.noise_key
     )
+    check_workers = CheckWorkers(replica, host.application.checks, task_group)
+    host.application.checks.start_job = check_workers.start_job
     cleanup.callback(workers.close)
     cleanup.callback(drift_monitor.close)
     store_sync.register_methods(transport)
@@ -119,5 +122,6 @@ def _start_services(
     task_group.create_task(operations.log_problems())
     task_group.create_task(store_sync.run())
     task_group.create_task(source_checks.run())
+    task_group.create_task(check_workers.run())
     task_group.create_task(trim_heap_periodically())
     return host

@@ -241,7 +241,8 @@ class ReleaseHandlers:
         """Return the id if `command` is a repeat that would change nothing, so needs no entry."""
         machine = self._backend.machine
         network_id = machine.admission.resolve_network(command)
-        if machine.admission.is_stale(command, network_id):
+        # A repeat needs no restrictions, and their check would hash every definition again.
+        if machine.admission.is_stale(replace(command, older_schema_digests=None), network_id):
             return None
         if command.idempotency_key and check_idempotency_key(
             machine.archive, command, parsed.get_request_digest()

@@ -5,7 +5,7 @@ import itertools
 from typing import Any, cast
 
 from stickystats.coordinator.api.messages import ApiCall, ApiResponse, Directive, Report
-from stickystats.coordinator.server.channel import Channel
+from stickystats.runtime.channel import Channel
 
 
 class ReplicaClient:

@@ -16,10 +16,9 @@ import time
 import traceback
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
-from stickystats.coordinator.server.channel import Channel, create_socket_pair, encode_frame
-from stickystats.coordinator.server.fork_server import ForkServer
+from stickystats.runtime.channel import Channel, create_socket_pair, encode_frame
 from stickystats.runtime.memory import release_memory, retain_freed_memory
 from stickystats.runtime.net.framing import FRAME_LENGTH
 from stickystats.runtime.scheduling import disable_wakeup_preemption
@@ -42,14 +41,21 @@ class WorkerError(Exception):
     """A job timed out, or every worker that was given it died or failed to start."""
 
 
+class ProcessStarter(Protocol):
+    def start_process(
+        self, main: Callable[[Sequence[socket.socket]], None], sockets: Sequence[socket.socket]
+    ) -> Callable[[], None]:
+        """Return a function that kills the process. `main` must be picklable. Raises `OSError`."""
+
+
 def get_core_count() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 class WorkerPool:
-    def __init__(self, fork_server: ForkServer, core_count: int) -> None:
+    def __init__(self, starter: ProcessStarter, core_count: int) -> None:
         worker_count = max(MIN_WORKER_COUNT, min(core_count, MAX_WORKER_COUNT))
-        self._fork_server = fork_server
+        self._starter = starter
         self._slots = asyncio.Semaphore(worker_count)
         self._heavy_slots = asyncio.Semaphore(worker_count // 2)
         self._idle_workers: list[_Worker] = []
@@ -106,7 +112,7 @@ class WorkerPool:
             item for item in self._idle_workers if not item.channel.is_closed
         ]
         workers.sort(key=lambda worker: is_heavy and worker.has_run_heavy_job)
-        worker = workers.pop() if workers else _Worker(self._fork_server)
+        worker = workers.pop() if workers else _Worker(self._starter)
         worker.has_run_heavy_job |= is_heavy
         return worker
 
@@ -114,8 +120,8 @@ class WorkerPool:
 class _Worker:
     """The replica's end of one worker process, which starts with its first job."""
 
-    def __init__(self, fork_server: ForkServer) -> None:
-        self._fork_server = fork_server
+    def __init__(self, starter: ProcessStarter) -> None:
+        self._starter = starter
         self._kill_process: Callable[[], None] | None = None
         self._outcomes: asyncio.Queue[tuple[object, Exception | None] | None] = asyncio.Queue()
         self.has_run_heavy_job = False
@@ -129,9 +135,7 @@ class _Worker:
                 own_socket, worker_socket = create_socket_pair()
                 with worker_socket:
                     await self.channel.connect(own_socket)
-                    self._kill_process = self._fork_server.start_process(
-                        _serve_jobs, [worker_socket]
-                    )
+                    self._kill_process = self._starter.start_process(_serve_jobs, [worker_socket])
             self.channel.send_message(job)
             if (outcome := await self._outcomes.get()) is None:
                 raise ChildProcessError("its socket was closed")
