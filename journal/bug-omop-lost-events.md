@@ -15,6 +15,13 @@ An empty `observation_period`, or a period without a date, would lose events lik
 **Cost.** An export with only `*_start_datetime` must fill in the dates.
 
 **Later finds.** A visit that ended before its start still lost its conditions, since only the 365-day window
-used the later date. `parse_event` now does. A truncated `concept_ancestor` was not detected. The load now stops if
-the rows that list a concept as its own ancestor are missing for over a tenth of the recorded concepts. An exact
-check is impossible: OHDSI's GiBleed sample lacks that row for 1 of 167 concepts, and 91,520 transitive pairs.
+used the later date. `parse_event` now does.
+
+**Missing ancestors.** A truncated `concept_ancestor` was not detected. A first check tolerated a tenth of the concepts
+without the row that lists them as their own ancestors, since OHDSI's GiBleed sample lacks one. That one is concept 0,
+which the recipe ignores. The check is now exact, and a steward adds that row for a deprecated concept. The recipe also
+checks that a recorded concept has its ancestors' ancestors. Drugs are exempt, because OHDSI's own table
+[is not transitive there](https://github.com/OHDSI/Vocabulary-v5.0/issues/121).
+
+No check can find every other loss. Without the row for a direct parent, or a drug's class, the table is a complete
+export of a vocabulary in which that relation does not exist. The bytes are equal, and that export must load.

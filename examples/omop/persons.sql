@@ -168,7 +168,33 @@ FROM (SELECT *, prior_days IS NOT NULL OR NOT is_exported('observation_period') 
       FROM dated_events)
 GROUP BY ALL;
 
--- concept_ancestor lists only some concepts as their own ancestors, so every concept is added.
+-- Source concepts are not standard, and ids from 2 billion on are local.
+CREATE TABLE standard_concepts AS
+SELECT DISTINCT concept_id, domain = 'drugs' AS is_drug FROM recorded
+WHERE domain NOT IN ('source_conditions', 'source_procedures') AND concept_id < 2_000_000_000;
+
+-- Each standard concept is its own ancestor, unless the export omits all such rows.
+SELECT error('concept_ancestor lacks the rows of ' || count(*) || ' recorded concepts, such as '
+             || list(concept_id ORDER BY concept_id)[:100]::VARCHAR || '; export it from the '
+             || 'complete vocabulary, and for a concept that has no ancestors there, such as a '
+             || 'deprecated one, add a row that lists it as its own ancestor')
+FROM (SELECT concept_id FROM standard_concepts
+      EXCEPT SELECT concept_id FROM hierarchy WHERE code = concept_id)
+HAVING count(*) > 0 AND EXISTS (FROM hierarchy WHERE code = concept_id);
+
+-- An ancestor's ancestors are ancestors. A drug need not be in every class of its ingredient.
+WITH pairs AS (
+    FROM hierarchy SEMI JOIN (FROM standard_concepts WHERE NOT is_drug) USING (concept_id)
+)
+SELECT error('concept_ancestor lacks the ancestor ' || parents.code || ' of ' || pairs.concept_id
+             || ', which its other rows imply; export it from the complete vocabulary')
+FROM pairs JOIN hierarchy AS parents ON parents.concept_id = pairs.code
+    ANTI JOIN pairs AS listed
+        ON listed.concept_id = pairs.concept_id AND listed.code = parents.code
+WHERE parents.code <> pairs.concept_id
+LIMIT 1;
+
+-- A source or local concept is not listed as its own ancestor, so every concept is added.
 WITH ancestors AS (
     FROM hierarchy SEMI JOIN recorded USING (concept_id)
     UNION
@@ -231,20 +257,6 @@ persons_with_gaps AS (
     SELECT person_id FROM periods WHERE first_date <= index_date() GROUP BY ALL HAVING count(*) > 1
 ),
 
-own_ancestors AS (
-    SELECT parse_integer(descendant_concept_id) FROM concept_ancestor
-    WHERE parse_integer(ancestor_concept_id) = parse_integer(descendant_concept_id)
-),
-
--- A vocabulary with such rows has one per standard concept. A few recorded ones may be deprecated,
--- and ids from 2 billion on are local.
-is_vocabulary_partial AS (
-    SELECT count(*) FILTER (concept_id NOT IN (FROM own_ancestors)) > greatest(5, count(*) / 10)
-           AND EXISTS (FROM own_ancestors)
-    FROM (SELECT DISTINCT concept_id FROM recorded
-          WHERE domain IN ('conditions', 'drugs') AND concept_id < 2_000_000_000)
-),
-
 persons AS (
     SELECT parse_integer(person_id) AS person_id,
            year(index_date()) - parse_integer(year_of_birth) AS age,
@@ -275,9 +287,6 @@ FROM persons LEFT JOIN code_lists USING (person_id), exported
 WHERE (persons.age IS NULL OR persons.age >= 0)
   AND CASE WHEN EXISTS (FROM hierarchy WHERE code <> concept_id) THEN true
            ELSE error('concept_ancestor lists no ancestor of another concept; '
-                      || 'export it from the complete vocabulary') END
-  AND CASE WHEN NOT (FROM is_vocabulary_partial) THEN true
-           ELSE error('concept_ancestor lacks over a tenth of the recorded conditions and drugs; '
                       || 'export it from the complete vocabulary') END
   AND CASE WHEN EXISTS (FROM periods) OR NOT is_exported('observation_period') THEN true
            ELSE error('observation_period has no rows, so no event would count') END;

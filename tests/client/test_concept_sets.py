@@ -33,7 +33,7 @@ TABLES = {
     ],
     "concept_ancestor": [
         "ancestor_concept_id,descendant_concept_id",
-        "1,1",
+        *(f"{it},{it}" for it in (1, 2, 3, 4, 9201, 9203)),
         "1,2",
         "1,3",
         "1,4",

@@ -2,7 +2,6 @@
 
 import datetime
 import random
-from contextlib import suppress
 
 import pytest
 
@@ -51,11 +50,12 @@ def load_export(directory, schema=SCHEMA, directory_name="export", **rows):
         ),
         ({"observation_period": []}, "observation_period has no rows"),
         (
-            {
-                "concept_ancestor": ["1,1", "1,2", "2,2"],
-                "drug_exposure": [f"1,{it},2018-05-01," for it in range(1, 10)],
-            },
-            "concept_ancestor lacks over a tenth",
+            {"concept_ancestor": ["1,1", "1,2", "2,2"], "drug_exposure": ["1,3,2018-05-01,"]},
+            r"lacks the rows of 1 recorded concepts, such as \[3\]",
+        ),
+        (
+            {"concept_ancestor": ["1,3", "3,4", "4,4"], "measurement": ["1,4,2018-05-01"]},
+            "lacks the ancestor 1 of 4",
         ),
         ({"concept_ancestor": []}, "concept_ancestor lists no ancestor"),
         ({"concept_ancestor": ["1,1"]}, "concept_ancestor lists no ancestor"),
@@ -163,8 +163,6 @@ def test_name_of_the_directory_is_no_source_table(tmp_path):
     assert len(select_persons("has_code(source_tables, 'drug_era')")) == PERSON_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few concepts may be deprecated")
-def test_vocabulary_without_one_concept_is_refused_or_counted(tmp_path):
-    rows = {"concept_ancestor": ["1,1", "1,2", "2,2"], "drug_exposure": ["1,3,2018-05-01,"]}
-    with suppress(LoadError):  # The complete vocabulary also has `1,3` and `3,3`.
-        assert load_export(tmp_path, **rows)("has_code(drugs, '1')") == [1]
+def test_deprecated_concept_loads_as_its_own_ancestor(tmp_path):
+    rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"], "drug_exposure": ["1,3,2018-05-01,"]}
+    assert load_export(tmp_path, **rows)("has_code(drugs, '3')") == [1]
