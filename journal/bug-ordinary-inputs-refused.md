@@ -37,3 +37,8 @@ Also, one `1.02` made `1.015` ambiguous in a comma-separated file, which needs n
 Differential loads by another tester (a model) found more totals that loaded as patients: `30.0` among float keys, a
 word with a hash's length, and totals per ward if the query renamed the key. A count's format is now removed first, and a
 query repeats the check with its traced key. A row with the state `ID` is no header if its key has its neighbour's letters.
+
+**Refusals that must remain.** `t.csv` and `other.csv` with equal columns are either two tables or two parts of one.
+The files and the query `FROM t` are the same in both cases, and the correct counts differ. So the load stops, and
+names a remedy for each reading (`test_sql_misreads.py`). The same holds for [a real `Total`](bug-subtotals-read-as-events.md),
+which again needs an option beside a numeric key, and for [a title that fits the columns](bug-csv-lines-unaccounted.md).

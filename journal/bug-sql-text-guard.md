@@ -40,3 +40,12 @@ substring, and `Y` equalled `Yes` only in a column without a word such as `Unkno
 **ICD constants.** An independent tester (a model) selected nobody with the other spelling in a range, an ICD-9
 list and `LIKE '%E119%'`. These are now refused. Ordering ICD-10-CM, which `M1A` beside `M10` had prevented, is
 accepted again (`test_sql_misreads.py`). `left(code, 4) = 'E119'` is refused too if a substring starts with `E11.`.
+
+**Other spellings in patterns.** Independent testers (models) selected nobody with `regexp_matches(code, '^E119')` on
+`E11.9`, and with `LIKE '%25001%'`. The guard rewrote the pattern, which works only for known forms. It now
+applies the unchanged pattern to each value's other spellings. `V10` preceded `V9A`, since both had the form of
+ICD-10-CM's `M1A`. That exception now lists the real categories, and needs a code with a point in the column.
+
+`code = 'E11.9' OR code = 'E119'` was refused, because each comparison was judged alone. The alternatives of one `OR`
+are now one list. `parse_integer(id)` was refused for a `--null` token that a join omits. A null that only casts and
+parsers handle reaches the result's key or no row, so the result's own check suffices.

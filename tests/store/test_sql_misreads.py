@@ -224,6 +224,14 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         (f"lower(v) = '{GUID}'", [GUID.upper(), GUID[::-1]]),
         ("v BETWEEN 'E10' AND 'E14'", ["E11.9", "250.00"]),
         ("v IN ('Female', 'female')", ["Female", "male"]),
+        ("v = 'E11.9' OR v = 'E119'", ["E11.9", "I10"]),
+        ("v <> 'E11.9' AND v <> 'E119'", ["I10", "E119"]),
+        ("v LIKE '250.0%' OR v LIKE '2500%'", ["250.01", "401.9"]),
+        ("left(v, 5) IN ('E11.9', 'E119')", ["E11.9", "E11.65"]),
+        (r"regexp_matches(v, '^e11\.?9', 'i')", ["E11.9", "E116"]),
+        (r"regexp_matches(v, '^[A-Z][0-9]+$')", ["E119", "E11.9"]),
+        (r"regexp_extract(v, '\d{4}') = '2024'", ["15/03/2024", "15/03/2023"]),
+        ("v BETWEEN 'C00' AND 'C97'", ["C7A.00", "D3A.00"]),
         ("v = 'N'", ["N", "H"]),
         ("v = 'positive'", ["positive", "7.0"]),
         ("v COLLATE nocase = 'FEMALE'", ["Female", "MALE"]),
@@ -466,6 +474,8 @@ def test_concatenated_timestamps_and_names_can_be_ordered(load_query, order):
         ("v LIKE 'E11.9%'", "E119"),
         ("v NOT LIKE '2500%'", "250.00"),
         ("v = 'E119'", "E11.9"),
+        ("v = 'E119' OR (v = 'E11.9' AND id = '7')", "E11.9"),
+        ("v = 'E119' OR v <> 'E11.9'", "E11.9"),
         ("v LIKE '%metformin%'", "Metformin"),
         ("v LIKE '24%'", "15/03/24"),
         ("v LIKE '24%'", "2024-03-15"),
@@ -500,6 +510,8 @@ def test_constant_in_another_format_is_refused(load_query, condition, value):
     [
         ["Visit 10", "Visit 9"],
         ["V10", "V9"],
+        ["V10", "V9A"],
+        ["C10", "C7A"],
         ["Mai 2024", "Okt 2023"],
         ["Spring 2024", "Winter 2023"],
         ["KW 01/24", "KW 52/23"],
@@ -605,6 +617,17 @@ def test_icd_10_cm_can_be_ordered(load_query):
         ("left(v, 4) = '2500'", "25001", "250.01"),
         ("v = '401.9'", "401.9", "4019"),
         ("v LIKE '%E119%'", "I10 E119", "I10 E11.9"),
+        ("v LIKE '%25001%'", "4019 25001", "401.9 250.01"),
+        ("v LIKE '%250.01%'", "250.01", "25001"),
+        ("v LIKE '47.0%'", "47.01", "4701"),
+        ("contains(v, 'E950.0')", "E950.0", "E9500"),
+        ("regexp_matches(v, '^E119')", "E119", "E11.9"),
+        (r"regexp_matches(v, '^E1[01]\.')", "E11.9", "E119"),
+        ("regexp_matches(v, '^E11')", "E11.9", "e11.9"),
+        ("v SIMILAR TO '250[0-9]+'", "25001", "250.01"),
+        ("regexp_extract(v, 'S72001') <> ''", "S72001A", "S72.001A"),
+        ("left(v, 4) IN ('E11.9', 'E119')", "E119", "E11.9"),
+        ("left(v, 5) IN ('E11.6', 'E116')", "E11.65", "E1165"),
     ],
 )
 def test_code_in_the_other_spelling_is_refused(load_query, condition, matching, other):
@@ -663,8 +686,17 @@ def test_subtotal_per_visit_is_refused_in_a_join_by_patient(load_query):
         load_query(sql, {"p.csv": "id,sex\n70,f\n", "t.csv": "visit,ward,cost,owner\n" + rows})
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="the check ignores what a join omits")
 def test_join_omits_the_token_of_a_parsed_key(load_query):
     sql = "SELECT parse_integer(id) AS id, count(v) AS x FROM t JOIN p USING (id) GROUP BY 1"
     files = {"p.csv": "id,sex\n1,f\n", "t.csv": "id,v\n1,a\nNULL,b\n"}
     assert load_query(sql, files, null_tokens=("NULL",)) == [10]
+    with pytest.raises(LoadError, match="the key is null"):
+        load_query(sql.replace("JOIN", "LEFT JOIN"), files, null_tokens=("NULL",))
+
+
+def test_unread_table_with_equal_columns_can_be_left_out(load_query):
+    files = {"t.csv": "id,x\n1,1\n", "other.csv": "id,x\n2,2\n"}
+    with pytest.raises(LoadError, match="start its name with _"):
+        load_query("FROM t", files)
+    Path("export/other.csv").rename("export/_other.csv")
+    assert load_query("FROM t", {}) == [10]

@@ -126,6 +126,8 @@ class QueryAnalysis:
         is_changed = is_computed(origins) or any(it.steps for it in get_input_columns(origins))
         hidden = dependencies if is_changed else dependencies - origins
         if not origins:  # The key is typed, and a parser reads a token as null.
+            if Computed.DERIVED not in dependencies:
+                return set()  # The null would reach the result, and stop the load.
             hidden -= self._null_tested_values
         for _, text in self._list_unnamed_tokens(hidden):
             if text in tokens:

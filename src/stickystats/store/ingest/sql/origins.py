@@ -47,6 +47,7 @@ class Computed(enum.Enum):
     CONCATENATION = enum.auto()  # Of several columns, with no further function applied.
     SORTED = enum.auto()  # A sorted list or its text. The order matters only if it is then read.
     DECLARED_TEXT = enum.auto()  # The result of `as_text`.
+    DERIVED = enum.auto()  # A value of any type, from more than casts and parsers of a column.
     INTEGER = enum.auto()  # This and the following are typed values that were cast to text.
     FRACTION = enum.auto()
     DATE = enum.auto()

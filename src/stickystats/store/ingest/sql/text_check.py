@@ -14,6 +14,7 @@ from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
     Origins,
+    format_argument,
     get_element_type,
     get_input_columns,
     is_computed,
@@ -40,6 +41,14 @@ _FOLDED_TEXT = r"""if(regexp_matches(pattern, '^%\pL\d\d\.?\d'), replace(lower({
     regexp_replace(regexp_replace(lower({0}), '^(\d+),', '\1.'),
         '^([a-z\d]\d\d)(\d\w{{0,3}}%?)$',
         if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2')))"""
+# A value as it is, without the point of its ICD-like words, and with one at each possible index.
+_OTHER_SPELLINGS = r"""[value,
+    regexp_replace(value, '\b(\pL\d\w\d?|\d{2,3})\.(\w{1,4})\b', '\1\2', 'g'),
+    regexp_replace(value, '(^|[^\w.])(\pL\d\w)(\w{1,4})\b', '\1\2.\3', 'g'),
+    regexp_replace(value, '(^|[^\w.])(\pL?\d{3})(\d\d?)\b', '\1\2.\3', 'g'),
+    regexp_replace(value, '(^|[^\w.])(\d\d)(\d\d?)($|[^\w.])', '\1\2.\3\4', 'g')]"""
+# Unlike `^[A-Z]\d+$`, which tests a format, such a pattern has a part of a code or of a word.
+_LITERAL_PART = re.compile(r"(?<![-{,\\])[^\W_](\d|\[\d)|(?<![\w:{])[^\W\d_]{3}")
 _ICD_9_CODE = re.compile(r"\d{3}\.?\d\d?")
 _ICD_SUBCATEGORY = re.compile(r"([A-Za-z\d]\d\d)(\.?)\d\w{0,3}")
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
@@ -202,7 +211,16 @@ class TextChecker:
         """The point shifts a code's digits, so `left('E11.9', 4)` is no spelling of `E119`."""
         columns = [it for it in columns if any(map(_SUBSTRING_STEP.match, it.steps))]
         matches = filter(None, map(_ICD_SUBCATEGORY.fullmatch, literals))
-        pattern = "|".join(sorted({it[1] + (r"\d" if it[2] else r"\.") for it in matches}))
+        patterns = set()
+        for match in matches:
+            other = match[1] + "." * (not match[2]) + match[0][match.end(2) :]
+            if other in literals:  # It misses only a part that is longer or shorter than it.
+                patterns.add(re.escape(other) + ".")
+                prefixes = {other[:length] for length in range(4, len(other))} - literals
+                patterns.update(re.escape(it) + "$" for it in prefixes)
+            else:
+                patterns.add(match[1] + (r"\d" if match[2] else r"\."))
+        pattern = "|".join(sorted(patterns))
         if (
             columns
             and pattern
@@ -233,15 +251,28 @@ class TextChecker:
                     return (
                         f"matches {min(texts)!r} with {pattern!r}, which may assume another format"
                     )
-        elif use.literals and not use.function.startswith(("regexp", "try_")):
-            folded = ", ".join(map(_FOLDED_TEXT.format, ("value", "pattern")))
+        elif use.literals and use.function != "try_strptime":
+            function = f'"{use.function}"'
+            if use.function.startswith("regexp"):
+                tests = [f"has_literal AND {function}(other, '(?i)' || pattern)"]
+            else:
+                folded = ", ".join(map(_FOLDED_TEXT.format, ("value", "pattern")))
+                tests = [
+                    f"has_literal AND {function}(lower(other), lower(pattern))::BOOLEAN",
+                    f"{function}({folded})::BOOLEAN",
+                ]
+            # DuckDB compiles a regular expression once only if it is a constant.
+            matches, possible_matches = (
+                " OR ".join(_bind_pattern(test, it) for it in sorted(use.literals))
+                for test in (f"{function}(value, pattern)::BOOLEAN", " OR ".join(tests))
+            )
             query = f"""
-                SELECT value FROM texts, unnest($patterns::VARCHAR[]) AS patterns(pattern)
-                GROUP BY value
-                HAVING bool_or("{use.function}"({folded})::BOOLEAN)
-                    AND NOT bool_or("{use.function}"(value, pattern)::BOOLEAN)
+                SELECT value FROM (
+                    SELECT value, unnest(list_distinct({_OTHER_SPELLINGS})) AS other
+                    FROM texts WHERE NOT ({matches}))
+                WHERE {possible_matches}
                 """
-            if row := self._facts.query_texts(query, columns, patterns=list(use.literals)):
+            if row := self._facts.query_texts(query, columns):
                 return f"has a constant that misses {row[0]!r} only because of its spelling"
         return None
 
@@ -280,6 +311,14 @@ class TextChecker:
         dated = [it for it in columns if any(map(_needs_date_order, self._facts.get_examples(it)))]
         orders = self._inference.list_date_orders(Origins(dated))
         return len(orders) > 1 and (None in orders or len(set(orders)) > 1)
+
+
+def _bind_pattern(expression: str, pattern: str) -> str:
+    """Replace the names `pattern` and `has_literal` in an SQL `expression` with constants."""
+    has_literal = str(bool(_LITERAL_PART.search(pattern)))
+    return expression.replace("has_literal", has_literal).replace(
+        "pattern", format_argument(pattern)
+    )
 
 
 def _needs_date_order(text: str) -> bool:

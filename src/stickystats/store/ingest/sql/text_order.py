@@ -19,10 +19,12 @@ _ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
 _ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
 _TIMESTAMP_PART = re.compile(r"[ TZ]|(00)?(:00)+Z?")
 _CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
+# The categories of ICD-10-CM that have a second letter.
+_LETTERED_CATEGORY = r"(C[47]A|C7B|D3A|I[15]A|J4A|M1A|O9A|QA\d|Z3A)"
 # Returns a row unless every text with a digit is a hash, or is a name or code such as `5-FU` or
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
 # with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
-# has no number to compare with that of `M10`.
+# has no number to compare with that of `M10`, but only a subcategory shows that it is a code.
 _UNORDERED_NAME_QUERY = r"""
     WITH names AS (
         SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
@@ -40,7 +42,8 @@ _UNORDERED_NAME_QUERY = r"""
     QUALIFY NOT regexp_matches(value, '^(\d+(,\d+)*-)?\pL')
         OR regexp_matches(value, $calendar_text)
         OR padded < lag(padded) OVER (ORDER BY value)
-            AND NOT bool_and(regexp_full_match(value, '[A-Z](\d[\dAB]|A\d)(\.\w{1,4})?')) OVER ()
+            AND NOT (bool_and(regexp_full_match(value, $icd_10_code)) OVER ()
+                     AND bool_or(contains(value, '.')) OVER ())
         OR first_number <> min(first_number) OVER (PARTITION BY template)
         OR regexp_matches(value, '(\pL{3}|\W)(19|20)\d\d$')
             AND min(template) OVER () <> max(template) OVER ()
@@ -53,11 +56,15 @@ def is_order_safe(
     """`texts` has examples of every format of `columns`."""
     constants = {it for it in use.origins if isinstance(it, str) and spelling.has_digit(it)}
     if use.literals and all(map(_CODE_OR_WORD.fullmatch, use.literals)):
-        # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9, V10 is no code.
+        # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9 or V9A, V10 is no code.
         letters = "".join(it[0] for it in use.literals & constants)
-        patterns = [rf"[{letters}]\d$", *map(_format_other_spellings, use.literals & constants)]
+        patterns = [
+            rf"[{letters}]\d(\D|$)",
+            *map(_format_other_spellings, use.literals & constants),
+        ]
         pattern = f"^({'|'.join(patterns)})"
-        return not (letters and facts.has_match(columns, "regexp_matches", pattern))
+        subject = rf"regexp_replace(value, '^{_LETTERED_CATEGORY}[.\d].*', '')"
+        return not (letters and facts.has_match(columns, "regexp_matches", pattern, subject))
     if not use.is_comparison and (groups := _group_parts(facts, use, columns)):
         return all(
             is_order_safe(
@@ -81,7 +88,11 @@ def is_order_safe(
     return _has_one_sortable_format(
         facts, columns, texts, constants - prefixes
     ) or not facts.query_texts(
-        _UNORDERED_NAME_QUERY, columns, texts | constants, calendar_text=CALENDAR_TEXT.pattern
+        _UNORDERED_NAME_QUERY,
+        columns,
+        texts | constants,
+        calendar_text=CALENDAR_TEXT.pattern,
+        icd_10_code=rf"([A-Z]\d\d|{_LETTERED_CATEGORY})(\.\w{{1,4}})?",
     )
 
 

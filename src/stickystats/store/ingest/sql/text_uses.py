@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from stickystats.query.units import ColumnType
@@ -17,6 +17,7 @@ from stickystats.store.ingest.sql.origins import (
     get_constant,
     get_element_type,
     get_function_name,
+    get_input_columns,
     get_type,
     iterate_operands,
     list_text_constants,
@@ -35,6 +36,10 @@ _ORDERING_FUNCTION = re.compile(
 _SELECTING_FUNCTION = re.compile(r"arg_?(min|max)\w*|(min|max)_by")  # Orders by argument 2.
 _ORDERING_NODE = re.compile(r"COMPARE_(LESS|GREATER|BETWEEN|NOT_BETWEEN)\w*|(A|DE)SCENDING")
 _PREDICATE_NODE = re.compile("COMPARE_|CONJUNCTION_")
+_MERGEABLE_TESTS = {
+    "CONJUNCTION_OR": re.compile(r"COMPARE_(EQUAL|IN)|~~\*?|starts_with|contains|regexp_matches"),
+    "CONJUNCTION_AND": re.compile(r"COMPARE_(NOTEQUAL|NOT_IN)|!~~\*?"),
+}
 _EQUALITY_FUNCTION = re.compile(
     r"(list|array)_(contains|has\w*|position|indexof|intersect|unique)"
     r"|map_(contains|extract)|element_at|&&|@>|<@"
@@ -64,6 +69,7 @@ _PERIOD_START_INDEXES = {
     "COMPARE_LESSTHANOREQUALTO": 0,
     "COMPARE_GREATERTHAN": 0,
 }
+_NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
@@ -234,6 +240,8 @@ class PlanTracer:
         kind, function = str(node.get("type")), get_function_name(node)
         if get_function_name(node.get("else_expr") or {}) in PARSED_TYPES:
             return self._trace_expression(node["else_expr"], inputs)  # A parse macro's own casts.
+        if kind in ("CONJUNCTION_OR", "CONJUNCTION_AND"):
+            return self._derive_origins(node, [], self._trace_conjunction(node, inputs))
         operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
@@ -263,6 +271,26 @@ class PlanTracer:
             for partition in node.get("partitions", ()):
                 self._uses.append(TextUse("equality", self._trace_expression(partition, inputs)))
         return self._derive_origins(node, operands, origins)
+
+    def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
+        """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
+        origins = Origins()
+        literals_by_use: dict[tuple[str, str, Origins], frozenset[str]] = {}
+        for child in node["children"]:
+            use_count = len(self._uses)
+            origins |= self._trace_expression(child, inputs)
+            names = (get_function_name(child), child["type"])
+            is_mergeable = any(map(_MERGEABLE_TESTS[node["type"]].fullmatch, names))
+            if is_mergeable and len(self._uses) > use_count and self._uses[-1].literals:
+                use = self._uses.pop()
+                key = (use.kind, use.function, use.origins - use.literals)
+                literals_by_use[key] = use.literals.union(literals_by_use.get(key, ()))
+        for (kind, function, operand), literals in literals_by_use.items():
+            use = TextUse(kind, operand, literals=literals, function=function)
+            if kind == "equality":
+                use = replace(use, origins=operand | literals, is_comparison=True)
+            self._uses.append(use)
+        return origins
 
     def _is_sorted_collection(self, node: Node, origins: Origins, inputs: Columns) -> bool:
         """Return whether `node` is `list_sort(codes)` or like `list(code ORDER BY code)`."""
@@ -294,6 +322,8 @@ class PlanTracer:
                 self._uses += [TextUse("equality", it) for it in operands]
         elif _SUBSTRING_FUNCTION.fullmatch(function):
             self._uses.append(TextUse("substring", operands[0]))
+            if function.startswith("regexp_extract"):
+                self._add_pattern("regexp_matches", operands)
         elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
             self._uses.append(TextUse("null", origins, is_comparison=kind != "OPERATOR_COALESCE"))
         elif _PATTERN_FUNCTION.fullmatch(function):
@@ -316,6 +346,9 @@ class PlanTracer:
         function = {"like_escape": "~~", "ilike_escape": "~~*"}.get(function, function)
         patterns = frozenset(it for it in operands[1] if isinstance(it, str))
         patterns = patterns if patterns == operands[1] else frozenset()
+        flags = (it for operand in operands[2:] for it in operand if isinstance(it, str))
+        if function.startswith("regexp") and any("i" in it for it in flags):
+            patterns = frozenset(f"(?i){it}" for it in patterns)
         self._uses.append(TextUse("pattern", operands[0], literals=patterns, function=function))
         if function == "~~" and (exact := [it for it in patterns if not re.search("[%_]", it)]):
             self._add_comparison("equality", [operands[0], Origins(exact)])
@@ -350,6 +383,10 @@ class DependencyTracer(PlanTracer):
     def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
         if self._operator_kind != "PROJECTION":
             self.used_columns |= origins
+        if get_function_name(node) in PARSED_TYPES:
+            origins = operands[0] | (origins - {Computed.DERIVED})
+        elif node.get("type") not in _NULL_PRESERVING_NODES and get_input_columns(origins):
+            origins |= {Computed.DERIVED}
         # Only text can pass a constant on to a comparison.
         if _PREDICATE_NODE.match(str(node.get("type"))) or (
             "return_type" in node and not _has_text(node)

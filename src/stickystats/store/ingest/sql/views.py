@@ -95,7 +95,7 @@ def check_unread_files(
                 raise LoadError(
                     f"{file} looks like a part of the table {view}, but the query does not read "
                     "it; put the table's files in a directory of its name, or if the file is not "
-                    "needed, leave it out of the sources"
+                    "needed, leave it out of the sources or start its name with _"
                 )
 
 
