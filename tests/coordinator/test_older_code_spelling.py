@@ -61,8 +61,8 @@ def request_codes(coordinator, *code_lists, source=b"{}"):
     [
         ("", UNDOTTED, "'E119'"),
         ("", "[0-9A-Za-z.]+", "'e11.9'"),
-        (DOTTED, f"{DOTTED}|{UNDOTTED}", "'E119*'"),
-        (UNDOTTED, f"{UNDOTTED}|{DOTTED}", "'E11.9'"),
+        ("", UNDOTTED, "'E119*'"),
+        (DOTTED, f"{DOTTED}|[a-z][0-9.]+", "'e11.9'"),
     ],
 )
 def test_ambiguous_code_is_refused_at_no_cost(old_pattern, new_pattern, codes, approving_sites):

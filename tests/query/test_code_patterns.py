@@ -92,14 +92,14 @@ def test_range_that_has_no_expansion_is_refused(pattern):
 @pytest.mark.parametrize(
     ("column", "patterns"),
     [
-        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "M21.6X", "I10X", "A10BX", "NA*"]),
+        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "M21.6X", "I10X", "NA*"]),
         (PLAIN, ["4548-4", "0002-1433", "0002-1433-80", "50090-347", "9734/3-C04.1", "COVID-19"]),
         (PLAIN, ["insulin glargine", "H33z.", "C10..", "a123.", "A12-345", "100-12"]),
         (LOCAL, ["a1", "470", "44054006", "W12-A", "A12-*", "insulin *", "100+"]),
-        (Column("x", "codes", pattern="([0-9A-Z.]|-)+|G[0-9]{4}"), ["G8686", "G868*", "E11.9"]),
+        (Column("x", "codes", pattern="([0-9A-F.]|-)+|G[0-9]{4}"), ["G8686", "G868*", "E11.9"]),
         (
             Column("medications", "codes"),
-            ["A10BA02", "L01XE01", "A10B*", "24 HR metformin", "5-fluorouracil"],
+            ["A10BA02", "L01XE01", "A10B*", "A10BX", "24 HR metformin", "5-fluorouracil"],
         ),
         (UNDOTTED, ["E119", "E116*"]),
         (LOWER_CASE, ["e11.9", "e11*"]),

@@ -10,6 +10,8 @@ import pytest
 from stickystats.query.comparisons import build_code_test
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema import Column, parse_schema
+from stickystats.query.sets import contains_code
+from stickystats.store.ingest.codes import find_spelling_problems
 from stickystats.store.options import LoadError
 from tests.support.loading import create_schema, load_column, validate_csv
 
@@ -98,6 +100,44 @@ def test_filter_finds_a_loaded_code_or_one_of_them_is_refused(tmp_path, pattern,
             build_code_test(create_schema(declaration).columns[0], [text])
             requested.add(text)
     assert loaded == requested and len(loaded) == 1
+
+
+@pytest.mark.parametrize("name", ["diagnoses", "history", "medications"])
+@pytest.mark.parametrize(
+    "pattern", [None, "[0-9A-Z.]+", "[0-9A-Z.]+|[0-9A-Z]+", "[0-9A-Z]+|[0-9A-Z]{3}[.][0-9A-Z]+"]
+)
+@pytest.mark.parametrize("code", ["E11.9", "250.00", "N02.A", "G43.B0", "J09.X1", "W19.XXXA"])
+def test_accepted_filter_matches_each_spelling_that_loads(name, pattern, code):
+    column = Column(name, "codes", pattern=pattern)
+    spellings = (code, code.replace(".", ""))
+    loaded = [it for it in spellings if not find_spelling_problems([it], column)]
+    if name != "diagnoses" and code not in loaded:
+        loaded = [it for it in loaded if it != "N02A"]  # It is ATC there.
+    for text in spellings:
+        for argument in (text, *(text[:end] + "*" for end in range(1, len(text) + 1))):
+            with suppress(InvalidRequest):
+                leaf = build_code_test(column, [argument]).when_true
+                assert all(contains_code(leaf, it) for it in loaded), (argument, loaded)
+
+
+@pytest.mark.parametrize(
+    ("code", "other"), [("E11.9", "E119"), ("E119", "E11.9"), ("E11.*", "E11*")]
+)
+def test_pattern_with_both_spellings_needs_both_in_a_filter(code, other):
+    column = Column("x", "codes", pattern="[0-9A-Z.]+|[0-9A-Z]+")
+    with pytest.raises(InvalidRequest, match="pattern also declares") as error:
+        build_code_test(column, [code])
+    assert f"write has_code(x, {other!r}, {code!r})" in str(error.value)
+    build_code_test(column, [code, other, "I10", "E1*"])
+
+
+def test_icd_code_with_the_letters_of_an_atc_class_loads_once_it_is_declared(tmp_path):
+    assert not find_spelling_problems(["N02.A"], Column("diagnoses", "codes"))
+    build_code_test(Column("medications", "codes"), ["N02A", "N02A*", "N02AA*", "L01XX*"])
+    with pytest.raises(LoadError, match=r"'N02A\*' is accepted as ATC"):
+        load_column(tmp_path, PLAIN, ["N02.A"])
+    declaration = PLAIN + ', pattern = "[0-9A-Z]{3}([.][0-9A-Z]+)?"'
+    assert load_column(tmp_path, declaration, ["N02.A"]) == [["N02.A"]]
 
 
 def test_icd_9_procedure_needs_a_declaration_and_a_serial_number_does_not(tmp_path):

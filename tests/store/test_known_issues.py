@@ -13,7 +13,6 @@ from stickystats.store.options import LoadError
 from tests.support.loading import create_schema, load_column, write_csv
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the schema allows both spellings")
 @pytest.mark.parametrize(
     ("pattern_field", "code"), [("", "N02.A"), (', pattern = "[0-9A-Z.]+|[0-9A-Z]+"', "E11.9")]
 )

@@ -15,6 +15,7 @@ from stickystats.query.codes import (
     is_null_token,
     is_valid_prefix,
     list_dotted_spellings,
+    list_other_spellings,
 )
 from stickystats.query.errors import InvalidRequest, UnmatchableCode, quote_input
 from stickystats.query.predicate import format_column_name
@@ -75,7 +76,7 @@ def _is_any_listed(spellings: list[str], listed: set[str]) -> bool:
 
 def _list_other_spellings(column: Column, pattern: str) -> list[str]:
     stem, star, _ = normalize_code(column, pattern).partition("*")
-    return [it + star for it in list_dotted_spellings(column, stem, is_prefix=bool(star))]
+    return [it + star for it in list_other_spellings(column, stem, is_prefix=bool(star))]
 
 
 def _check_listed_spellings(
@@ -85,11 +86,16 @@ def _check_listed_spellings(
     if _is_any_listed(spellings, listed):
         return
     arguments = ", ".join(map(quote_input, [*spellings, pattern]))
+    stem, star, _ = normalize_code(column, pattern).partition("*")
+    cause = "at a site that has another spelling, which the column's pattern also declares"
+    if list_dotted_spellings(column, stem, is_prefix=bool(star)):
+        cause = (
+            "if that has ICD with the point, and the schema does not declare the spelling (a "
+            f"pattern without a point, such as {UNDOTTED_PATTERN!r}, does)"
+        )
     raise UnmatchableCode(
-        f"code {quote_input(pattern)} can match no code of column {column.name!r} if that has ICD "
-        "with the point, and the schema does not declare the spelling (a pattern or an alternative "
-        f"without a point, such as {UNDOTTED_PATTERN!r}, does); to match either spelling, "
-        f"write has_code({format_column_name(column.name)}, {arguments})"
+        f"code {quote_input(pattern)} can match no code of column {column.name!r} {cause}; to "
+        f"match either spelling, write has_code({format_column_name(column.name)}, {arguments})"
     )
 
 

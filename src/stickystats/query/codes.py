@@ -70,14 +70,18 @@ _ICD_CODE_WITH_SUFFIX = re.compile(
 )
 # ICD's codes without their point, which belongs after group 1.
 _UNDOTTED_ICD_CODES = (
-    # ICD-10, which ends its chapter E at E89. ATC's A10B and A10BA02 and the filler of I10X differ.
-    re.compile(
-        r"(?!E9|[A-DGHJLMNPRSV]\d\d[A-Z]$|.\d\d(?:[A-Z]{2}\d*|X)$)"
-        r"([A-Z]\d[\dAB])[\dA-Z]{1,4}"
-    ),
+    re.compile(r"(?!E9)([A-Z]\d[\dAB])[\dA-Z]{1,4}"),  # ICD-10, which ends its chapter E at E89.
     re.compile(r"(E(?:[89]\d|0[0-2])\d|\d{3})\d\d?"),  # ICD-9's external causes and diagnoses.
     re.compile(r"(\d\d)\d\d"),  # ICD-9's procedures.
 )
+_ATC_GROUP = "[A-DGHJLMNPRSV]"
+_ATC_SUBSTANCE = re.compile(r".\d\d[A-Z]{2}\d+")
+# N02A is ATC's opioids, and ICD-10-CM's N02.A. The column's name selects which one is refused
+# without a declaration: N02A in a column of diagnoses, and N02.A in the load of any other.
+_ATC_CLASS = re.compile(rf"{_ATC_GROUP}\d\d[A-Z]{{1,2}}|.\d\d(?!XX)[A-Z]{{2}}")
+_DOTTED_ATC_CLASS = re.compile(rf"({_ATC_GROUP}\d\d)\.([A-Z])")
+_DIAGNOSIS_COLUMN_NAME = re.compile(r"diagnos|icd|(?<![a-z])dx", re.IGNORECASE)
+_CODE_WITH_FILLER = re.compile(r".\d\dX")  # Such as I10X.
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. The prefix e or e1 could also start a name, so only the
 # column's name identifies it.
@@ -148,10 +152,7 @@ def list_dotted_spellings(column: Column, code: str, is_prefix: bool = False) ->
     There are none if the column declares its spelling: it ignores the point, or some alternative
     of its pattern allows `code` only without one.
     """
-    if "." in code or "." in column.ignore_characters:
-        return []
-    matches = filter(None, (expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES))
-    spellings = [f"{match[1]}.{code[match.end(1) :]}" for match in matches]
+    spellings = _insert_points(column, code, is_prefix)
     if not spellings or column.pattern is None:
         return spellings
     is_valid = is_valid_prefix if is_prefix else is_valid_code
@@ -159,6 +160,47 @@ def list_dotted_spellings(column: Column, code: str, is_prefix: bool = False) ->
         if is_valid(alternative, code) and not any(is_valid(alternative, it) for it in spellings):
             return []
     return [it for it in spellings if is_valid(column, it)]
+
+
+def list_other_spellings(column: Column, code: str, is_prefix: bool) -> list[str]:
+    """Return the other spellings in which a load can have accepted the normalized ICD `code`."""
+    is_valid = is_valid_prefix if is_prefix else is_valid_code
+    if "." not in code:
+        spellings = _insert_points(column, code, is_prefix)
+        return [it for it in spellings if column.pattern is None or is_valid(column, it)]
+    if column.pattern is None:
+        return []
+    undotted = code.replace(".", "")
+    # The prefix E11. needs one more digit to have the shape of a code.
+    for text in (undotted, undotted + "0") if is_prefix else (undotted,):
+        if (
+            is_valid(column, text)
+            and any(it.startswith(code) for it in _insert_points(column, text, is_prefix))
+            and not list_dotted_spellings(column, text, is_prefix)
+        ):
+            return [undotted]
+    return []
+
+
+def find_atc_spelling(column: Column, code: str) -> str | None:
+    """Return N02A for the ICD `code` N02.A, if a filter on `column` accepts that alone, as ATC."""
+    if not (match := _DOTTED_ATC_CLASS.match(code)):
+        return None
+    prefix = match[1] + match[2]
+    is_valid = column.pattern is None or is_valid_prefix(column, prefix)
+    return prefix if is_valid and not list_other_spellings(column, prefix, True) else None
+
+
+def _insert_points(column: Column, code: str, is_prefix: bool) -> list[str]:
+    """Return the ICD codes that have the characters of `code`, whatever the column's pattern."""
+    if "." in code or "." in column.ignore_characters or _ATC_SUBSTANCE.fullmatch(code):
+        return []
+    if _ATC_CLASS.fullmatch(code) and not _DIAGNOSIS_COLUMN_NAME.search(column.name):
+        return []
+    if not is_prefix and _CODE_WITH_FILLER.fullmatch(code):
+        return []
+    matches = filter(None, (expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES))
+    return [f"{match[1]}.{code[match.end(1) :]}" for match in matches]
 
 
 @lru_cache(maxsize=256)

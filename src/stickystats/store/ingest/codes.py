@@ -15,6 +15,7 @@ from stickystats.query.codes import (
     LOWER_CASE_ERROR,
     UNDOTTED_PATTERN,
     describe_code_error,
+    find_atc_spelling,
     is_null_token,
     list_dotted_spellings,
 )
@@ -303,6 +304,7 @@ def find_ambiguous_codes(vocabulary: Collection[str], column: Column) -> list[st
         for code in vocabulary
         if code[:1] not in serial_letters and not _COMPLETE_EXTERNAL_CAUSE.fullmatch(code)
         if list_dotted_spellings(column, code)
+        or find_atc_spelling(column, code)
         or (column.pattern is None and _ICD_9_PROCEDURE.fullmatch(code))
     ]
 
@@ -344,6 +346,14 @@ def find_spelling_problems(vocabulary: Collection[str], column: Column) -> list[
 def _find_point_problems(vocabulary: Collection[str], column: Column) -> list[Problem]:
     if not (codes := find_ambiguous_codes(vocabulary, column)):
         return []
+    if atc_code := find_atc_spelling(column, codes[0]):
+        description = (
+            f"the code {quote_value(codes[0])} looks like ICD, but a query for '{atc_code}*' is "
+            "accepted as ATC and would miss it; declare a pattern that requires the point, such as "
+            "'[0-9A-Z]{3}([.][0-9A-Z]+)?', or for a new dataset ignore_characters = \".\". If "
+            f"the column has both systems, pass --exact-spelling {column.name!r}"
+        )
+        return [Problem(column.name, "needs a declared spelling", description, 0, Counter(codes))]
     if spellings := list_dotted_spellings(column, codes[0]):
         cause = f"looks like ICD without the point, so a query for {spellings[0]!r}"
         pattern = "|".join(filter(None, [column.pattern, UNDOTTED_PATTERN]))
