@@ -5,7 +5,7 @@
 **Cause.** The absent site may know that the token was revoked, so a cold start admitted none of its releases.
 
 **Fix.** The request is logged as *provisional*, and gets no attempt until its sites have reported or the operator has confirmed.
-A requester is removed if its token is revoked or suspended meanwhile, or if the rollback id changes. Without one, the request is refused.
+A requester is removed if its token is revoked or suspended meanwhile, or if the rollback id changes. Without one, the request makes no new draw.
 
 **Tests.** `tests/coordinator/test_provisional_requests.py`, and
 `test_release_waits_for_an_absent_site_whose_drop_needs_confirmation` in `tests/recovery/test_cold_start.py`.
@@ -15,5 +15,4 @@ A requester is removed if its token is revoked or suspended meanwhile, or if the
 **Rejected.** Before there is a roster, a site that never started still blocks administrators' changes until `network confirm-sites`.
 Disks from before a site's first start look the same. On a running cluster, only this wait kept a replaced administrator's token from creating an analyst.
 
-**Open.** If a backup holds a provisional request that was saved later, a restore refuses it until the repair, and that releases its idempotency key.
-After a rotation, a retry with that key is then a new, charged release. `test_rollback_keeps_the_idempotency_key_of_a_saved_release` shows it.
+**What failed.** At first a rollback refused the request outright: see `bug-restore-releases-key.md`.

@@ -19,8 +19,8 @@ everybody. The Python client sends the request again by itself.
 
 **What failed.** An independent tester (a model) found that a waiting `POST` of such a spelling still got
 `snapshot_retired`. It now gets `release_split` too. The drop had also released its key, so after a rotation it was
-drawn and charged again. The key now stays bound unless the first successor is refused. If the spelling needs its own
-release, and only that is refused, its sender must use a new key for a later snapshot.
+drawn and charged again. The key then followed the first successor, which another tester (a model) showed to be
+wrong if the spelling needs its own release: see `bug-unstored-spelling-keeps-key.md`.
 
 **Found on the way.** A successor lost `requires_charged_draws`, so a request that had been refused before a restore
 could be charged after a drop. `tests/coordinator/test_supersession.py` shows it.

@@ -12,3 +12,5 @@ tester (a model) found.
 **Test.** `tests/integration/test_call_copies.py`.
 
 **Cost.** Those calls take a replicated write, and leave a record. The Python client's repeats have keys, and are unchanged.
+
+For the other statuses, see `bug-late-copy-after-revocation.md`.

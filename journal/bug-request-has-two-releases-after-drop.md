@@ -19,10 +19,7 @@ a repeat. Other paths ignored that preference, so a repeat got another document,
 
 **Cost.** During a drop's sweep, new requests also wait if no remaining site uses the newest schema.
 
-**What cannot be fixed.** Version 0.5.0 logged the same entry for a pooled margin and for its explicit cost. After a
-drop, the first needs a higher cost and the second must not pay more, so no rule is right for both. The release keeps
-its cost, and its document states the true interval. A retry with its key before the drop supplies the body.
-An equal margin that is first sent after the drop gets that release too, and its estimate states the larger margin.
+**What cannot be fixed.** A pooled margin from version 0.5.0 keeps its cost: see `bug-upgraded-pooled-margin.md`.
 
 Equal margins that were admitted at different site counts are two statistics from the start. If both are attempts, a
 site may have charged each, so a further drop must finish both.

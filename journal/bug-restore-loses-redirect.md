@@ -1,13 +1,33 @@
-# A restore loses the redirects of a drop (open)
+# A restore lost the redirects of a drop, or ran an ended request again
 
-**Found by** an independent tester (a model).
+**Found by** two independent testers (models).
 
-**How it shows.** Requests are pending at the coordinator's backup. A drop supersedes them, and their successors are
-published. If the dropped site runs at the restore, the old ids answer `site_policy`, also after every repair. The new
-ids and pinned repeats return the same bytes at no charge. The refusal releases the keys, so a retry uses the current
-snapshot, and is charged if it needs new draws there.
+**How it showed.** Requests were pending at the coordinator's backup, and the restore lost a drop.
 
-**Cause.** The restored coordinator prepares the requests on the old roster, which the sites have unpinned. No site holds
-a redirect, and a refusal stores no definitions, so a repair cannot match it with a recovered release. No fix was built.
+- If the dropped site ran, the old ids answered `site_policy`, also after every repair. The refusal released the keys, so
+  a retry after a rotation was a new, charged release.
+- If it was down, the recovered drop superseded the requests again. A pooled release was then charged a second time if it
+  had been published before the drop, or if t or the roster had changed since. A refused request was published.
 
-**Test.** The expected failure in `tests/coordinator/test_unpublished_commits.py`.
+**Cause.** The restored coordinator treated such a request as still open. The sites had unpinned its roster.
+
+**Fix.** A site unpins a roster only once no request uses it, so its view proves that the request ended in the lost entries.
+
+1. A request from before a rollback does not start while a site's view lacks the active roster, or is not yet logged.
+2. If every site had committed it, the repair recovers its document.
+3. Otherwise the recovered drop redirects it to its recovered successor. That is looked for on each recovered network
+   snapshot with the same snapshots at the sites that stayed, and under each t that was used there.
+4. Without one, it continues with `requires_charged_draws`, and so is refused at no cost unless its draws are paid for.
+
+**Test.** `tests/coordinator/test_lost_rosters.py`. It replaces an expected failure that logged the refusal itself, which
+the leader no longer does.
+
+**Cost.** Until the repair, such a request waits, and so do the dataset's releases that are queued behind it. The sites
+would refuse those anyway. `cluster status` names the remedy.
+
+**What failed.** With steps 1, 2 and 4 alone, the tester's script passed, but its output showed that a later drop or
+change of t still released the key. Storing the refused request, and matching it at the repair, was rejected: a
+retry before the repair would already have a new release.
+
+**What remains.** No site unpins the roster if every site was dropped, or if the coordinator failed before the drop's
+last release had finished on a transitional roster. The old id can then be refused. No site can prove more.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
+from stickystats.coordinator.state.rollback import record_rollback
 from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_waiting_count
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import (
@@ -168,3 +169,27 @@ def test_equal_margins_share_a_release_after_two_drops(quota):
         log.finish_roster_change()
         log.submit_command(commands.UpdateQuota("ada", {DATASET: quota}))
     assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)
+
+
+@pytest.mark.parametrize("state_in_backup", ["saved", "pending", "unknown"])
+def test_recovered_release_answers_a_margin_only_if_that_has_no_earlier_release(state_in_backup):
+    log = CoordinatorLog()
+    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
+    definitions = build_admit_command(log, body).definitions
+    log.change_roster(SITES[:2])
+    own_statistic = get_explicit_statistic(build_admit_command(log, body))
+    if state_in_backup != "unknown":
+        expected_id = log.admit_count(MARGIN, key="key").release_id
+    if state_in_backup == "saved":
+        log.publish_release(expected_id)
+    record_rollback(log.machine.state)
+    log.start_incarnation()
+    fields = (log.dataset.network_snapshot_id, definitions, ("1",), "bob", b"x")
+    release = commands.RecoveredRelease(*fields, inherited_contexts=((1, 2), (1, 3)))
+    log.submit_command(commands.RecoverReleases({}, (release,)))
+    if state_in_backup == "unknown":
+        expected_id = log.admit_count(get_explicit_statistic(release)).release_id
+    assert log.admit_count(MARGIN, key="key").release_id == expected_id
+    if state_in_backup != "saved":
+        log.publish_release(log.admit_count(own_statistic).release_id)
+    assert log.admit_count(MARGIN, key="key").release_id == expected_id

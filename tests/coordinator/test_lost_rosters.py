@@ -2,6 +2,7 @@
 
 import pytest
 
+from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.redirects import follow_analyst
 from stickystats.coordinator.state.rollback import record_rollback
@@ -38,8 +39,8 @@ def read_final_document(coordinator, release_id):
 
 @parametrize_output
 @pytest.mark.parametrize("outcome", ["superseded", "published", "refused"])
-@pytest.mark.parametrize("is_retired", [False, True])
-def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome, is_retired):
+@pytest.mark.parametrize("change", ["rotation", "retirement", "threshold", "drop"])
+def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome, change):
     old_id = admit_count(coordinator, output)
     with coordinator.roll_back_on_exit():
         coordinator.sites[SITES[0]].submit(UpdatePolicy(DATASET, is_paused=outcome == "refused"))
@@ -48,7 +49,11 @@ def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome,
         dropped_site = coordinator.sites.pop(SITES[2])
         coordinator.change_roster(*SITES[:2])
         coordinator.settle_messages()
-        coordinator.publish_snapshot(SITES[0], "next", is_retired)
+        coordinator.publish_snapshot(SITES[0], "next", change == "retirement")
+        if change == "threshold":
+            set_max_colluding(coordinator.sites[SITES[0]], 1)
+        elif change == "drop":
+            coordinator.change_roster(SITES[0])
         coordinator.sites[SITES[2]] = dropped_site
         expected_document = read_final_document(coordinator, old_id)
         assert bool(expected_document) == (outcome != "refused")
@@ -56,6 +61,8 @@ def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome,
     request = coordinator.machine.state.requests[old_id]
     assert coordinator.application.get_waiting_sites(request) == list(SITES[:2])
     assert coordinator.recover_history() == []
+    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
+        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
     assert not coordinator.machine.state.requests
     assert read_final_document(coordinator, old_id) == expected_document
     if expected_document:

@@ -144,12 +144,27 @@ def test_refusal_releases_the_key_of_an_unstored_spelling(log):
     assert request.network_snapshot_id == log.dataset.network_snapshot_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another release has its key group")
-def test_own_refusal_releases_the_key_of_an_unstored_spelling(log):
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_own_refusal_releases_the_key_of_an_unstored_spelling(log, is_admitted):
     admit_max_spellings(log)
     admit_pooled_count(log, FEMALE, "bob")
     replace_site(log)
-    log.refuse_release(admit_pooled_count(log, FEMALE, "bob"))
+    if is_admitted:
+        log.refuse_release(admit_pooled_count(log, FEMALE, "bob"))
+    else:
+        log.update_policy("site-a", blocked_analysts=("bob",))
+        assert not admit_pooled_count(log, FEMALE, "bob")
+        log.update_policy("site-a", blocked_analysts=())
     log.rotate_snapshot("site-a", "s1")
     request = log.requests[admit_pooled_count(log, FEMALE, "bob")]
     assert request.network_snapshot_id == log.dataset.network_snapshot_id
+
+
+def test_refusal_of_another_request_keeps_the_key_of_an_unstored_spelling(log):
+    old_id = admit_max_spellings(log)
+    admit_pooled_count(log, FEMALE, "bob")
+    replace_site(log)
+    log.publish_release(expected_id := admit_pooled_count(log, FEMALE, "bob"))
+    log.refuse_release(log.get_final_release(old_id, "ada").release_id)
+    log.rotate_snapshot("site-a", "s1")
+    assert admit_pooled_count(log, FEMALE, "bob") == expected_id

@@ -76,7 +76,7 @@ def test_late_copies_get_the_outcomes_that_need_no_change(network):
     assert network.request_release(statistics, headers=create_headers("b", 0)).body == expected
 
 
-def test_failed_read_is_not_logged(network):
+def test_oversized_request_is_logged_but_a_failed_read_is_not(network):
     def get_last_index():
         result = run_command("cluster", "status", network.directory / "coordinator", "--json")
         return json.loads(result.stdout)["nodes"][0]["details"]["last_index"]
@@ -86,3 +86,9 @@ def test_failed_read_is_not_logged(network):
         headers = {"Call-Id": f"{number:032x}.0"}
         assert network.call_api("GET", "/v1/analysts/rina", headers=headers).status == 404
     assert get_last_index() - first_index < call_count
+
+    first_index, statistics = get_last_index(), [ages.create_new_count() for _ in range(51)]
+    for number in range(call_count):
+        headers = {"Call-Id": f"{number:032x}.0"}
+        assert network.request_release(statistics, headers=headers).status == 413
+    assert get_last_index() - first_index >= call_count

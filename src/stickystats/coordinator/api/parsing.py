@@ -80,10 +80,13 @@ class BodyParser:
             result = await self._build_command_on(caller, request, None, network_id)
             release_id = result[1].get_release_id(network_id)
             is_target = release_id in (redirect.release_id, *redirect.targets_by_source.values())
-            if not is_target and idempotency_key is not None and new_key is None:
+            if idempotency_key is not None and new_key is None:
                 if redirect.targets_by_analyst.get(caller.name) == ():
-                    continue  # Its source was not stored, so it has no release yet.
-                raise create_conflict_error(idempotency_key)
+                    # Its source was not stored, so it has no release yet.
+                    result = replace(result[0], redirected_key=idempotency_key), result[1]
+                    continue
+                if not is_target:
+                    raise create_conflict_error(idempotency_key)
             if not is_target or not self._backend.machine.admission.is_admitted(release_id):
                 return original
         request.source_digest = get_source_digest(result[0].source)
@@ -202,7 +205,9 @@ class BodyParser:
         record, cached = archive.get_network(network_id).record, request.parsed_body
         name, has_fixed_costs = record.dataset, cached and not cached.canonical.has_margin
         dataset = self._backend.machine.state.datasets[name]
-        for version, site_count in archive.list_inherited_contexts(network_id):
+        contexts, own_id = archive.list_inherited_contexts(network_id), b""
+        # The network snapshot's own context marks a recovered release, and so is listed with one.
+        for version, site_count in sorted(contexts, key=lambda item: item != record.context):
             if has_fixed_costs and version == record.schema_version:
                 continue
             schema = dataset.schemas[version - 1]
@@ -213,7 +218,13 @@ class BodyParser:
                 continue
             parsed = ParsedBody(name, pinned_id, version, schema, pooling, result)
             release_id = parsed.get_release_id(network_id)
-            if self._backend.machine.admission.is_inherited(release_id, (version, site_count)):
+            admission = self._backend.machine.admission
+            if (version, site_count) == record.context:
+                own_id = release_id
+            elif admission.is_inherited(release_id, (version, site_count)) and not (
+                admission.is_inherited(release_id, record.context)
+                and admission.prefers_own_form(own_id, release_id)
+            ):
                 return parsed
         if has_fixed_costs:
             return None

@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 
 EXPANDED_BODY_CACHE_BYTES = 16 << 20
 # The final refusals of an authenticated caller that a handler decides without a log entry.
-_LOGGED_CODES = ("invalid_request", "not_found", "idempotency_conflict")
+_LOGGED_CODES = ("invalid_request", "not_found", "too_large", "idempotency_conflict")
 _READING_POST_ROUTES = ("POST /v1/estimates", "POST /v1/releases/{id}/intervals")
 
 

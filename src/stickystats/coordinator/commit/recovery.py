@@ -23,11 +23,11 @@ RECOVER_METHOD = "recover_history"
 TICK_MS = 100.0
 POLL_TIMEOUT_MS = 15_000.0  # A run that nobody has polled for this long is dropped.
 RUN_ID_BYTES = 20
+MAX_ACTIVE_RUNS = 4  # Per site. A further one starts once one of them has ended.
 
 
 @dataclass(slots=True)
 class _PolledRun:
-    request_id: int
     run: RecoveryRun
     task: Task[None] | None  # `None` once it has finished.
     polled_ms: float
@@ -40,7 +40,7 @@ class Recoveries:
         self._services = services
         self._nonce = nonce
         self._run_count = 0
-        self._runs: dict[str | None, _PolledRun] = {}  # By site.
+        self._runs: dict[tuple[str | None, int], _PolledRun] = {}  # By site and request id.
         self.deadline_ms = math.inf
 
     def poll_run(self, site: str | None, request_id: int, now_ms: float) -> tuple[str, ...] | None:
@@ -48,13 +48,15 @@ class Recoveries:
 
         Return what could not be recovered, or `None` until the run has finished.
         """
-        polled = self._runs.get(site)
-        if polled is None or polled.request_id != request_id:
+        if (polled := self._runs.get((site, request_id))) is None:
+            active_sites = [key[0] for key, item in self._runs.items() if item.task is not None]
+            if active_sites.count(site) >= MAX_ACTIVE_RUNS:
+                return None
             self._run_count += 1
             run_id = hash_fields("recovery", self._nonce, self._run_count.to_bytes(8))
             run = RecoveryRun(self._services, run_id[:RUN_ID_BYTES], now_ms)
             task = _recover_history(run, site)
-            polled = self._runs[site] = _PolledRun(request_id, run, task, now_ms)
+            polled = self._runs[site, request_id] = _PolledRun(run, task, now_ms)
             self.deadline_ms = now_ms
         polled.polled_ms = now_ms
         return tuple(polled.run.problems) if polled.task is None else None
@@ -69,10 +71,10 @@ class Recoveries:
 
     def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         output: list[tuple[Peer, bytes]] = []
-        for site, polled in list(self._runs.items()):
+        for key, polled in list(self._runs.items()):
             polled.run.now_ms = now_ms
             if now_ms - polled.polled_ms >= POLL_TIMEOUT_MS:
-                del self._runs[site]
+                del self._runs[key]
             elif polled.task is not None:
                 try:
                     next(polled.task)

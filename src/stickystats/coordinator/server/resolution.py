@@ -14,6 +14,7 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
+from stickystats.coordinator.state.lost_rosters import list_successor_network_ids
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request, get_source_digest
 from stickystats.coordinator.state.restrictions import list_older_schemas
@@ -21,6 +22,7 @@ from stickystats.query.errors import InvalidRequest
 from stickystats.query.form_version import get_form_version
 from stickystats.query.identity import get_release_id
 from stickystats.query.limits import MAX_REQUEST_DEFINITION_BYTES
+from stickystats.query.pooled import PooledMechanism
 from stickystats.query.pricing import get_definition_cost
 from stickystats.query.request import Pooling
 from stickystats.query.restriction import restrict_definitions
@@ -39,6 +41,8 @@ class _Target(NamedTuple):
     pooling: Pooling
     inherited_schemas: dict[tuple[int, int], bytes]  # By inherited context.
     older_schemas: dict[bytes, bytes]  # By digest; see `state.restrictions`.
+    # Each network snapshot id, schema and pooling of `ResolvedForm.recovered_ids`.
+    recovered_targets: list[tuple[bytes, bytes, Pooling]]
 
 
 def create_resolution_job(
@@ -56,9 +60,24 @@ def create_resolution_job(
             for context in machine.archive.list_inherited_contexts(network_id)
         },
         list_older_schemas(machine.registry, network),
+        _list_recovered_targets(machine, request),
     )
     empty = ResolvedForm(request.release_id, network_id, ())
     return partial(_resolve_sources, empty, tuple(request.sources), target)
+
+
+def _list_recovered_targets(
+    machine: CoordinatorMachine, request: Request
+) -> list[tuple[bytes, bytes, Pooling]]:
+    dataset, archive, targets = machine.state.datasets[request.dataset], machine.archive, []
+    form_version = get_form_version(dataset.lineage)
+    for network_id in list_successor_network_ids(archive, request):
+        schema_version, site_count = archive.get_network(network_id).record.context
+        for max_colluding in archive.list_pooled_thresholds(network_id) or [0]:
+            mechanism = PooledMechanism(network_id.hex(), site_count, max_colluding)
+            pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
+            targets.append((network_id, dataset.schemas[schema_version - 1], pooling))
+    return targets
 
 
 def _resolve_sources(
@@ -79,15 +98,19 @@ def _resolve_sources(
 
 
 def _resolve_source(empty: ResolvedForm, source: bytes, target: _Target) -> ResolvedForm:
-    schema, pooling, inherited_schemas, older_schemas = target
-    inherited_ids = []
+    schema, pooling, inherited_schemas, older_schemas, recovered_targets = target
+    inherited_ids, recovered_ids = [], []
+    for network_id, recovered_schema, recovered_pooling in recovered_targets:
+        with suppress(InvalidRequest):
+            result = canonicalize_body(source, recovered_schema, recovered_pooling)
+            recovered_ids.append(get_release_id(network_id, result.statistic_ids))
     for context, inherited_schema in inherited_schemas.items():
         inherited_pooling = Pooling(pooling.unit, context[1], None, pooling.form_version)
         with suppress(InvalidRequest):
             result = canonicalize_body(source, inherited_schema, inherited_pooling)
             release_id = get_release_id(empty.network_snapshot_id, result.statistic_ids)
             inherited_ids.append((release_id, context))
-    form = replace(empty, inherited_ids=tuple(inherited_ids))
+    form = replace(empty, inherited_ids=tuple(inherited_ids), recovered_ids=tuple(recovered_ids))
     try:
         result = canonicalize_body(source, schema, pooling)
         costs = tuple(get_definition_cost(item, pooling.unit) for item in result.definitions)

@@ -237,6 +237,7 @@ class Admission:
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
             self._archive.rebind_key_groups(request.release_id)
+            self._archive.add_recovered_network_id(request.dataset, request.network_snapshot_id)
             self.retry_waiting(request.dataset)
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:

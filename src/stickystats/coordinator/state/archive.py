@@ -30,6 +30,7 @@ RELEASE_PREFIX = _RELEASE
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
+_RECOVERED_NETWORKS = b"N"
 _POOLED_SUFFIX = b"p"
 
 
@@ -393,6 +394,15 @@ class Archive:
         encoded = self._records.get(_RECOVERABLE_KEYS + release_id) or b""
         for start in range(0, len(encoded), 8):
             self._records.put(_RELEASED_KEYS + encoded[start : start + 8], b"\x01")
+
+    def list_recovered_network_ids(self, dataset: str) -> list[bytes]:
+        """Return the network snapshots that have a recovered release, in order of recovery."""
+        record = self._records.get(_RECOVERED_NETWORKS + dataset.encode())
+        return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
+
+    def add_recovered_network_id(self, dataset: str, network_id: bytes) -> None:
+        if network_id not in (ids := self.list_recovered_network_ids(dataset)):
+            self._records.put(_RECOVERED_NETWORKS + dataset.encode(), encode([*ids, network_id]))
 
     def has_unsettled_attempt(self, number: int) -> bool:
         return self._records.get(_UNSETTLED + number.to_bytes(8)) is not None

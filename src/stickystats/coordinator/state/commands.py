@@ -81,6 +81,8 @@ class ResolvedForm(Message, frozen=True):
     # Its release id in each inherited context of the network snapshot, with that context.
     inherited_ids: tuple[tuple[bytes, tuple[int, int]], ...] = ()
     restricted_ids: tuple[tuple[bytes, tuple[bytes, ...]], ...] = ()  # The items of `IdsBySchema`.
+    # Its release ids where the entries that a rollback lost can have published it.
+    recovered_ids: tuple[bytes, ...] = ()
 
 
 class ResolveRequest(ResolvedForm, frozen=True, tag=60):

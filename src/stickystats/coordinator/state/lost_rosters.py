@@ -8,6 +8,7 @@ document or the roster. A recovered drop supersedes it again.
 
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Request
+from stickystats.query.pooled import read_mechanism
 
 
 def list_sites_without_roster(
@@ -29,3 +30,21 @@ def has_lost_outcome(state: CoordinatorState, archive: Archive, request: Request
         return False
     network = archive.get_network(request.target_network_id or request.network_snapshot_id)
     return bool(list_sites_without_roster(state, archive, network.record.roster_id))
+
+
+def list_successor_network_ids(archive: Archive, request: Request) -> list[bytes]:
+    """Return the recovered network snapshots to which lost drops can have moved `request`."""
+    if not request.requires_charged_draws:
+        return []
+    old = archive.get_network(request.network_snapshot_id).snapshots_by_site
+    is_pooled, network_ids = read_mechanism(request.definitions[0]) is not None, []
+    for network_id in archive.list_recovered_network_ids(request.dataset):
+        new = archive.get_network(network_id).snapshots_by_site
+        common_sites = old.keys() & new.keys()
+        if (
+            len(common_sites) < len(old)
+            and (is_pooled or len(common_sites) in (0, len(new)))
+            and all(old[site] == new[site] for site in common_sites)
+        ):
+            network_ids.append(network_id)
+    return network_ids

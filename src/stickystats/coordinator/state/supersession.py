@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
-from stickystats.coordinator.state.lost_rosters import has_lost_outcome
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome, list_successor_network_ids
 from stickystats.coordinator.state.model import (
     UNSTORED_SOURCE,
     CoordinatorState,
@@ -130,11 +130,16 @@ class Supersession:
             self._add_successor(part, request, keeps_votes=False)
         for key_group in sorted(ended_groups):
             self._archive.release_key_group(key_group)
+        old.target_network_id = successors[0][1].target_network_id or network_id
         self._archive.put_redirect(old.release_id, create_redirect(old, targets))
         self._state.datasets[old.dataset].needs_retry = True
 
     def _resolve_form(self, old: Request, form: ResolvedForm) -> Request | None:
         network_id = form.network_snapshot_id
+        for release_id in form.recovered_ids:
+            if isinstance(saved := self._archive.get_release(release_id), Saved):
+                saved_id = self._archive.get_catalogue_entry(saved.number).network_snapshot_id
+                return replace(old, release_id=release_id, target_network_id=saved_id)
         for release_id, context in form.inherited_ids:
             if context in self._archive.list_inherited_contexts(release_id):
                 # That release is open or saved, and answers every repeat on this snapshot.
@@ -201,7 +206,11 @@ class Supersession:
         update_settling_flag(self._state, self._archive, name)
 
     def _supersede_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
-        old.requires_charged_draws |= has_lost_outcome(self._state, self._archive, old)
+        if is_lost := has_lost_outcome(self._state, self._archive, old):
+            old.requires_charged_draws = True
+            self._archive.add_recoverable_key_groups(old.release_id, old.key_groups)
+            if keeps_votes:
+                network_id = self._find_recovered_network(old) or network_id
         if old.attempt:
             self._ledger.refund(old)
         contexts = self._list_other_contexts(old, network_id, old.has_margin)
@@ -214,12 +223,21 @@ class Supersession:
             and has_category(old.definitions)
             and list_older_schemas(self._registry, network)
         )
-        if (contexts or is_restricted) and not keeps_votes:
+        if (contexts or is_restricted or (is_lost and old.sources)) and not keeps_votes:
             return self._defer_request(old, network_id)
         request = self._keep_definitions(old, network_id)
         self._archive.put_redirect(old.release_id, Redirect(request.release_id))
         self._queue.remove_request(old)
         self._add_successor(old, request, keeps_votes)
+
+    def _find_recovered_network(self, old: Request) -> bytes | None:
+        """Return the id of a network snapshot on which a lost successor of `old` is saved."""
+        statistic_ids = list(map(get_statistic_id, old.definitions))
+        for network_id in list_successor_network_ids(self._archive, old):
+            release_id = get_release_id(network_id, statistic_ids)
+            if isinstance(self._archive.get_release(release_id), Saved):
+                return network_id
+        return None
 
     def _keep_definitions(self, old: Request, network_id: bytes) -> Request:
         """Return the successor with the same statistics, and let a repeat find it."""
