@@ -4,26 +4,33 @@ from collections import defaultdict
 from dataclasses import dataclass
 from decimal import Decimal
 
+from stickystats.coordinator.commit.attempts import combine_refusals
+from stickystats.coordinator.commit.driver import MAX_READMISSIONS
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.cold_start import INVALIDATED_REQUEST_MESSAGE
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
-from tests.simulation.api import INVALID_REQUEST, submit_body
+from tests.simulation.api import COLD_START_REFUSAL, INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
     POOLED_QUERIES,
+    WARD_QUERIES,
     WORKLOAD_QUERIES,
     create_admit_command,
     create_request_body,
+    get_draw,
 )
 from tests.simulation.lost_time import may_lost_time_refuse
 from tests.simulation.model import is_allowed
+from tests.simulation.request_lifetimes import get_request_key
 from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
 
 ANALYST_NAMES = ("ana", "ben", "cho")
+CLOSED_NUMBERS_DETAIL = combine_refusals({}).detail
 
 
 @dataclass(eq=False)
@@ -39,7 +46,7 @@ class Submission:
 
 
 def get_requested_definitions(attempt):
-    return tuple(map(get_requested_definition, attempt.call.definitions))
+    return get_request_key(attempt.call.definitions)
 
 
 class Analysts:
@@ -48,7 +55,7 @@ class Analysts:
         self._dataset = dataset
         self._queries = WORKLOAD_QUERIES[: world.profile.query_count]
         if world.profile.extends_schema:
-            self._queries += NEW_COLUMN_QUERIES
+            self._queries += 2 * NEW_COLUMN_QUERIES + WARD_QUERIES
         self._submissions = []
         self._ids_by_key = {}
         self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
@@ -126,7 +133,7 @@ class Analysts:
         return submission.rollback_count != self._model.rollback_count
 
     def _submit_command(self, node, submission):
-        """Retry a stale command as the API does."""
+        """Retry a stale command as the API does, and a 503 as the client does."""
         command, queries = submission.command, submission.queries
         body = create_request_body(queries, command.network_snapshot_id, command.dataset)
         # A simulated margin has the same cost on every roster, but is resolved again all the same.
@@ -137,9 +144,14 @@ class Analysts:
             outcome = yield submit_body(
                 node, command.analyst, body, command.idempotency_key, **changes
             )
-            if not (outcome and outcome.refusal and outcome.refusal.code == STALE_SCHEMA):
+            if not (outcome and outcome.refusal and self._is_transient(outcome.refusal)):
                 return outcome
             yield 20
+
+    def _is_transient(self, refusal):
+        if refusal.code == "unavailable" and "since the coordinator's rollback" in refusal.detail:
+            return self._model.rollback_count > 0
+        return refusal.code == STALE_SCHEMA or refusal == COLD_START_REFUSAL
 
     def _fetch_release(self, submission, release_id, node, known_replica):
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
@@ -181,9 +193,7 @@ class Analysts:
     def _check_release(self, submission):
         model, command, release_id = self._model, submission.command, submission.release_id
         attempt, _, network_id = model.releases[release_id]
-        require(
-            get_requested_definitions(attempt) == command.definitions, "P3: got another release"
-        )
+        self._check_definitions(submission.queries, attempt)
         self._world.counters["new column released"] += any(
             query.schema_version > 1 for query in submission.queries
         )
@@ -211,6 +221,21 @@ class Analysts:
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 
+    def _check_definitions(self, queries, attempt):
+        """The form of schema version 1 omits rows of any snapshot that has version 2."""
+        model = self._model
+        has_new_values = any(
+            model.sites[name].schema_versions[snapshot] > 1
+            for name, snapshot in attempt.snapshots.items()
+        )
+        definitions = list(map(get_requested_definition, attempt.call.definitions))
+        is_first = definitions == [query.first_definition for query in queries]
+        is_latest = definitions == [query.definition for query in queries]
+        may_be_inherited = attempt.roster != model.active_rosters[0]
+        is_expected = is_latest if has_new_values else is_first or (is_latest and may_be_inherited)
+        sources = [query.source for query in queries]
+        require(is_expected, f"P3: got another release for {sources} on {attempt.snapshots}")
+
     def _is_successor(self, attempt, pinned):
         """Only a drop moves a pinned request, and the sites that stay keep their snapshots."""
         dropped_sites = self._model._get_dropped_sites(pinned.roster)
@@ -226,8 +251,9 @@ class Analysts:
         return self._model.list_reported_values(site, site.snapshot, start_ms)
 
     def _may_lack_columns(self, submission):
-        """Return whether the request can have met a network snapshot that lacks a column of it."""
-        model, version = self._model, max(query.schema_version for query in submission.queries)
+        """Return whether the request can have met a schema that lacks a column or value of it."""
+        model = self._model
+        version = max(max(item.schema_version, item.source_version) for item in submission.queries)
         is_schema_lost = model.rollback_count and model.restored_schema_version < version
         if is_schema_lost and (
             submission.schema_version < version or self._may_be_lost(submission)
@@ -269,10 +295,18 @@ class Analysts:
         self._world.counters[f"refusal: {refusal.code}"] += 1
         if self._has_refusal_cause(submission, refusal, refusal.sites):
             return
-        has_ended = ENDED_REQUEST_REFUSAL.detail in refusal.detail
-        is_no_vote_lost = has_ended and self._is_no_vote_lost(submission)
-        self._world.counters["no vote lost"] += is_no_vote_lost
-        has_cause = is_no_vote_lost or (has_ended and self._is_ending_lost(submission))
+        lifetimes = self._world.coordinator.lifetimes.list_overlapping(submission)
+        if refusal.detail == INVALIDATED_REQUEST_MESSAGE:
+            self._world.counters["provisional request refused"] += 1
+            has_cause = self._model.rollback_count and any(x.is_invalidated for x in lifetimes)
+        elif refusal.detail == CLOSED_NUMBERS_DETAIL:
+            has_cause = any(self._count_closed_attempts(x) >= MAX_READMISSIONS for x in lifetimes)
+        elif ENDED_REQUEST_REFUSAL.detail in refusal.detail:
+            is_no_vote_lost = self._is_no_vote_lost(submission)
+            self._world.counters["no vote lost"] += is_no_vote_lost
+            has_cause = is_no_vote_lost or any(map(self._count_closed_attempts, lifetimes))
+        else:
+            has_cause = False
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
 
     def _list_submissions(self, definitions):
@@ -306,8 +340,7 @@ class Analysts:
                 has_cause = True
             case "site_policy":
                 has_cause = (
-                    self._is_conflicted(command.definitions)
-                    or (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
+                    (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
                     or any(
                         query.schema_version > site.schema_versions[name]
                         for site in sites
@@ -351,10 +384,6 @@ class Analysts:
             if get_requested_definitions(attempt) == definitions
         )
 
-    def _is_conflicted(self, definitions):
-        attempts = map(self._model.attempts.get, self._model.conflicted_numbers)
-        return definitions in map(get_requested_definitions, attempts)
-
     def _record_no_vote(self, site_name, attempt, refusal):
         equals = self._list_submissions(get_requested_definitions(attempt))
         if equals and self._has_refusal_cause(equals[0], refusal, [site_name]):
@@ -377,21 +406,30 @@ class Analysts:
             for name, time_ms in times_ms.items()
         )
 
-    def _is_ending_lost(self, submission):
-        """Return whether an entry that the coordinator lost had refused or superseded it.
+    def _count_closed_attempts(self, lifetime):
+        """Count the request's attempts that a conflicting call or a lost entry closed at a site."""
+        model = self._model
+        return sum(
+            any(
+                number in model.conflicted_numbers or self._is_ending_lost(number)
+                for number in (readmitted, *model.attempts[readmitted].call.supersedes)
+            )
+            for readmitted in lifetime.readmitted_numbers
+        )
+
+    def _is_ending_lost(self, number):
+        """Return whether an entry that the coordinator lost had refused or superseded the attempt.
 
         A later leader cannot tell that from a new attempt with a number below a lost one.
         """
-        model = self._model
-        attempts = filter(None, map(model.attempts.get, model.lost_closed_numbers))
-        # These are published again, unless a drop has moved the request to other draws.
-        lost = (attempt for attempt, *_ in model.lost_releases.values())
-        published = [item for item in lost if not model._get_dropped_sites(item.roster)]
-        ended = [item for item in attempts if item not in published]
+        model, attempt = self._model, self._model.attempts.get(number)
+        if number in model.lost_closed_numbers:
+            # A lost release is published again, unless a drop has moved it to other draws.
+            is_published = any(item is attempt for item, *_ in model.lost_releases.values())
+            return not is_published or bool(model._get_dropped_sites(attempt.roster))
         old_numbers = {n for n, x in model.attempts.items() if x.started_ms < model.rollback_ms}
-        new_numbers = model.attempts.keys() - old_numbers
-        ended += [model.attempts[n] for n in new_numbers if n < max(old_numbers, default=0)]
-        return submission.command.definitions in map(get_requested_definitions, ended)
+        is_new = model.rollback_count > 0 and number not in old_numbers
+        return is_new and number < max(old_numbers, default=0)
 
     def _may_restore_refuse(self, site_name, refusal, submission):
         """Return whether a value that a rollback or its restore reinstated causes `refusal`."""
@@ -464,7 +502,9 @@ class Analysts:
     def _exceeds_total(self, site, submission, total, reserved_draws=frozenset()):
         charged = site.sent_draws | site.recorded_draws | reserved_draws
         return any(
-            site.get_cost(charged | {(change.value, q.definition) for q in submission.queries})
+            site.get_cost(
+                charged | {get_draw(change.value, q.definition) for q in submission.queries}
+            )
             > total
             for change in site.snapshot.changes
         )
@@ -489,7 +529,7 @@ class Analysts:
                 release_id in received_ids or get_requested_definitions(attempt) in ambiguous
             )
             # After conflicting calls, every site can have committed some attempt of a refused one.
-            is_requested |= self._model.rollback_count > 0 and (
+            is_requested |= release_id in self._model.recovered_ids and (
                 attempt.call.attempt in self._model.conflicted_numbers
             )
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

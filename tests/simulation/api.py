@@ -8,12 +8,15 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.server.canonicalization import canonicalize_body
+from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
 from tests.simulation.scheduler import run_coroutine
 
 INVALID_REQUEST = "invalid_request"
+COLD_START_REFUSAL = Refusal("unavailable", COLD_START_MESSAGE)
 
 
 @lru_cache(maxsize=1024)
@@ -21,8 +24,21 @@ def _call_cached(function, *arguments):
     return function(*arguments)
 
 
-async def _run_job(analyst, size_bytes, job):
-    return _call_cached(job.func, *job.args)
+async def _run_job(analyst, size_bytes, job, **options):
+    return _call_cached(job.func, *job.args) if job.func is canonicalize_body else job()
+
+
+def _apply_cold_start(machine, command):
+    """Return `command` as the release handler submits it, or raise `Refused` for its 503."""
+    if (cold_start := machine.state.cold_start) is None:
+        return command
+    network = machine.archive.get_network(machine.admission.resolve_network(command))
+    lacks_reports = not set(network.record.sites).isdisjoint(cold_start.unchecked_sites)
+    # Simulated analysts send no token. A suspended one cannot be replaced during a cold start.
+    is_suspended = machine.state.analysts[command.analyst].is_token_suspended
+    if is_suspended or (cold_start.has_rollback_id and lacks_reports):
+        raise Refused(COLD_START_REFUSAL.code, COLD_START_REFUSAL.detail)
+    return replace(command, is_provisional=True)
 
 
 def submit_body(node, analyst, body, key, **changes):
@@ -34,6 +50,7 @@ def submit_body(node, analyst, body, key, **changes):
         try:
             caller = Caller(analyst, False, None)
             command, _ = run_coroutine(parser.build_command(caller, request, key))
+            command = _apply_cold_start(coordinator.machine, command)
         except Refused as error:
             refusal = error.refusal
         except InvalidRequest as error:

@@ -120,6 +120,9 @@ class Faults:
     def cut_group_power(self, node):
         for member in node.group.nodes:
             self.cut_power(member)
+        world = self._world
+        if node.group is world.coordinator and world.profile.isolates_site_at_reboot:
+            self.isolate_group(self._random.choice(world.groups[1:]).nodes[0])
 
     def cut_power_at_write(self, node):
         """Cut the power of a replica, or of its group, between a log write and its sync."""

@@ -18,6 +18,7 @@ from stickystats.protocol.masks import Masker
 from stickystats.protocol.packing import MIN_PACKED_VALUES
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
+from stickystats.query.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism
 from stickystats.query.schema import encode_schema, parse_schema
@@ -36,6 +37,8 @@ LINEAGES = {DATASET: LINEAGE, SECOND_DATASET: bytes(range(1, 33))}
 FORM_VERSION_2_LINEAGES = {
     name: (b"stickyform/2" + lineage)[: len(lineage)] for name, lineage in LINEAGES.items()
 }
+WARDS = {1: "ab", 2: "abcd"}  # The values of the category `ward`, by schema version.
+SNAPSHOT_SUFFIXES = {1: "", 2: "-v2"}  # A snapshot id ends with that of its schema version.
 _FIRST_VERSION = """
 key = "id"
 columns.age = { type = "integer", min = 0, max = 120 }
@@ -44,6 +47,14 @@ columns.smoker = { type = "boolean" }
 _SECOND_VERSION = _FIRST_VERSION + 'columns.weight = { type = "integer", min = 0, max = 255 }'
 SCHEMAS = {
     name: [parse_schema(f'dataset = "{name}"{text}') for text in (_FIRST_VERSION, _SECOND_VERSION)]
+    for name in LINEAGES
+}
+_WARD_VERSIONS = [
+    f'{text}\ncolumns.ward = {{ type = "category", values = {list(WARDS[version])} }}'
+    for version, text in enumerate((_FIRST_VERSION, _SECOND_VERSION), 1)
+]
+WARD_SCHEMAS = {
+    name: [parse_schema(f'dataset = "{name}"{text}') for text in _WARD_VERSIONS]
     for name in LINEAGES
 }
 SCHEMA = SCHEMAS[DATASET][0]
@@ -60,6 +71,14 @@ class Query(NamedTuple):
     evaluate: Callable
     schema_version: int  # The first that has its columns.
     source: str  # The statistic in a request's body.
+    wards: str = WARDS[2]  # `evaluate` gets only the rows of these.
+    source_version: int = 1  # The first schema version that has the values which `source` names.
+    restriction: bytes = b""  # Another definition that selects the same rows under version 1.
+
+    @property
+    def first_definition(self):
+        """Return the canonical form of `source` under the first schema version that accepts it."""
+        return (self.source_version == 1 and self.restriction) or self.definition
 
     def get_cost(self, unit):
         return self.epsilon if unit == "epsilon" else self.epsilon**2 / 2
@@ -104,6 +123,25 @@ def create_packed_query(minimum_age):
     return Query(statistic, definition, Decimal("0.1"), False, evaluate, 1, json.dumps(fields))
 
 
+def create_ward_queries(minimum_age):
+    """Return four counts that are equal on a snapshot of schema version 1, and differ on others."""
+
+    def create_ward_query(condition, **changes):
+        fields = {"kind": "count", "where": f"age >= {minimum_age} AND {condition}"}
+        fields["epsilon"] = "0.1"
+        statistic = canonicalize_statistic(fields, WARD_SCHEMAS[DATASET][1])
+        changes |= {"definition": encode_statistic(statistic), "source": json.dumps(fields)}
+        return create_query(minimum_age)._replace(statistic=statistic, **changes)
+
+    base = create_ward_query("ward = 'a'", wards="a")
+    others = [
+        create_ward_query("ward <> 'b'", wards="acd"),
+        create_ward_query("ward IN ('a', 'c')", wards="ac", source_version=2),
+        create_ward_query("ward IN ('a', 'd')", wards="ad", source_version=2),
+    ]
+    return [base, *(query._replace(restriction=base.definition) for query in others)]
+
+
 def create_pooled_query(query, mechanism=ANY_MECHANISM):
     """Return `query` with pooled output, at the same cost under a budget in rho."""
     amount = str(query.get_cost("rho"))
@@ -131,6 +169,7 @@ PROBE_QUERIES = [create_query(age) for age in range(60, 68)]
 # One count at nearly equal noise scales.
 SCALED_QUERIES = [create_query(70, f"0.00001{digit}") for digit in range(1, 10)]
 NEW_COLUMN_QUERIES = [create_query(weight, schema_version=2) for weight in (10, 20, 30)]
+WARD_QUERIES = [query for age in (5, 15, 25) for query in create_ward_queries(age)]
 POOLED_QUERIES = list(map(create_pooled_query, WORKLOAD_QUERIES))
 PACKED_QUERIES = list(map(create_packed_query, range(1, 13)))
 QUERIES = _Queries(
@@ -139,6 +178,7 @@ QUERIES = _Queries(
     + PROBE_QUERIES
     + SCALED_QUERIES
     + NEW_COLUMN_QUERIES
+    + WARD_QUERIES
     + POOLED_QUERIES
     + PACKED_QUERIES
 )
@@ -156,16 +196,35 @@ def get_fingerprint(site, snapshot):
     return sha256(f"{site}/{snapshot}".encode()).digest()
 
 
-class Table:
-    """Replaces a store. The rows, (age, smoker), are a function of the fingerprint."""
+def get_draw(snapshot, definition):
+    """Return the snapshot id and the definition that identify a site's draw of `definition`."""
+    has_restrictions = get_form_version(LINEAGES[DATASET]) != ORIGINAL_FORM_VERSION
+    is_restricted = has_restrictions and get_schema_version(snapshot) == 1
+    return snapshot, (is_restricted and QUERIES[definition].restriction) or definition
 
-    def __init__(self, fingerprint):
+
+def get_schema_version(snapshot):
+    return 2 if snapshot.endswith(SNAPSHOT_SUFFIXES[2]) else 1
+
+
+class Table:
+    """Replaces a store. The rows, (age, smoker), are a function of the fingerprint.
+
+    A row's ward is a function of its age and of the schema version of `snapshot`.
+    """
+
+    def __init__(self, fingerprint, snapshot="s0"):
         self.rows = [(byte % 121, byte > 180) for byte in fingerprint]
+        self._wards = WARDS[get_schema_version(snapshot)]
+
+    def evaluate_query(self, query):
+        wards = self._wards
+        return query.evaluate([x for x in self.rows if wards[x[0] % len(wards)] in query.wards])
 
     def evaluate(self, statistics):
         statistics = [replace(item, pooled=item.pooled and ANY_MECHANISM) for item in statistics]
         queries = map(_QUERIES_BY_STATISTIC.get, statistics)
-        return [np.array(query.evaluate(self.rows), np.int64) for query in queries]
+        return [np.array(self.evaluate_query(query), np.int64) for query in queries]
 
 
 def get_expected_values(site, snapshot, definition, dataset=DATASET):
@@ -176,10 +235,11 @@ def get_expected_values(site, snapshot, definition, dataset=DATASET):
 @cache
 def _compute_expected_values(site, snapshot, definition, lineage):
     query, fingerprint = QUERIES[definition], get_fingerprint(site, snapshot)
-    true_values = query.evaluate(Table(fingerprint).rows)
+    true_values = Table(fingerprint, snapshot).evaluate_query(query)
+    _, drawn_definition = get_draw(snapshot, definition)
     noise = sample_noise(
         get_site_keys(site).noise_key,
-        get_draw_id(lineage, snapshot, get_statistic_id(definition)),
+        get_draw_id(lineage, snapshot, get_statistic_id(drawn_definition)),
         fingerprint,
         replace(query.statistic, pooled=read_mechanism(definition)).noise_cost,
         query.statistic.sensitivity,
@@ -214,16 +274,16 @@ def create_publish_command(
     )
 
 
-def create_join_commands(site, roster, unit, total):
+def create_join_commands(site, roster, unit, total, schemas=SCHEMAS):
     return (
         site_commands.CreateDataset(
-            roster, (encode_schema(SCHEMAS[roster.dataset][0]),), unit, f"{total:f}"
+            roster, (encode_schema(schemas[roster.dataset][0]),), unit, f"{total:f}"
         ),
         create_publish_command(site, "s0", dataset=roster.dataset),
     )
 
 
-def create_coordinator_genesis(site_names, members_by_dataset, unit, quotas):
+def create_coordinator_genesis(site_names, members_by_dataset, unit, quotas, schemas=SCHEMAS):
     """`quotas` maps each analyst to an amount per dataset, or to `None` for no limit."""
     return (
         *(
@@ -232,7 +292,7 @@ def create_coordinator_genesis(site_names, members_by_dataset, unit, quotas):
         ),
         *(
             coordinator_commands.CreateDataset(
-                LINEAGES[name], encode_schema(SCHEMAS[name][0]), unit, tuple(members)
+                LINEAGES[name], encode_schema(schemas[name][0]), unit, tuple(members)
             )
             for name, members in members_by_dataset.items()
         ),
@@ -249,7 +309,7 @@ def create_coordinator_genesis(site_names, members_by_dataset, unit, quotas):
 
 
 def create_admit_command(analyst, queries, pinned_id=None, idempotency_key=None, dataset=DATASET):
-    definitions = tuple(query.definition for query in queries)
+    definitions = tuple(query.first_definition for query in queries)
     costs = tuple(format_cost(query.statistic.cost) for query in queries)
     columns = tuple(sorted({name for query in queries for name in get_columns(query.statistic)}))
     fields = (analyst, dataset, pinned_id, 1, definitions, costs, "", idempotency_key)

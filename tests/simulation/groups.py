@@ -1,5 +1,6 @@
 """The production applications on simulated hosts, with the services that surround them."""
 
+from copy import deepcopy
 from random import Random
 
 from stickystats.coordinator.commit.coordinator import Coordinator
@@ -14,9 +15,10 @@ from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
-from tests.simulation.fixtures import Table, get_site_keys
+from tests.simulation.fixtures import Table, get_draw, get_site_keys
 from tests.simulation.hosts import Group
 from tests.simulation.replay import serve_reads
+from tests.simulation.request_lifetimes import RequestLifetimes
 from tests.simulation.scheduler import require
 from tests.simulation.site_services import SiteServices
 
@@ -87,7 +89,7 @@ class SiteGroup(Group):
     def draw_values(self, job):
         if self.world.random.random() < self.world.profile.failure_rate:
             return "retry"
-        true_values = Table(job.fingerprint).evaluate(job.statistics)
+        true_values = Table(job.fingerprint, job.entry.snapshot).evaluate(job.statistics)
         return compute_noisy_values(true_values, job, self._keys.noise_key)
 
     def inspect_message(self, node, peer, payload):
@@ -154,6 +156,7 @@ class CoordinatorGroup(Group):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
         self._document_parts = {}
         self._charge_reports = set()
+        self.lifetimes = RequestLifetimes(world.scheduler, world.counters)
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -196,9 +199,12 @@ class CoordinatorGroup(Group):
             world.models[call.dataset].check_call(peer.group, call)
 
     def save_models(self):
-        return {name: model.save_log_state() for name, model in self.world.models.items()}
+        saved_models = {name: model.save_log_state() for name, model in self.world.models.items()}
+        return saved_models, deepcopy(self.lifetimes.open_lifetimes)
 
-    def roll_back_models(self, saved_models):
+    def roll_back_models(self, backup):
+        saved_models, open_lifetimes = backup
+        self.lifetimes.roll_back(open_lifetimes)
         self.world.counters["coordinator rolled back"] += 1
         for name, model in self.world.models.items():
             model.roll_back_log_state(*saved_models[name])
@@ -212,8 +218,11 @@ class CoordinatorGroup(Group):
                 parts = [*(self._document_parts[key] for key in item.part_keys), item.document]
                 self._get_model(item).check_publish(item.attempt, b"".join(parts))
             elif isinstance(item, commands.Refuse):
-                world.counters["request admitted again"] += isinstance(item, commands.Readmit)
+                if isinstance(item, commands.Readmit):
+                    world.counters["request admitted again"] += 1
+                    self.lifetimes.record_readmission(item)
                 self._get_model(item).check_refuse(item.attempt, item.charged_sites)
+        self.lifetimes.inspect_entry(entry, machine.state, world.models)
         for name, dataset in machine.state.datasets.items():
             world.models[name].schema_version = len(dataset.schemas)
             for roster_id in dataset.list_proposed_roster_ids():
@@ -265,8 +274,8 @@ class CoordinatorGroup(Group):
             snapshot = network.snapshots_by_site[entry.site]
             model = self.world.models[network.record.dataset]
             roster = archive.get_roster(network.record.roster_id)
-            draws = {(snapshot, definition) for definition in attempt.definitions}
+            draws = {get_draw(snapshot, definition) for definition in attempt.definitions}
             model.check_settlement(entry.site, number, roster, draws, is_charged)
             if is_charged:
-                model.sites[entry.site].recorded_draws |= draws
+                model.sites[entry.site].record_unpublished_charges(draws)
                 self.world.counters["charge of a dropped site settled"] += 1

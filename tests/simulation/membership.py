@@ -3,7 +3,6 @@
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
 from stickystats.query.schema import encode_schema
-from tests.simulation.fixtures import SCHEMAS
 from tests.simulation.scheduler import require, wait_until
 
 POLL_INTERVAL_MS = 100
@@ -47,7 +46,7 @@ class Operator:
         name = self._dataset.name
         dataset = machine.state.datasets[name]
         if len(dataset.schemas) < self._schema_count:
-            return ExtendSchema(encode_schema(SCHEMAS[name][1]))
+            return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
         is_proposed = roster.site_names == self._members
         return None if is_proposed else ProposeRoster(name, tuple(self._members))

@@ -20,7 +20,7 @@ from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.pooled import read_mechanism
 from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_batch
 from tests.simulation.attempt_calls import Abort, Aborted, Commit, Committed, Prepare, Vote
-from tests.simulation.fixtures import QUERIES, get_expected_draw, get_expected_values
+from tests.simulation.fixtures import QUERIES, get_draw, get_expected_draw, get_expected_values
 from tests.simulation.scheduler import require
 from tests.support.pooled import get_totals
 
@@ -90,6 +90,11 @@ class SiteModel:
         self.possible_payers = defaultdict(set)
         self.unpublished_draws = set()  # Of the attempts that were aborted after a commit call.
         self.recorded_draws = set()  # The coordinator's log charged them.
+        self.quota_draws = set()  # It charged an analyst's quota for them too.
+        self.lost_quota_draws = set()  # Only the entries that its rollback lost did so.
+        # Since its rollback, a refusal or a settlement has charged them, which costs no quota.
+        self.deferred_draws = set()
+        self.conflicted_draws = set()  # A cheating coordinator sent their commit and their abort.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
         self.opened_draws = set()  # Of settled attempts that every site had committed.
@@ -134,6 +139,10 @@ class SiteModel:
             self.rollback_ms, start_ms
         )
 
+    def record_unpublished_charges(self, draws):
+        self.deferred_draws |= draws - self.recorded_draws
+        self.recorded_draws |= draws
+
     def get_cost(self, draws):
         return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())
 
@@ -148,6 +157,7 @@ class AttemptModel:
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
     in_doubt_sites: set = field(default_factory=set)
     is_commit_sent: bool = False
+    commit_sites: set = field(default_factory=set)  # They were sent a commit, conflicting or not.
     retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
 
     @property
@@ -155,7 +165,7 @@ class AttemptModel:
         return read_mechanism(self.call.definitions[0])
 
     def get_draws(self, site):
-        return {(self.snapshots[site], definition) for definition in self.call.definitions}
+        return {get_draw(self.snapshots[site], item) for item in self.call.definitions}
 
     def get_values(self, site):
         snapshot, definitions = self.snapshots[site], self.call.definitions
@@ -200,6 +210,7 @@ class Model:
         self.lost_roster_version = 0  # Of the roster that was active at its rollback.
         self.restored_ids = set()  # Of the releases that it kept.
         self.refused_ids = set()
+        self.recovered_ids = set()  # Of the recovered releases whose commit every site was sent.
         self.has_pooled_requests = False
         self.site_quota_charges = defaultdict(Decimal)  # By analyst and site.
         self.quota_charges = defaultdict(Decimal)  # By analyst: the most at any one site.
@@ -243,7 +254,10 @@ class Model:
             "site_quota_charges",
         )
         now_ms = self._scheduler.now_ms
-        draws = {name: site.recorded_draws.copy() for name, site in self.sites.items()}
+        draws = {
+            name: (site.recorded_draws.copy(), site.quota_draws.copy())
+            for name, site in self.sites.items()
+        }
         return {name: copy.copy(getattr(self, name)) for name in names}, draws, now_ms
 
     def roll_back_log_state(self, attributes, draws, backup_ms):
@@ -257,7 +271,8 @@ class Model:
         vars(self).update(attributes)
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():
-            site.recorded_draws = draws[name]
+            site.lost_quota_draws, site.deferred_draws = site.quota_draws - draws[name][1], set()
+            site.recorded_draws, site.quota_draws = draws[name]
         self.rollback_count += 1
         self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
 
@@ -285,12 +300,13 @@ class Model:
 
     def record_commit_call(self, name, attempt):
         site = self.sites[name]
+        attempt.commit_sites.add(name)
         for draw in attempt.get_draws(name) - site.sent_draws:
             site.possible_payers[draw].add(attempt.call.analyst)
 
     def record_conflict(self, site, number):
         self.record_commit_call(site, attempt := self.attempts[number])
-        self.sites[site].unpublished_draws |= attempt.get_draws(site)
+        self.sites[site].conflicted_draws |= attempt.get_draws(site)
         self._counters["conflicting calls"] += 1
         self.conflicted_numbers.add(number)
 
@@ -474,6 +490,7 @@ class Model:
 
     def check_recovery(self, release_id, stored_document, analyst):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
+        commit_sites = set().union(*(item.commit_sites for item in attempts))
         attempts = [item for item in attempts if item.is_unanimous()]
         require(attempts, "P1: a release was recovered that no attempt had saved")
         payers = sorted({item.call.analyst for item in attempts})
@@ -482,6 +499,17 @@ class Model:
         # The sites' answers to the recovery stand for commit replies, which may have been lost.
         attempt.outcomes = dict.fromkeys(attempt.snapshots, True)
         self._record_release(attempt, stored_document, analyst)
+        for name in attempt.snapshots:
+            site = self.sites[name]
+            draws = attempt.get_draws(name) & site.deferred_draws
+            site.deferred_draws -= draws
+            self._charge_quota(analyst, name, draws)
+            self._counters["deferred quota charged"] += bool(draws)
+            unpaid = attempt.get_draws(name) & site.lost_quota_draws - site.quota_draws
+            is_paid = unpaid <= site.conflicted_draws
+            require(is_paid, f"P4: a recovered release has lost its quota charge at {name}")
+        if commit_sites == attempt.snapshots.keys():
+            self.recovered_ids.add(release_id)
         self._counters["release recovered"] += 1
 
     def _record_release(self, attempt, stored_document, analyst):
@@ -494,34 +522,35 @@ class Model:
             bytes.fromhex(document["snapshot"]),
         )
         self._counters["release published"] += 1
-        for site, snapshot in attempt.snapshots.items():
-            self._charge_quota(analyst, site, snapshot, call.definitions)
-        self._record_charges(attempt, attempt.snapshots)
+        for name in attempt.snapshots:
+            site, draws = self.sites[name], attempt.get_draws(name)
+            self._charge_quota(analyst, name, draws - site.recorded_draws)
+            site.recorded_draws |= draws
+            self._counters["draw restricted"] += any(x not in call.definitions for _, x in draws)
 
     def check_reported_commits(self, analyst, name, snapshot, definitions):
         """A repair adds only draws that the site was told to commit, each with who caused that.
 
         A restored site's report names no `analyst`, since its requests were refused. Nor does
-        that of an attempt which the coordinator aborted after the commit.
+        that of an attempt which the coordinator aborted after the commit, unless a lost entry
+        had charged a quota for the draw. Quotas do not hold under a cheating coordinator.
         """
         site = self.sites[name]
-        draws = {(snapshot, definition) for definition in definitions} - site.recorded_draws
+        draws = {get_draw(snapshot, item) for item in definitions} - site.recorded_draws
         for draw in sorted(draws):
             payers = site.possible_payers[draw]
             require(payers, f"P4: {name} reports a draw that it was never told to commit")
-            may_be_free = site.is_rolled_back or draw in site.unpublished_draws
+            is_unpublished = draw in site.unpublished_draws - site.lost_quota_draws
+            may_be_free = site.is_rolled_back or is_unpublished or draw in site.conflicted_draws
             is_payer = analyst in payers or (may_be_free and not analyst)
             require(is_payer, f"P4: {name} charges {analyst!r} for a draw of {sorted(payers)}")
         if analyst:
-            self._charge_quota(analyst, name, snapshot, definitions)
+            self._charge_quota(analyst, name, draws)
         site.recorded_draws |= draws
 
-    def _charge_quota(self, analyst, site, snapshot, definitions):
-        self.site_quota_charges[analyst, site] += sum(
-            QUERIES[definition].get_cost(self.unit)
-            for definition in set(definitions)
-            if (snapshot, definition) not in self.sites[site].recorded_draws
-        )
+    def _charge_quota(self, analyst, site, draws):
+        self.sites[site].quota_draws |= draws
+        self.site_quota_charges[analyst, site] += self.sites[site].get_cost(draws)
         self.quota_charges[analyst] = max(
             self.quota_charges[analyst], self.site_quota_charges[analyst, site]
         )
@@ -559,20 +588,23 @@ class Model:
         self._counters["attempt aborted"] += 1
         self._counters["attempt in doubt refused"] += bool(attempt.in_doubt_sites)
         numbers = (number, *attempt.call.supersedes)
-        if not self.lost_closed_numbers.isdisjoint(numbers):
-            # The sites have forgotten it. The audit requires that a lost release is recovered.
-            self._counters["closed attempt reopened"] += 1
-            is_committed = any(
-                self.attempts[n].is_commit_sent for n in numbers if n in self.attempts
-            )
-            is_free = (
-                is_committed or not self.conflicted_numbers.isdisjoint(numbers) or not charged_sites
-            )
-            require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
-        elif self.conflicted_numbers.isdisjoint(numbers):
+        # The sites have forgotten it. The audit requires that a lost release is recovered.
+        is_reopened = not self.lost_closed_numbers.isdisjoint(numbers)
+        self._counters["closed attempt reopened"] += is_reopened
+        if is_reopened or not self.conflicted_numbers.isdisjoint(numbers):
+            self._check_charged_sites(attempt, charged_sites)
+        else:
             self._check_refusal_charges(attempt, charged_sites)
         self._counters["charge kept after a refusal"] += bool(charged_sites)
-        self._record_charges(attempt, charged_sites)
+        for site in charged_sites:
+            self.sites[site].record_unpublished_charges(attempt.get_draws(site))
+
+    def _check_charged_sites(self, attempt, charged_sites):
+        """A site pays only if it was sent a commit, or has lost its record of the attempt."""
+        chain = [attempt, *filter(None, map(self.attempts.get, attempt.call.supersedes))]
+        payers = attempt.in_doubt_sites.union(*(item.commit_sites for item in chain))
+        others = sorted(set(charged_sites) - payers)
+        require(not others, f"P4: the refused attempt {attempt.call.attempt} cost {others}")
 
     def _check_refusal_charges(self, attempt, charged_sites):
         """A rollback can lose a yes vote for good only before the coordinator has logged it."""
@@ -618,8 +650,9 @@ class Model:
                 if number in item.call.supersedes
             )
         )
-        is_undecidable = not self.conflicted_numbers.isdisjoint(chain) or any(
-            self.attempts[item].is_unanimous() for item in chain & self.attempts.keys()
+        is_undecidable = any(
+            item.is_unanimous() or site in item.commit_sites
+            for item in filter(None, map(self.attempts.get, chain))
         )
         is_undecidable |= not self.are_commits_recorded and (
             self._get_dropped_sites(roster) == set(roster.site_names)
@@ -628,7 +661,3 @@ class Model:
         require(is_undecidable, f"P4: {site} paid for attempt {number}, which nobody committed")
         self._counters["undecidable charge kept"] += 1
         self.sites[site].undecidable_draws |= draws
-
-    def _record_charges(self, attempt, sites):
-        for site in sites:
-            self.sites[site].recorded_draws |= attempt.get_draws(site)

@@ -37,7 +37,7 @@ from stickystats.site.state.model import Dataset as SiteDataset
 from stickystats.steward import restore
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
-from tests.simulation.fixtures import ADMINISTRATOR, SCHEMAS
+from tests.simulation.fixtures import ADMINISTRATOR, WARD_SCHEMAS
 
 
 class PlantedBug(NamedTuple):
@@ -141,7 +141,7 @@ def charge_administrator(self, request, document, save=Admission.save_recovered_
 def parse_under_first_schema(
     self, caller, body, schema, pooling, parse=BodyParser._canonicalize_body
 ):
-    first_schema = SCHEMAS[decode_schema(schema).dataset][0]
+    first_schema = WARD_SCHEMAS[decode_schema(schema).dataset][0]
     return parse(self, caller, body, encode_schema(first_schema), pooling)
 
 
@@ -230,7 +230,13 @@ PLANTED_BUGS = {
     "request_refused_after_rollback": PlantedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback
     ),
+    "provisional_request_started": PlantedBug(
+        "reboots", "P4: a provisional", admission, "confirm_requesters", lambda *arguments: True
+    ),
     # The API's parser.
+    "restrictions_omitted": PlantedBug(
+        "schemas", "P[34]", admission, "assign_restrictions", lambda *arguments: ()
+    ),
     "new_column_rejected": PlantedBug(
         "datasets", "P4", BodyParser, "_canonicalize_body", parse_under_first_schema
     ),

@@ -65,6 +65,7 @@ class Profile:
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
     reports_charges_first: bool = False  # As in a repair whose recovery has to wait for a member.
+    isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests are provisional.
 
 
 def _draw_weighted_names(random, names):
@@ -131,6 +132,8 @@ def draw_profile(random, preset="swarm"):
     # Selected by values that are drawn anyway, so that every other seed keeps its random sequence.
     if preset == "swarm" and profile.unit == "rho" and profile.steward_interval_ms == 800:
         profile = replace(profile, **_POOLED)
+    if preset == "swarm" and profile.burst_size > 1:
+        profile = replace(profile, isolates_site_at_reboot=True)
     return replace(profile, **PRESETS[preset])
 
 
@@ -221,6 +224,15 @@ PRESETS = {
     "membership": {"roster_changes": ("replace", "drop", "return"), "rollback_target": "site"},
     "coordinator_restores": {"rollback_target": "coordinator"},
     "datasets": {"has_second_dataset": True, "extends_schema": True},
+    "schemas": _PROTOCOL
+    | {"extends_schema": True, "query_count": 3, "request_count": 40, "steward_interval_ms": 800},
+    "reboots": _PROTOCOL
+    | {
+        "fault_names": ("cut_group_power",),
+        "fault_interval_ms": 400,
+        "duration_ms": 3000,
+        "isolates_site_at_reboot": True,
+    },
     "rollback": _PROTOCOL | {"rollback_target": "site"},
     "doubts": _PROTOCOL
     | {

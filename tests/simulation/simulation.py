@@ -29,6 +29,7 @@ class Simulation:
     def __init__(self, seed, preset="swarm"):
         self.random = random = Random(seed)
         self.profile = profile = draw_profile(random, preset)
+        self.schemas = fixtures.WARD_SCHEMAS if profile.extends_schema else fixtures.SCHEMAS
         self.scheduler = Scheduler()
         self.counters = Counter()
         self.network = Network(self)
@@ -55,7 +56,9 @@ class Simulation:
             name: self._create_site(name, replica_count, members)
             for name, replica_count in zip(names, replica_counts, strict=True)
         }
-        genesis = fixtures.create_coordinator_genesis(names, members, profile.unit, quotas)
+        genesis = fixtures.create_coordinator_genesis(
+            names, members, profile.unit, quotas, self.schemas
+        )
         self.coordinator = CoordinatorGroup(self, profile.coordinator_replica_count, genesis)
         self.groups = [self.coordinator, *self.sites.values()]
         self._datasets = [DatasetRun(self, name, sites) for name, sites in members.items()]
@@ -71,7 +74,9 @@ class Simulation:
             policy = Policy(forbidden_columns=("smoker",)) if is_restricted else Policy()
             if name in members:
                 roster = fixtures.create_roster(members, dataset=dataset)
-                genesis += fixtures.create_join_commands(name, roster, profile.unit, total)
+                genesis += fixtures.create_join_commands(
+                    name, roster, profile.unit, total, self.schemas
+                )
                 genesis += (create_policy_command(dataset, policy),)
             self.models[dataset].sites[name] = SiteModel(
                 self.scheduler, profile.unit, total, policy

@@ -9,7 +9,12 @@ from stickystats.protocol.roster import get_roster_id
 from stickystats.site.commit.participant import LeadershipLost
 from stickystats.site.state import commands
 from stickystats.steward.restore import repair_coordinator
-from tests.simulation.fixtures import DATASET, create_join_commands, create_publish_command
+from tests.simulation.fixtures import (
+    DATASET,
+    SNAPSHOT_SUFFIXES,
+    create_join_commands,
+    create_publish_command,
+)
 from tests.simulation.lost_time import count_permitted_accounts
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
@@ -102,12 +107,13 @@ class Steward:
     def rotate_snapshot(self):
         model = self._model
         self._snapshot_count += 1
-        snapshot, retires_previous = f"s{self._snapshot_count}", self._random.random() < 0.3
+        dataset = self._get_site_dataset()
+        version = len(dataset.schemas) if dataset else 1
+        snapshot = f"s{self._snapshot_count}{SNAPSHOT_SUFFIXES[version]}"
+        model.schema_versions[snapshot], retires_previous = version, self._random.random() < 0.3
         settings = [(model.snapshot, snapshot), (model.is_drifted, False)]
         if retires_previous:
             settings += [(model.is_retired[old.value], True) for old in model.snapshot.changes]
-        dataset = self._get_site_dataset()
-        version = model.schema_versions[snapshot] = len(dataset.schemas) if dataset else 1
         command = create_publish_command(
             self._group.name, snapshot, retires_previous, self._dataset, version
         )
@@ -198,7 +204,7 @@ class Steward:
                 continue
             if dataset is None or not dataset.snapshots:
                 total = self._model.total.changes[0].value
-                return create_join_commands(name, roster, offer.unit, total)
+                return create_join_commands(name, roster, offer.unit, total, self._world.schemas)
             if get_roster_id(roster) not in dataset.roster_versions:
                 return [commands.PinRoster(self._dataset, roster)]
         if offer and len(offer.schemas) > len(dataset.schemas):

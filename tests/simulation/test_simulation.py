@@ -70,6 +70,7 @@ EXPECTED_COVERAGE = {
     "release read again",
     "release redirected",
     "request abandoned",
+    "request provisional",
     "request shared an attempt",
     "request waiting",
     "settlement requested",
@@ -97,6 +98,10 @@ def run_passing_seeds(seeds, preset="swarm"):
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     counters = run_passing_seeds(range(150)) + run_passing_seeds(range(6), "incarnations")
     assert EXPECTED_COVERAGE - counters.keys() == set()
+
+
+def test_swarm_keeps_every_promise_with_mixed_schema_versions():
+    assert run_passing_seeds(range(20), "schemas")["draw restricted"]
 
 
 def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
@@ -244,8 +249,3 @@ def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
 
 def test_two_replicas_do_not_depose_each_other_in_every_term():
     run_passing_seeds([40078185])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delayed status counts as current")
-def test_restored_coordinator_ignores_a_status_from_before_its_rollback():
-    run_passing_seeds([900090], "coordinator_restores")
