@@ -7,7 +7,7 @@ the list again.
 
 **Cause.** The first media error counted as damage.
 
-**Fix.** The file is read again, as a log segment is. Only a second error counts as damage.
+**Fix.** The file is read again, as a log segment is. Only a second error counts as [damage](bug-damaged-revocation-list-fails-open.md).
 
 **Test.** `tests/recovery/test_start_faults.py`.
 

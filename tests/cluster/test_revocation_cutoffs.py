@@ -49,7 +49,6 @@ def test_later_revocation_covers_an_exempt_certificate(directory, monkeypatch, n
     assert credentials._open_store(directory).list_cutoffs_s("site-01", "admin") == [200, 300, 900]
 
 
-@pytest.mark.xfail(strict=True, reason="an unreadable list is ignored until a peer sends it again")
 def test_certificate_stays_revoked_while_its_list_is_unreadable(directory, monkeypatch):
     sign_cutoff(directory, "admin", 300)
     monkeypatch.setattr(revocations, "read_with_retry", Mock(side_effect=OSError(errno.EIO, "")))

@@ -9,7 +9,7 @@ from stickystats.cluster.credentials import renew_certificates
 from stickystats.cluster.groups import read_authority, write_credentials
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.status import get_cluster_status, list_nodes
 from stickystats.runtime.config import ConfigError
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
@@ -113,18 +113,69 @@ def test_list_that_would_revoke_future_certificates_is_refused(tmp_path):
         RevocationStore(tmp_path).update_list("site-01", pem, authority.certificate)
 
 
-def test_damaged_list_is_ignored_and_received_again(tmp_path):
+def test_damaged_list_is_detected_and_received_again(tmp_path):
     authority, revocations = create_authority("site-01"), Revocations(frozenset([7]), {"admin": 5})
     pem = create_revocation_list(*authority, 1, revocations)
+    (path := tmp_path / "site-01.crl").write_bytes(pem)  # As version 0.5.0 wrote it.
+    store = RevocationStore(tmp_path)
+    store.load_lists("site-01", authority.certificate)
+    store.add_missing_checksum("site-01")
+    store.load_lists("site-01", create_authority("site-01").certificate)
+    assert store.is_intact("site-01")  # A list of a dropped authority is no damage.
+    stored = path.read_bytes()
     flipped = [
-        pem[:index] + bytes([pem[index] ^ 1]) + pem[index + 1 :] for index in range(len(pem))
+        stored[:index] + bytes([byte ^ 1]) + stored[index + 1 :]
+        for index, byte in enumerate(stored)
     ]
-    for content in (b"", *flipped):
-        (tmp_path / "site-01.crl").write_bytes(content)
-        store = RevocationStore(tmp_path)
+    for content in (*(stored[:size] for size in range(len(stored))), *flipped):
+        path.write_bytes(content)
         store.load_lists("site-01", authority.certificate)
-        store.update_list("site-01", pem, authority.certificate)
-        assert store.get_revocations("site-01") == revocations
+        assert not store.is_intact("site-01")
+    store.replace_damaged_lists("site-01", [b"", pem], authority.certificate)
+    store.load_lists("site-01", authority.certificate)
+    assert store.is_intact("site-01")
+    assert store.get_revocations("site-01") == revocations
+
+
+def get_list_path(network, name):
+    return network.nodes[name].config.key_file.with_name("site-01.crl")
+
+
+def test_replica_with_a_damaged_list_refuses_its_group_until_a_majority_answers(network, tmp_path):
+    site_directory, copy = network.directory / "site-01", tmp_path / "copy"
+    shutil.copytree(site_directory, copy, ignore=shutil.ignore_patterns("data"))
+    run_command("certificates", "revoke", site_directory, "admin")
+    run_command("cluster", "down", site_directory)
+    (site_directory / "site-01.crl").unlink()  # As on a machine that only runs a replica.
+    get_list_path(network, "site-01-r1").write_bytes(b"")
+    get_list_path(network, "site-01-r2").unlink()  # It answers as an impostor would.
+    network.start_node("site-01-r2")
+    arguments = ("cluster", "up", site_directory, "--node", "site-01-r1", "--timeout", "0.1")
+    run_command(*arguments, check=False)
+    wait_until(lambda: has_logged(network, "site-01-r1", "is damaged or unreadable"))
+    assert get_cluster_status(copy)[0].state == "down"
+    network.start_node("site-01-r3")
+    wait_until(lambda: get_cluster_status(site_directory)[0].state != "down")
+    assert get_cluster_status(copy)[0].state == "down"
+
+
+def test_unreadable_list_of_a_site_disconnects_it_until_the_file_is_readable(network):
+    run_command("certificates", "revoke", network.directory / "site-01", "admin")
+    statistic, directory = ages.create_new_count(), network.directory / "coordinator"
+    document = network.request_release([statistic]).body
+    paths = [get_list_path(network, name) for name in network.urls]
+    wait_until(lambda: all(path.exists() for path in paths))
+    run_command("cluster", "down", directory)
+    for path in paths:
+        path.rename(path.with_suffix(".saved"))
+        path.symlink_to(path.name)  # ELOOP, unlike EACCES, also applies to root.
+    run_command("cluster", "up", directory)
+    assert "site-01.crl is damaged" in run_command("cluster", "status", directory).stdout
+    assert network.request_release([statistic]).body == document
+    wait_until(lambda: has_logged(network, "coordinator-r1", "refused a connection"))
+    for path in paths:
+        path.with_suffix(".saved").replace(path)
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
 
 
 def test_revocation_covers_a_certificate_that_another_copy_issued(network, tmp_path):

@@ -394,6 +394,22 @@ def test_steward_is_asked_before_a_retirement_refuses_a_saved_release(
     assert "Retire anyway?" not in CliRunner().invoke(site_app, arguments).output
 
 
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_rebooted_site_asks_before_a_retirement_until_its_ledger_is_checked(
+    coordinator, site, monkeypatch, is_acknowledged
+):
+    roll_back_site(site, save_site(site))
+    site.application._propose(commands.RecordColdStart(0))
+    site.flush()
+    if is_acknowledged:
+        run_network(coordinator)
+    client = nullcontext(DirectStewardClient(coordinator, site, None))
+    monkeypatch.setattr("stickystats.steward.client.StewardClient", lambda *_, **__: client)
+    arguments = ["retire", "directory", "--dataset", DATASET, "--snapshot", "s0"]
+    output = CliRunner().invoke(site_app, arguments, input="n\n").output
+    assert ("Retire anyway?" in output) != is_acknowledged
+
+
 def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site):
     release_id = retire_snapshot_of_lost_draws(coordinator, site)
     assert get_outcome(coordinator, release_id) == "snapshot_retired"

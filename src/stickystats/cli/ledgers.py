@@ -78,6 +78,13 @@ def confirm_retirement(
             "run `stickystats site restore` first"
         )
         confirm_action("Retire anyway?", is_confirmed)
+    elif local.is_ledger_unchecked:
+        print_warning(
+            "the coordinator has not checked the site's ledger since its reboot or restore. If it "
+            "was rolled back, a saved release may need these rows. Retiring refuses it, and the "
+            "sites keep their charges"
+        )
+        confirm_action("Retire anyway?", is_confirmed)
     elif snapshots := ", ".join(filter(is_retired, local.awaited_snapshots.get(dataset, []))):
         print_warning(
             f"a rollback lost the draws of saved releases, which wait for the rows of {snapshots}. "
@@ -145,10 +152,14 @@ def reconcile_ledgers(
 
     Exit 1 on a difference, or if --repair leaves part of a site's history unrecovered.
     """
+    from stickystats.cluster.discovery import find_config_files
     from stickystats.runtime.config import GROUP_CONFIG_NAME, load_group_config
     from stickystats.runtime.net.rpc import RpcError
+    from stickystats.store.presence import is_present
 
-    paths = [*directory.glob(GROUP_CONFIG_NAME), *directory.glob(f"*/{GROUP_CONFIG_NAME}")]
+    paths = [directory / GROUP_CONFIG_NAME]
+    if not is_present(paths[0]):
+        paths = find_config_files(directory, GROUP_CONFIG_NAME, max_depth=1)
     sites = sorted(path.parent for path in paths if load_group_config(path.parent).role == "site")
     if not sites:
         raise ValueError(

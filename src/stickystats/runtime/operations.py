@@ -123,7 +123,7 @@ class OperationsServer:
                 self._file_problems = []
             except ValueError as error:
                 self._file_problems = [str(error)]
-        problems += self._file_problems
+        problems += [*self._file_problems, *self._transport.trust.revocations.problems.values()]
         for name, expiry_s in self._expiry_times_s.items():
             if expiry_s - time.time() < EXPIRY_WARNING_DAYS * SECONDS_PER_DAY:
                 problems.append(

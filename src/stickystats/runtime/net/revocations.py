@@ -5,10 +5,11 @@ a rollback of a data directory cannot undo it. A group's lists are merged, and n
 because a restored copy of its directory can sign a new list that lacks earlier revocations.
 """
 
-import logging
 import re
 import time
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,6 @@ import msgspec
 
 from stickystats.runtime.files import read_with_retry, write_private_file
 from stickystats.runtime.net.connection import Identity
-from stickystats.runtime.segment_files import MEDIA_ERRORS
 
 # Byte 0xC1 starts neither a MessagePack value nor a consensus message.
 REVOCATION_FRAME_PREFIX = b"\xc1revocations 1\n"
@@ -26,8 +26,6 @@ MAX_LIST_COUNT = 64
 LIST_SUFFIX = ".crl"
 _CUTOFFS_OID = "2.25.81762305931748220457156392018834761253"  # Of an extension of a list.
 _PEM_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----\n?")
-
-logger = logging.getLogger(__name__)
 
 
 class Revocations(NamedTuple):
@@ -124,25 +122,45 @@ class RevocationStore:
         self._directories = (directory, *other_directories)
         self.lists: dict[str, list[RevocationList]] = {}
         self._revocations: dict[str, Revocations] = {}
+        self.problems: dict[str, str] = {}  # By group that has a damaged or unreadable file.
 
     def load_lists(self, group: str, authority: bytes) -> None:
-        """Read the stored lists of `group`. One that is damaged comes back from a peer."""
-        lists = []
+        """Read the stored lists of `group`, except those of an authority that it has dropped."""
+        lists, problem = [], None
         for directory in self._directories:
             path = directory / f"{group}{LIST_SUFFIX}"
-            error: Exception | None
             try:
-                verified, error = _parse_lists(read_with_retry(path), authority)
+                content = read_with_retry(path)
+                lists += _parse_lists(content, authority)[0]
+                _check_file_content(content)
             except FileNotFoundError:
                 continue
-            except OSError as read_error:
-                if read_error.errno not in MEDIA_ERRORS:
-                    raise
-                verified, error = [], read_error
-            lists += verified
-            if error:
-                logger.warning("ignored a list in %s", path, extra={"reason": error})
+            except (OSError, ValueError) as error:
+                problem = (
+                    f"every certificate of {group} is refused, because its revocation list {path} "
+                    f"is damaged or unreadable ({error}); copy another replica's {path.name} there"
+                )
         self._set_lists(group, _remove_redundant_lists(lists))
+        self.problems.pop(group, None)
+        if problem is not None:
+            self.problems[group] = problem
+
+    def add_missing_checksum(self, group: str) -> None:
+        """Version 0.5.0 wrote none. After an error, the next start tries again."""
+        with suppress(OSError):
+            content = (self._directories[0] / f"{group}{LIST_SUFFIX}").read_bytes()
+            if self.is_intact(group) and _PEM_PATTERN.match(content):
+                self._write_file(group, content)
+
+    def is_intact(self, group: str) -> bool:
+        return group in self._revocations and group not in self.problems
+
+    def replace_damaged_lists(self, group: str, pems: Iterable[bytes], authority: bytes) -> None:
+        received = [item for pem in pems for item in _parse_lists(pem, authority)[0]]
+        lists = _remove_redundant_lists([*self.lists.get(group, ()), *received])
+        self._write_file(group, b"".join(item.pem for item in lists))
+        self._set_lists(group, lists)
+        del self.problems[group]
 
     def get_revocations(self, group: str) -> Revocations:
         return self._revocations.get(group, Revocations())
@@ -177,9 +195,12 @@ class RevocationStore:
         if (merged := b"".join(item.pem for item in lists)) == self.get_pem(group):
             return False
         _split_lists(merged)
-        write_private_file(self._directories[0] / f"{group}{LIST_SUFFIX}", merged)
+        self._write_file(group, merged)
         self._set_lists(group, lists)
         return True
+
+    def _write_file(self, group: str, pem: bytes) -> None:
+        write_private_file(self._directories[0] / f"{group}{LIST_SUFFIX}", _add_checksum(pem))
 
     def _set_lists(self, group: str, lists: list[RevocationList]) -> None:
         self.lists.pop(group, None)
@@ -187,6 +208,17 @@ class RevocationStore:
         for item in lists:
             self.lists.setdefault(group, []).append(item)
             self._revocations[group] = self._revocations[group].merge_with(item.revocations)
+
+
+def _add_checksum(pem: bytes) -> bytes:
+    """A damaged list fails its signature, but so does an intact one of a dropped authority."""
+    return b"sha256 %b\n%b" % (sha256(pem).hexdigest().encode(), pem)
+
+
+def _check_file_content(content: bytes) -> None:
+    is_legacy_file = content and not _PEM_PATTERN.sub(b"", content)
+    if not is_legacy_file and content != _add_checksum(content.partition(b"\n")[2]):
+        raise ValueError("the checksum does not match")
 
 
 def _split_lists(pem: bytes) -> list[bytes]:

@@ -252,6 +252,8 @@ class GroupClient(RpcClient):
         super().__init__(config.group, config.peers, context)
         revocations = RevocationStore(config.authority_file.parent)
         revocations.load_lists(config.group, config.authority_file.read_bytes())
+        if problem := revocations.problems.get(config.group):
+            raise ConfigError(problem)
         self.is_revoked = revocations.is_revoked
 
     async def __aenter__(self) -> Self:

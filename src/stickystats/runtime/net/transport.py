@@ -35,6 +35,7 @@ from stickystats.runtime.net.connection import (
     dial_connection,
 )
 from stickystats.runtime.net.joining import JoinServer
+from stickystats.runtime.net.revocation_recovery import READ_LISTS_METHOD, RevocationRecovery
 from stickystats.runtime.net.revocations import REVOCATION_FRAME_PREFIX, REVOCATION_METHOD
 from stickystats.runtime.net.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
 from stickystats.runtime.net.site_port import SitePort
@@ -103,6 +104,8 @@ class Transport:
         self.register_method("connections", self._report_connections)
         self.register_method(REVOCATION_METHOD, self._exchange_revocations)
         self._rpc_client = self.create_rpc_client()
+        self._list_recovery = RevocationRecovery(config, self.trust, self.create_rpc_client())
+        self.register_method(READ_LISTS_METHOD, self._list_recovery.read_lists)
 
     def create_rpc_client(self) -> RpcClient:
         client = RpcClient(self._config.group, self._config.peers, self._group_context)
@@ -119,6 +122,7 @@ class Transport:
             self._create_context(is_server=True),
         )
         await self._group_server.start_serving()
+        self._recover_damaged_lists(self.trust.revocations.problems)
         if config.site_address and self._site_port:
             await self._site_port.bind(await self._bind_socket(config.site_address))
             self._tasks.start_task(self._site_port.serve())
@@ -148,6 +152,7 @@ class Transport:
         if self.join_server:
             self.join_server.close()
         self._rpc_server.close()
+        self._list_recovery.close()
         self._rpc_client.close()
         for connection in (*self._links.values(), *self._rpc_connections):
             connection.flush()
@@ -212,6 +217,7 @@ class Transport:
     def set_site_authorities(self, authorities: Mapping[str, bytes]) -> None:
         """Accept, for each site, the leaves issued by its PEM authority; disconnect the rest."""
         changed_sites = self.trust.set_site_authorities(authorities)
+        self._recover_damaged_lists(changed_sites)
         self._get_site_port().set_site_count(len(self.trust.site_authorities))
         self.on_sites(self.trust.site_authorities.keys())
         for peer in self.get_connected_peers():
@@ -219,6 +225,10 @@ class Transport:
                 # Also if its leaf is still valid: a new connection resends the site's revocation
                 # list, which was ignored if the new authority had signed it.
                 _schedule_close(self._links[peer], f"the authority of {peer.group} has changed")
+
+    def _recover_damaged_lists(self, groups: Collection[str]) -> None:
+        for group in self.trust.revocations.problems.keys() & groups:
+            self._tasks.start_task(self._list_recovery.recover_lists(group))
 
     def _get_site_port(self) -> SitePort:
         assert self._site_port is not None
@@ -365,6 +375,8 @@ class Transport:
     def _check_revocation(self, connection: Connection) -> None:
         if self._is_closed:
             raise HandshakeError("the transport is closed")
+        if (group := connection.identity.group) in self.trust.revocations.problems:
+            raise HandshakeError(f"{self._config.name} cannot read its revocation list of {group}")
         if self.trust.is_revoked(connection.identity):
             raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
 

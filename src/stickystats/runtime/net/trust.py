@@ -20,9 +20,13 @@ class TrustStore:
         self._invitation_authorities: set[bytes] = set()
         self.site_authorities: dict[str, bytes] = {}
         self.revocations = RevocationStore(config.key_file.parent, config.authority_file.parent)
-        self.revocations.load_lists(config.group, self._get_authority(config.group))
+        self._load_lists(config.group, self.get_authority(config.group))
         if config.coordinator_authority_file is not None:
-            self.revocations.load_lists(COORDINATOR_GROUP, self._get_authority(COORDINATOR_GROUP))
+            self._load_lists(COORDINATOR_GROUP, self.get_authority(COORDINATOR_GROUP))
+
+    def _load_lists(self, group: str, authority: bytes) -> None:
+        self.revocations.load_lists(group, authority)
+        self.revocations.add_missing_checksum(group)
 
     def set_site_authorities(self, authorities: Mapping[str, bytes]) -> set[str]:
         """Return the sites whose authority was added, replaced or removed."""
@@ -38,7 +42,7 @@ class TrustStore:
                 except (ValueError, ssl.SSLError) as error:
                     logger.error("invalid authority", extra={"group": group, "reason": error})
                     continue
-                self.revocations.load_lists(group, authority)
+                self._load_lists(group, authority)
             self.site_authorities[group] = authority
         return {group for group, _ in previous.items() ^ self.site_authorities.items()}
 
@@ -62,13 +66,16 @@ class TrustStore:
             raise HandshakeError(f"{group}/{name} is not certified by the authority of {group}")
 
     def is_revoked(self, identity: Identity) -> bool:
-        return self.revocations.is_revoked(identity)
+        """A damaged list may have revoked any certificate of its group."""
+        return identity.group in self.revocations.problems or self.revocations.is_revoked(identity)
 
     def update_revocations(self, group: str, pem: bytes) -> bool:
         """Verify and save the list of `group`; return whether it is new."""
-        return self.revocations.update_list(group, pem, self._get_authority(group))
+        if problem := self.revocations.problems.get(group):
+            raise ValueError(problem)  # One peer's list must not overwrite the damaged file.
+        return self.revocations.update_list(group, pem, self.get_authority(group))
 
-    def _get_authority(self, group: str) -> bytes:
+    def get_authority(self, group: str) -> bytes:
         config = self._config
         if group == config.group:
             return config.authority_file.read_bytes()

@@ -42,16 +42,20 @@ class Reporter:
         self._event_waiters.append((event_number, callback))
         self.request_status()
 
+    def has_checked_position(self, machine: SiteMachine) -> bool:
+        """Return whether the coordinator has answered this leader, and has shown no rollback."""
+        if self.acknowledgement is None or not machine.is_serving:
+            return False
+        position = self.acknowledgement.position
+        return position is None or not machine.audit.is_missing(position)
+
     def create_status(self, machine: SiteMachine, now_ms: float) -> Status:
         state, acknowledgement = machine.state, self.acknowledgement
         is_pending = acknowledgement is None or acknowledgement.event_number < state.event_number
-        event = None
         # An event waits for the rollback check. Otherwise a rolled-back site whose new chain has
         # grown longer than the lost one would overwrite the evidence at the coordinator.
-        if is_pending and acknowledgement is not None and machine.is_serving:
-            position = acknowledgement.position
-            if position is None or not machine.audit.is_missing(position):
-                event = machine.create_event()
+        is_checked = self.has_checked_position(machine)
+        event = machine.create_event() if is_pending and is_checked else None
         is_routine = not (is_pending or self._event_waiters or self.deadline_ms == -math.inf)
         self.deadline_ms = now_ms + (
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS

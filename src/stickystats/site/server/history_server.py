@@ -39,6 +39,7 @@ class LocalState(msgspec.Struct):
     unaccounted_datasets: list[str]
     # By dataset: the snapshots on which an unfinished release may have been saved, and lost.
     awaited_snapshots: dict[str, list[str]] = {}
+    is_ledger_unchecked: bool = False  # From a reboot or restore until the coordinator answers.
 
 
 class GetLocalState(Request[LocalState], frozen=True):
@@ -87,7 +88,9 @@ class HistoryServer:
         machine = await self._replica.read_machine()
         positions = [machine.state.missing_position, request.coordinator_position]
         missing = [item for item in positions if item and machine.audit.is_missing(item)]
-        datasets = machine.state.datasets
+        state, reporter = machine.state, self._replica.wake_participant().reporter
+        datasets = state.datasets
+        is_acknowledged = reporter is not None and reporter.has_checked_position(machine)
         return LocalState(
             max(missing, key=lambda position: position.sequence, default=None),
             machine.get_views(),
@@ -97,6 +100,7 @@ class HistoryServer:
             list(list_restore_problems(machine.state)),
             [name for name, dataset in datasets.items() if dataset.has_unaccounted_time],
             {name: machine.ledger.list_awaited_snapshots(item) for name, item in datasets.items()},
+            (state.is_cold_start_unchecked or state.is_restore_unchecked) and not is_acknowledged,
         )
 
     def _get_checked_position(self) -> Position:

@@ -1,0 +1,22 @@
+# A replica without its revocation list accepted revoked certificates
+
+**Found by** a reviewer (a model).
+
+**How it showed.** With a truncated or unreadable `GROUP.crl`, a replica accepted a revoked `admin` certificate until a
+peer sent the list again. A persistent `EACCES` on a site's list instead restarted a coordinator replica in a loop.
+
+**Cause.** A damaged list counted as an empty one, and any other read error escaped from an event loop's callback.
+
+**Fix.** The replica refuses every certificate of that group. It reads the file again four times a second, and asks its own
+group's other replicas. Any one of them may be an impostor with a revoked certificate, so those that answer must be a majority
+of the group. Until then, no received list overwrites the file. The file now starts with a checksum, because a flipped bit and
+an intact list of a dropped authority both fail the signature. A command fails if the list in its own directory is damaged.
+
+**Rejected.** Refusing to start: a replica with a damaged disk must recover by itself. Trusting the copy in the group's directory:
+on a machine that only runs a replica, it is outdated. Trusting the other group's copy: a site does not trust the coordinator.
+
+**Tests.** The three tests of damaged and unreadable lists in `tests/recovery/test_certificates.py`, two of them on running
+clusters, and `tests/cluster/test_revocation_cutoffs.py`.
+
+**Cost.** In a group of three, recovery needs both peers. A group of one needs the operator. A file of version 0.5.0 has no checksum
+until the replica's first start after the upgrade, so a bit that flips inside one of its lists before then is not detected.
