@@ -1,8 +1,29 @@
-"""An owner for tasks that start in callbacks, where no `asyncio.TaskGroup` is open."""
+"""Owners for callbacks, and for tasks that start where no `asyncio.TaskGroup` is open."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
+
+
+async def run_until_callback_error(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run a child process's main coroutine, and raise the first exception of any callback.
+
+    The loop would only log it, and nothing would finish that callback's work.
+    """
+    loop = asyncio.get_running_loop()
+    failure: asyncio.Future[None] = loop.create_future()
+
+    def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if "handle" in context and not failure.done():
+            failure.set_exception(context["exception"])
+        else:
+            loop.default_exception_handler(context)
+
+    loop.set_exception_handler(handle_exception)
+    futures = (asyncio.create_task(coroutine), failure)
+    finished, _ = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+    for future in finished:
+        future.result()
 
 
 class TaskOwner:

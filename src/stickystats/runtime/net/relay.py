@@ -28,6 +28,7 @@ from stickystats.runtime.net.connection import (
 )
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
 from stickystats.runtime.net.tls import create_tls_server
+from stickystats.runtime.tasks import run_until_callback_error
 
 BATCH_BYTES = 192 * 2**10
 CHANNEL_BUFFER_BYTES = 4 * 2**20
@@ -171,4 +172,5 @@ async def _run_relay(listener: socket.socket, certificate_file: Path, key_file: 
 
 if __name__ == "__main__":
     retain_freed_memory()
-    uvloop.run(_run_relay(socket.socket(fileno=int(sys.argv[1])), *map(Path, sys.argv[2:])))
+    coroutine = _run_relay(socket.socket(fileno=int(sys.argv[1])), *map(Path, sys.argv[2:]))
+    uvloop.run(run_until_callback_error(coroutine))

@@ -17,6 +17,7 @@ from stickystats.coordinator.api.messages import Directive, Report, ResponseSamp
 from stickystats.coordinator.api.origins import allow_replica_origins
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.memory import retain_freed_memory, trim_heap_periodically
+from stickystats.runtime.tasks import run_until_callback_error
 
 REPORT_INTERVAL_S = 0.5
 RESPONSES_PER_SHED_CONNECTION = 8
@@ -30,7 +31,7 @@ def run_front_end(
 ) -> None:
     """`sockets` are the channel to the replica, and then the API's listening sockets."""
     retain_freed_memory()
-    uvloop.run(_FrontEnd().serve(config, routes, extra_routes, sockets))
+    uvloop.run(run_until_callback_error(_FrontEnd().serve(config, routes, extra_routes, sockets)))
 
 
 class _FrontEnd:
