@@ -48,5 +48,10 @@ A peer that was still migrating counted as having no copy. A store that had lost
 got the leadership, and was scanned until the next comparison. A store without a trust marker now waits
 for each running peer's first attempt to migrate, so a full disk there does not stop releases.
 
-Open, with a test that is expected to fail: two copies of one wrong migration are scanned if they start
-while the third replica is down, even after a dispute.
+Two copies of one wrong migration were scanned if they started while the third replica was down, even after a dispute,
+because different bytes counted as independent evidence. A store that an earlier version migrated now needs every
+peer's answer once. The cost: its releases wait if a replica is down at the first start after the upgrade.
+
+No fix is possible where every copy that still exists has the same wrong rows, as at a site of one replica. The old file
+is deleted, and the fingerprint covers the keys, which no store holds. So the files equal those of a correct migration
+of another table, except for a hash that only the source can reproduce. Publishing the source again replaces the store.

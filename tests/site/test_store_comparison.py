@@ -27,7 +27,8 @@ from tests.support.stores import build_store
     [
         ([], "unknown"),
         ([(b"own", b"a", True)], "unknown"),
-        ([(b"1", b"a", True)], "confirmed"),
+        ([(b"1", b"a", True)], "unknown"),
+        ([(b"1", b"a", True), (b"2", b"a", True)], "confirmed"),
         ([(b"1", b"b", True), (b"2", b"a", False)], "confirmed"),
         ([(b"1", b"a", True), (b"2", b"b", True)], "disputed"),
         ([(b"1", b"b", True), (b"2", b"b", True)], "disputed"),
@@ -37,7 +38,7 @@ from tests.support.stores import build_store
 )
 def test_only_a_build_from_the_source_decides_a_dispute(others, expected):
     checksums = [RowChecksum(*fields) for fields in others]
-    assert compare_checksums(RowChecksum(b"own", b"a", True), checksums) == expected
+    assert compare_checksums(RowChecksum(b"own", b"a", True), checksums, 2) == expected
 
 
 def compare_after_restart(directory, monkeypatch, peer_contents, store_count=1):
@@ -93,10 +94,9 @@ def list_verdicts(directory, monkeypatch, *passes):
 def test_two_equal_rewrites_are_compared_with_the_third(tmp_path, monkeypatch, rows, expected):
     assert list_verdicts(tmp_path, monkeypatch, [b"a", rows]) == [expected]
     passes = [b"a", RpcUnavailable("timeout")], [b"a", rows]
-    assert list_verdicts(tmp_path / "late", monkeypatch, *passes) == ["unknown", expected]
+    assert list_verdicts(tmp_path / "late", monkeypatch, *passes) == ["incomplete", expected]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rewrite records its origin")
 def test_dispute_of_two_equal_rewrites_persists_through_a_restart(tmp_path, monkeypatch):
     list_verdicts(tmp_path, monkeypatch, [b"a", b"b"])
     assert list_verdicts(tmp_path, monkeypatch, [b"a", RpcUnavailable("timeout")]) == ["incomplete"]
@@ -114,7 +114,7 @@ def test_untrusted_store_waits_for_running_migrations(tmp_path, monkeypatch, res
     verdicts = list_verdicts(tmp_path, monkeypatch, [None, None], [b"a", None], [b"a", response])
     assert verdicts == ["pending", "pending", expected]
     verdicts = list_verdicts(tmp_path, monkeypatch, [None, None])
-    assert verdicts == ["pending" if expected == "disputed" else "unknown"]
+    assert verdicts == ["unknown" if expected == "confirmed" else "pending"]
 
 
 def install_migrated_stores(network, tmp_path, row_counts):

@@ -1,10 +1,9 @@
 """Compares the rows of a migrated store with those of the peers' copies.
 
 Versions 0.4.0 and 0.5.0 could lose data in a migration, and give the result a valid checksum. Each
-replica migrated its own copy, so only a comparison between them can find that. A fetched copy has
-the bytes of its origin, and is no further evidence. Independent migrations have equal bytes too if
-the sort key covers every column. A second migration gives a fetched copy other bytes, so no
-majority of migrated copies decides a dispute.
+replica migrated its own copy, so only a comparison between them can find that. Two copies with
+equal rows may descend from one migration, whatever their bytes, so no majority of migrated copies
+confirms a store or decides a dispute.
 """
 
 import asyncio
@@ -24,12 +23,30 @@ CHECKSUM_TIMEOUT_S = 10.0
 logger = logging.getLogger(__name__)
 
 
-def compare_checksums(own: RowChecksum, others: Collection[RowChecksum]) -> Verdict:
+def compare_checksums(
+    own: RowChecksum, others: Collection[RowChecksum], peer_count: int
+) -> Verdict:
     if source_rows := {item.rows for item in (own, *others) if not item.is_migrated}:
         return "confirmed" if own.rows in source_rows else "refuted"
     if any(item.rows != own.rows for item in others):
         return "disputed"
-    return "confirmed" if any(item.file != own.file for item in others) else "unknown"
+    is_independent = any(item.file != own.file for item in others)
+    return "confirmed" if is_independent and len(others) == peer_count else "unknown"
+
+
+async def _fetch_checksums(key: StoreKey, peers: dict[str, Channel]) -> list[RowChecksum | None]:
+    """None stands for a peer that has yet to migrate. Removes unavailable peers from `peers`."""
+    checksums: list[RowChecksum | None] = []
+    for peer, channel in list(peers.items()):
+        try:
+            checksums.append(await call_method(channel, GetRowChecksum(key), CHECKSUM_TIMEOUT_S))
+        except RpcUnavailable:
+            del peers[peer]
+        except RpcError:
+            continue  # That peer may have no copy to compare.
+        if any(item and not item.is_migrated for item in checksums):
+            break
+    return checksums
 
 
 class StoreComparison:
@@ -52,35 +69,22 @@ class StoreComparison:
         with suppress(OSError):  # `StoreSync` reports and repairs an unreadable store.
             if (previous := self._stores.get_verdict(key)) in (None, "confirmed", "refuted"):
                 return
-            request, others = GetRowChecksum(key), []
-            if (own := await self._get_checksum(request)) is None:
+            if (own := await self._get_checksum(GetRowChecksum(key))) is None:
                 return
             is_trusted = await asyncio.to_thread(self._stores.has_trust_marker, key, own.file)
-            for peer, channel in list(available_peers.items()):
-                try:
-                    if other := await call_method(channel, request, CHECKSUM_TIMEOUT_S):
-                        others.append(other)
-                        if not other.is_migrated:
-                            break
-                    elif previous in ("pending", "incomplete") and not is_trusted:
-                        return  # That peer can dispute the store once it has migrated its copy.
-                except RpcUnavailable:
-                    del available_peers[peer]
-                except RpcError:
-                    continue  # That peer may have no copy to compare.
-            silent_count = len(self._peers) - len(available_peers)
-            verdict = compare_checksums(own, others)
+            responses = await _fetch_checksums(key, available_peers)
+            others = [item for item in responses if item]
+            verdict = compare_checksums(own, others, len(self._peers))
             if verdict == "confirmed" or (verdict == "unknown" and len(others) == len(self._peers)):
                 await asyncio.to_thread(self._stores.write_trust_marker, key, own.file)
-                if len(others) < len(self._peers) and all(it.is_migrated for it in others):
-                    verdict = "unknown"  # The remaining peers can still dispute it.
-            elif verdict == "unknown" and silent_count == len(self._peers):
-                verdict = previous
-            elif verdict == "unknown" and silent_count:
-                verdict = "unknown" if is_trusted else "incomplete"
-            is_conclusive = verdict not in ("unknown", "incomplete")
-            is_news = is_conclusive or previous in ("pending", "incomplete")
-            if is_news and verdict != previous:
+            elif verdict == "unknown":
+                if previous not in ("pending", "incomplete") or not available_peers:
+                    return
+                if not is_trusted and None in responses:
+                    return  # That peer can dispute the store once it has migrated its copy.
+                if not is_trusted and len(available_peers) < len(self._peers):
+                    verdict = "incomplete"
+            if verdict != previous:
                 self._stores.verdicts[own.file] = verdict
                 details = {"snapshot": key.snapshot, "verdict": verdict}
                 level = logging.ERROR if verdict in ("disputed", "refuted") else logging.INFO
