@@ -18,8 +18,10 @@ the same member name was no drift. A deleted member must now have the published 
 
 **Cost.** After the deletion, each replica decompresses the members once per start, and releases
 wait for that. A member that is encrypted, or neither stored nor deflated, is compared by size alone, as
-before the deletion; a third tester (a model) saw an unchanged one cause drift. An archive with a
-data file's stem, such as `export.zip` for `export.csv`, is skipped by name and never compared.
+before the deletion; a third tester (a model) saw an unchanged one cause drift.
 
-**What failed.** Comparing such an archive once its data file is deleted turned the deletion beside an older, skipped
-archive into drift. A publication records no skipped file, so an old archive and a new one look the same.
+**An archive with a data file's stem,** such as `export.zip` for a deleted `export.csv`, was skipped by name, so new rows
+in it were no drift. Comparing every such archive failed: it turned the deletion beside an older, skipped archive into
+drift. A publication now identifies the files that it skipped by their stem, and any other is judged like every new
+file. So converting a source to a format that cannot be compared, such as `export.csv.xz`, is drift until the result is
+moved away, as it was for `.gz`. The test is `test_new_archive_with_the_stem_of_a_deleted_file_is_drift`.

@@ -55,13 +55,19 @@ def test_archive_with_other_rows_under_a_deleted_name_is_drift(tmp_path, row):
     assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive is skipped by name")
-def test_new_archive_with_the_stem_of_a_deleted_file_is_drift(tmp_path):
+@pytest.mark.parametrize("has_older_archive", [False, True])
+@pytest.mark.parametrize("row", ["1,true", "2,true", "10,true"])
+def test_new_archive_with_the_stem_of_a_deleted_file_is_drift(tmp_path, row, has_older_archive):
+    def write_archive(row):
+        with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+            archive.writestr("a.csv", f"id,x\n{row}")
+
+    if has_older_archive:
+        write_archive("3,true")
     monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
     (tmp_path / "a.csv").unlink()
-    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
-        archive.writestr("a.csv", "id,x\n10,true")
-    assert SourceState.CHANGED in monitor.read_report().states
+    write_archive(row)
+    assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
 def test_deleting_a_source_beside_an_older_archive_is_no_drift(tmp_path):

@@ -28,3 +28,5 @@ class SourceFile(msgspec.Struct, frozen=True):
     # Versions before 0.4.0 bound directories by "suffix", and a file that they skipped is not new.
     # Since 0.6.0 a listing is "complete": a file that a load would refuse is new too.
     listing: Literal["suffix", "content", "complete", "pattern"] = "suffix"
+    # Of each file that the load skipped for having a data file's stem: see `compute_file_id`.
+    skipped_file_ids: tuple[bytes, ...] = ()

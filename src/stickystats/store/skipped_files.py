@@ -6,10 +6,11 @@ import re
 import stat
 import zipfile
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
+from stickystats.store.presence import is_present
 
 BACKUP_SUFFIXES = (".bak", ".old", ".orig", "~")
 MAX_NOTE_BYTES = 64 << 10
@@ -43,20 +44,26 @@ class SkipRules:
     """Classifies the files that are not among `data_files`."""
 
     def __init__(
-        self, data_files: Iterable[Path], sources: Mapping[Path, SourceFile] | None = None
+        self,
+        data_files: Iterable[Path],
+        sources: Mapping[Path, SourceFile] | None = None,
+        skipped_file_ids: Collection[bytes] = (),
     ) -> None:
         """`sources` has the record of each published file, which may since have been deleted."""
         self._sources = sources or {}
         self._data_files = set(data_files)
-        self._stems = set(map(remove_format_suffixes, self._data_files))
+        self._skipped_file_ids = frozenset(skipped_file_ids)
+        self._stems: dict[Path, list[Path]] = {}
+        for path in self._data_files:
+            self._stems.setdefault(remove_format_suffixes(path), []).append(path)
         self._series_names = set(map(_get_series_name, self._stems))
 
     def may_hold_rows(self, path: Path) -> bool:
         """Raises OSError if the result depends on content that cannot be read."""
         name, stem = path.name.lower(), remove_format_suffixes(path)
-        if self._has_skipped_name(path):
-            return False
         try:
+            if self._has_skipped_name(path) and not self._replaces_deleted_file(path):
+                return False
             status = path.stat()
             if not stat.S_ISREG(status.st_mode) or status.st_size == 0:
                 return False
@@ -70,12 +77,27 @@ class SkipRules:
                 raise  # The target of a dangling link may be an unmounted part.
             return False
 
+    def is_other_format(self, path: Path) -> bool:
+        """Return whether `path` is a regular file such as `export.zip` beside `export.csv`."""
+        return (
+            path not in self._data_files
+            and remove_format_suffixes(path) in self._stems
+            and not _has_non_data_name(path)
+            and is_present(path)
+            and stat.S_ISREG(path.stat().st_mode)
+        )
+
+    def _replaces_deleted_file(self, path: Path) -> bool:
+        return (
+            self.is_other_format(path)
+            and not any(map(is_present, self._stems[remove_format_suffixes(path)]))
+            and compute_file_id(path) not in self._skipped_file_ids
+        )
+
     def _has_skipped_name(self, path: Path) -> bool:
-        name = path.name.lower()
-        if name.endswith(BACKUP_SUFFIXES) or _NON_DATA_NAME.fullmatch(name):
-            return True
-        described_path = path.parent / _DESCRIPTION_SUFFIX.sub("", name)
-        return not self._stems.isdisjoint(map(remove_format_suffixes, (path, described_path)))
+        described_path = path.parent / _DESCRIPTION_SUFFIX.sub("", path.name.lower())
+        stems = map(remove_format_suffixes, (path, described_path))
+        return _has_non_data_name(path) or any(stem in self._stems for stem in stems)
 
     def _is_extracted_archive(self, path: Path) -> bool:
         """The extracted files may have been deleted since their publication."""
@@ -127,6 +149,19 @@ class SkipRules:
             and member.compress_type in _READABLE_COMPRESSIONS
             and _is_note(archive.read(member))
         )
+
+
+def compute_file_id(path: Path) -> bytes:
+    """Hash the size and the last bytes, where an archive has its checksums."""
+    with path.open("rb") as file:
+        size_bytes = file.seek(0, os.SEEK_END)
+        file.seek(max(0, size_bytes - _READ_SIZE_BYTES))
+        return hashlib.sha256(size_bytes.to_bytes(8) + file.read()).digest()[:16]
+
+
+def _has_non_data_name(path: Path) -> bool:
+    name = path.name.lower()
+    return name.endswith(BACKUP_SUFFIXES) or bool(_NON_DATA_NAME.fullmatch(name))
 
 
 def is_hidden_name(name: str) -> bool:

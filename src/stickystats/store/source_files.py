@@ -20,6 +20,7 @@ from stickystats.store.source_listing import (
     find_new_file,
     list_data_files,
     list_other_entries,
+    list_skipped_file_ids,
     remove_parent_references,
 )
 from stickystats.store.timestamps import has_reliable_timestamps
@@ -54,12 +55,11 @@ def describe_sources(paths: Iterable[Path], patterns: Iterable[str] = ()) -> lis
     """
     absolute_paths = [Path(remove_parent_references(str(Path(it).absolute()))) for it in paths]
     patterns = map(remove_parent_references, patterns)
-    files = [
-        SourceFile(str(path), path.stat().st_size, hash_file(path))
-        for path in dict.fromkeys(list_data_files(absolute_paths))
-    ]
-    directories = filter(Path.is_dir, absolute_paths)
-    files += [SourceFile(str(path), 0, b"", True, "complete") for path in directories]
+    data_files = dict.fromkeys(list_data_files(absolute_paths))
+    files = [SourceFile(str(path), path.stat().st_size, hash_file(path)) for path in data_files]
+    for path in filter(Path.is_dir, absolute_paths):
+        file_ids = list_skipped_file_ids(path)
+        files.append(SourceFile(str(path), 0, b"", True, "complete", file_ids))
     return files + [SourceFile(pattern, 0, b"", True, "pattern") for pattern in patterns]
 
 

@@ -13,12 +13,18 @@ import re
 import stat
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from stickystats.protocol.source_file import SourceFile
 from stickystats.store.options import LoadError
 from stickystats.store.presence import is_present, list_matches
-from stickystats.store.skipped_files import BACKUP_SUFFIXES, SkipRules, is_hidden_name
+from stickystats.store.skipped_files import (
+    BACKUP_SUFFIXES,
+    SkipRules,
+    compute_file_id,
+    is_hidden_name,
+)
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
 DATA_SUFFIXES = (*PARQUET_SUFFIXES, ".csv", ".tsv", ".csv.gz", ".tsv.gz")
@@ -70,6 +76,17 @@ def list_data_files(
     _check_table_formats(filter(is_parquet_file, files))
     _check_commit_markers(files)
     return files
+
+
+def list_skipped_file_ids(directory: Path) -> tuple[bytes, ...]:
+    """Identify the files that must not count as new once the data files are deleted."""
+    paths = _list_files_below(directory)
+    rules, file_ids = SkipRules(filter(_is_data_file, paths)), []
+    for path in paths:
+        with suppress(PermissionError):  # After the deletion, the check reports it as unreadable.
+            if rules.is_other_format(path):
+                file_ids.append(compute_file_id(path))
+    return tuple(file_ids)
 
 
 def remove_parent_references(path: str) -> str:
@@ -162,7 +179,7 @@ def find_new_file(
         directories = _walk_directories(Path(record.path), errors.append)
         paths = [path for _, files in directories for path in files]
     own_paths = known_paths if own_sources is None else own_sources
-    rules, dangling_links = SkipRules(own_paths, own_sources), {}
+    rules, dangling_links = SkipRules(own_paths, own_sources, record.skipped_file_ids), {}
     for path in paths:
         try:
             if path not in known_paths and (
