@@ -17,7 +17,7 @@ and recreates the source on every holder, as the other phases change it on every
 **Cost.** Other rows that appear on only one of several copies are missed while its machine is down, as a change to
 only that copy is.
 
-**Open.** If a published symbolic link on shared storage is deleted while a machine is down, releases wait until it
-returns, or until `site unwatch --host`. `copy_id` identifies the link's target and not the link, so this looks like the
-deletion of one machine's own link, after which the other still has the files. Telling them apart needs a second
-identifier in the logged reports.
+**A deleted link.** Releases also waited if a published symbolic link on shared storage was deleted while a machine was
+down. `copy_id` named the link's target, so this looked like the deletion of one machine's own link, after which the
+other still has the files. It now names the link itself if that is on its target's mount. A link on another mount still
+counts as each machine's own. The tests are in `tests/store/test_source_copies.py`.

@@ -84,7 +84,15 @@ def test_new_file_on_a_local_mount_is_not_on_shared_storage(read_copy_id, export
     assert read_copy_id(format_mount(3, 2, local_directory), **NFS) != expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`copy_id` does not cover a link")
+def test_deleting_a_local_link_to_shared_storage_ends_the_sharing(export_directory, monkeypatch):
+    (link := export_directory.with_name("latest")).symlink_to(export_directory)
+    replace_mount_table(monkeypatch, lambda: [format_mount(2, 1, export_directory, **NFS)])
+    monitor = SourceMonitor(describe_sources([link]))
+    copy_id = monitor.read_report().copy_id
+    link.unlink()
+    assert b"" != copy_id != monitor.read_report().copy_id
+
+
 def test_deleting_a_link_on_shared_storage_needs_no_dead_host(export_directory):
     (link := export_directory.with_name("latest")).symlink_to(export_directory)
     monitor = SourceMonitor(sources := tuple(describe_sources([link])))

@@ -8,7 +8,7 @@ import hashlib
 import os
 import re
 import socket
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -46,6 +46,7 @@ class MountTable:
             is_root = mount.parent_id == mount.mount_id or mount.parent_id not in self._mounts
             self._children[None if is_root else mount.parent_id, mount.mount_point] = mount
         self._visible_mounts: dict[str, Mount | None] = {}
+        self._entry_paths: dict[str, str] = {}
         self._resolve_directory = cache(os.path.realpath)
         # One entry per mount, so stacked mounts repeat a path.
         self.mount_points = tuple(it.mount_point for it in mounts if self._affects_lookups(it))
@@ -68,7 +69,7 @@ class MountTable:
                 source = str(os.statvfs(mount_point).f_fsid)
         return f"{mount.file_system_type} {source} {mount.root}"
 
-    def compute_copy_id(self, paths: Iterable[Path], other_paths: Iterable[Path]) -> bytes:
+    def compute_copy_id(self, paths: Collection[Path], other_paths: Iterable[Path]) -> bytes:
         """Return an id that two hosts share only if `paths` name the same directory entries.
 
         It covers the mounts of `other_paths` too, and is empty if a file system is unidentified.
@@ -81,7 +82,8 @@ class MountTable:
             if mount is None or not (file_system_id := _read_file_system_id(mount)):
                 return b""
             locations.add((mount.mount_point, file_system_id, mount.root))
-        return hashlib.sha256(repr((real_paths, sorted(locations))).encode()).digest()[:16]
+        entry_paths = [_format_path(self._resolve_external_links(str(path))) for path in paths]
+        return hashlib.sha256(repr((entry_paths, sorted(locations))).encode()).digest()[:16]
 
     def _affects_lookups(self, mount: Mount) -> bool:
         """Return False for an autofs trigger, a directory bound onto itself, and a hidden mount.
@@ -115,6 +117,22 @@ class MountTable:
             return _format_path(os.path.realpath(path))
         parent, name = os.path.split(path)
         return _format_path(os.path.join(self._resolve_directory(parent), name))
+
+    def _resolve_external_links(self, path: str) -> str:
+        """Keep each link that stays within its mount: every host with that mount has the link."""
+        if path not in self._entry_paths:
+            parent, name = os.path.split(path)
+            if parent == path or (os.path.islink(path) and self._is_external_link(path)):
+                self._entry_paths[path] = os.path.realpath(path)
+            else:
+                self._entry_paths[path] = os.path.join(self._resolve_external_links(parent), name)
+        return self._entry_paths[path]
+
+    def _is_external_link(self, path: str) -> bool:
+        parent, name = os.path.split(path)
+        traversed_paths = self._list_traversed_paths([Path(self._resolve_directory(parent), name)])
+        real_paths = (os.path.realpath(path), *filter(os.path.islink, traversed_paths))
+        return len({self._find_mount(_format_path(it)) for it in real_paths}) > 1
 
     def _list_traversed_paths(self, paths: Iterable[Path]) -> list[str]:
         real_paths: dict[str, str] = {}
