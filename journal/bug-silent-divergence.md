@@ -20,15 +20,22 @@ replica keeps voting, because its log is right and stopping it would cost the gr
 A second independent tester (a model) found that a restart during a resync reinstated the diverged files, since
 they are intact. The marker of the divergence is now set aside with them.
 
-A developer (a model) later found four gaps by reading, and showed each with a test:
+A developer (a model) later found five gaps, and showed each with a test:
 
 | Gap | Fix |
 |---|---|
 | A range of records needed every replica's digest, so none was compared while one was down. | A round does not wait for a replica that missed the previous one. |
+| In an idle group, the next round equalled the previous one, so a replica that was down never counted as absent. | Rounds have numbers. |
 | A replica that restarted during a pass was compared on the earlier ranges only 12 hours later. | A whole pass follows every return. |
 | A resync did not list a revoked invitation, or the revocations that a site keeps. | Both roles list their revocation ids. |
 | The third later repair of a replica deleted the files of its resync. | Those are never deleted. |
 
-Two live replicas that differ both report it and keep serving, since neither can tell which is wrong. A resync still
+Two live replicas that differed both kept serving while the third was down, since neither can tell which is wrong. Both
+now stop when a round ends without a majority, and the leader repeats that comparison until one exists. This costs the
+group its availability until then. A confirmed replica restarts instead of resuming, because it has dropped reads, and
+would lead twice in one term. The test of this also showed that a resync with the third replica down halted the group,
+since the emptied replica left it no quorum. That resync is now refused.
+
+A resync still
 asks instead of carrying releases over: a diverged replica can hold another release's document under an id, so
 `reconcile --repair` takes them from the sites.

@@ -130,15 +130,30 @@ def test_replica_that_returns_is_compared_on_every_record(is_leader, outage_ms, 
     assert cluster.nodes[name].replica.comparison._request is request
 
 
-def test_difference_without_a_majority_is_reported_and_stops_nobody():
-    cluster = start_group()
-    commit_commands(cluster, 1)
+@pytest.mark.parametrize("is_record", [False, True])
+@pytest.mark.parametrize("name", ["a", "b"])
+def test_difference_without_a_majority_suspends_both_replicas(name, is_record, monkeypatch):
+    monkeypatch.setattr("stickystats.consensus.comparison.PASS_INTERVAL_MS", 1000)
+    monkeypatch.setattr("stickystats.consensus.comparison.RANGE_RECORD_COUNT", 1)
+    cluster, reads = start_group(), []
+    commit_commands(cluster)
     cluster.crash("c")
-    plant_state_difference(cluster, "a")
-    cluster.commit(b"next")
-    cluster.run_for(5000)
-    assert list_diverged_names(cluster) == []
-    assert cluster.nodes["a"].replica.comparison.differing_names == {"b"}
+    if is_record:
+        change_record(cluster, name, 10)
+    else:
+        plant_state_difference(cluster, name)
+    cluster.run_for(30_000)
+    replicas = [cluster.nodes[it].replica for it in "ab"]
+    for replica in replicas:
+        replica.request_read(lambda: reads.append(True))
+    cluster.run_for(1000)
+    assert [it.get_state() for it in replicas] == ["recovering"] * 2
+    assert reads == list_diverged_names(cluster) == []
+
+    start_replica(cluster, "c")
+    cluster.run_for(5000)  # A whole pass takes 20 s.
+    assert list_diverged_names(cluster) == [name]
+    assert not any(it.comparison.is_disputed for it in replicas)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -150,6 +165,9 @@ def test_lost_delayed_and_repeated_messages_stop_no_healthy_replica(seed):
     plant_state_difference(cluster, "e")
     propose_commands(cluster)
     assert list_diverged_names(cluster) == ["e"]
+    cluster.loss_rate = 0
+    cluster.run_for(10_000)
+    assert not any(node.replica.comparison.is_disputed for node in cluster.nodes.values())
 
 
 def test_leader_with_a_hung_disk_is_replaced_at_any_distance():

@@ -1,5 +1,6 @@
 """A divergence that is planted in stopped replicas' databases, on real processes."""
 
+import pytest
 import uvloop
 from msgspec.structs import replace
 
@@ -17,15 +18,20 @@ from tests.support.records import create_database
 from tests.support.recovery import run_load, start_ages_network
 
 
-def change_checkpoint(network, name, change):
+def rewrite_checkpoint(network, name, change):
+    with create_database(network.get_data_directory(name)) as database:
+        database.write_checkpoint(*change(database.open()))
+
+
+def change_checkpoint(network, name, change, running_count=3):
     """Stop the group of `name`, store the result of `change(checkpoint)`, and start it again."""
     nodes = [network.nodes[peer] for peer in network.nodes[name].config.peers]
     wait_until(lambda: uvloop.run(request_checkpoints(nodes)))
     network.kill_node(*network.get_names(network.nodes[name].config.group))
-    with create_database(network.get_data_directory(name)) as database:
-        database.write_checkpoint(*change(database.open()))
-    network.start_node(*network.get_names(network.nodes[name].config.group))
-    wait_until(lambda: f"{name}: its state has diverged" in get_status_text(network))
+    rewrite_checkpoint(network, name, change)
+    network.start_node(*network.get_names(network.nodes[name].config.group)[:running_count])
+    problem = f"{name}: its state has diverged" if running_count == 3 else "no majority agrees"
+    wait_until(lambda: problem in get_status_text(network))
 
 
 def get_status_text(network):
@@ -52,6 +58,37 @@ def test_site_replica_that_lost_a_charge_is_stopped_and_repaired(create_network,
     assert "diverged" not in get_status_text(network)
     assert list((network.get_data_directory(name) / "damaged").glob("*records.sqlite"))
     run_command("cluster", "reconcile", network.directory)
+
+
+@pytest.mark.parametrize("remedy", ["start", "resync"])
+def test_two_differing_replicas_answer_nothing_until_a_remedy(create_network, tmp_path, remedy):
+    network = start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
+    ages.request_new_counts(network)
+    names, expiry_times_ms = network.get_names("coordinator"), [2**50, 2**51]
+
+    def change_expiry(checkpoint):
+        state = decode_state(checkpoint.state, CoordinatorState)
+        next(iter(state.analysts.values())).token_expires_ms = expiry_times_ms.pop()
+        return replace(checkpoint, state=encode_state(state)), []
+
+    def resync_replica(name):
+        arguments = ("cluster", "resync", network.directory, "--node", name, "--yes")
+        return run_command(*arguments, check=False).returncode == 0
+
+    change_checkpoint(network, names[1], change_expiry, running_count=2)
+    wait_until(lambda: list(network.get_states("coordinator").values()).count("recovering") == 2)
+    assert network.get_release(bytes(32).hex(), node=names[1]).status == 503
+    assert not any(map(resync_replica, names[:2]))
+    if remedy == "start":
+        network.start_node(names[2])
+        wait_until(lambda: f"{names[1]}: its state has diverged" in get_status_text(network))
+    else:
+        rewrite_checkpoint(network, names[2], change_expiry)
+        network.start_node(names[2])
+        wait_until(lambda: any(map(resync_replica, names)))
+        wait_until(lambda: "its state has diverged" in get_status_text(network))
+    leader = network.get_leader("coordinator")
+    assert ages.request_new_counts(network, node=leader) == {"site-01": ("s1", 10)}
 
 
 def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, tmp_path):

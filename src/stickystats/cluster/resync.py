@@ -9,7 +9,7 @@ import uvloop
 
 from stickystats.cluster.processes import select_nodes
 from stickystats.cluster.restart import wait_for_boot
-from stickystats.cluster.status import Node, StatusClient, list_members
+from stickystats.cluster.status import Node, NodeStatus, StatusClient, list_members
 from stickystats.runtime.commitments import (
     CHECK_METHOD,
     DISCARD_METHOD,
@@ -29,17 +29,29 @@ def resync_replica(directory: Path, name: str, confirm_loss: Callable[[list[str]
     uvloop.run(_discard_state(node))
 
 
+def _is_state_source(status: NodeStatus) -> bool:
+    """A disputed replica can lead the log, although it does no work for the application."""
+    if status.details.get("is_disputed") and not status.details["is_diverged"]:
+        return bool(status.details["leader"] == status.name)
+    return status.state == "leader"
+
+
 async def _find_missing_commitments(node: Node, members: list[Node]) -> list[str]:
     async with StatusClient() as client:
         statuses = {status.name: status for status in await client.get_statuses(members)}
         details = statuses[node.name].details
-        leader = next((it for it in members if statuses[it.name].state == "leader"), None)
+        leader = next((it for it in members if _is_state_source(statuses[it.name])), None)
         if "error" in details:
             raise ValueError(f"cannot call {node.name}: {details['error']}")
         if leader is None or leader == node:
             raise ValueError(f"{node.config.group} has no other leader whose state it could copy")
         if not details["is_diverged"] and leader.name not in details["differing_replicas"]:
             raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
+        down_names = [name for name, status in statuses.items() if status.state == "down"]
+        if down_names and 2 * (len(down_names) + 1) >= len(members):
+            raise ValueError(
+                f"{node.config.group} would lose its quorum; start or replace {down_names[0]} first"
+            )
         missing: list[str] = []
         next_key: bytes | None = b""
         while next_key is not None:

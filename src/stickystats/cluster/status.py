@@ -181,6 +181,8 @@ def describe_recovery(status: NodeStatus) -> str | None:
     """Return why a running replica is not caught up, if it is not."""
     if status.details.get("is_diverged"):
         return f"{status.name} has diverged from its group; see `cluster resync`"
+    if status.details.get("is_disputed"):
+        return f"{status.name} differs from a peer; start every replica, or see `cluster resync`"
     if status.pending_stores:
         stores = ", ".join(status.pending_stores)
         return f"{status.name} is recovering: it has no verified store of {stores} yet"

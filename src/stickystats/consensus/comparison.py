@@ -4,6 +4,7 @@ The leader names the last index of its log, and either the state or a short rang
 replica computes that digest when it has applied exactly that entry, and sends it to all. One whose
 digest differs from a majority's has *diverged*. Its log is still right, so it goes on voting and
 acknowledging, but it answers no read, does no work for the application, and does not lead.
+Replicas that differ while no majority agrees are *disputed*, and suspend the same work.
 """
 
 import logging
@@ -59,6 +60,9 @@ class Comparison:
         self.view: LogicalView | None = None
         self.diverged_names: set[str] = set()  # This replica's own name is never removed.
         self.differing_names: set[str] = set()  # Peers that differ from this replica.
+        self.was_disputed = False  # Its reads were dropped, so only a restart resumes it.
+        self._is_state_disputed = False
+        self._disputed_key: bytes | None = None  # The start of a disputed range.
         self.due_index = -1  # `send_digest` must run when exactly this index is applied.
         self._request: DigestRequest | None = None
         self._digests: dict[str, Digest] = {}  # The latest of each replica.
@@ -72,6 +76,14 @@ class Comparison:
     @property
     def is_diverged(self) -> bool:
         return self._raft.name in self.diverged_names
+
+    @property
+    def is_disputed(self) -> bool:
+        return self._is_state_disputed or self._disputed_key is not None
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.was_disputed or self.is_diverged
 
     def request_round(self) -> None:
         """Compare the state again although no entry is new, because a replica has connected."""
@@ -94,11 +106,14 @@ class Comparison:
         if compares_state:
             self._state_request_ms, key_range = raft.now_ms, None
         elif raft.now_ms >= self._pass_end_ms + PASS_INTERVAL_MS:
+            keys = [it.disputed_key for it in self._digests.values() if it.request == request]
+            self._next_key = next((key for key in keys if key is not None), self._next_key)
             key_range = (self._next_key, self._find_range_end())
         else:
             return
         self._request_ms = raft.now_ms
-        request = DigestRequest(raft.term, raft.log.last_index, key_range)
+        round_number = request.round_number + 1 if request else 0
+        request = DigestRequest(raft.term, raft.log.last_index, key_range, round_number)
         raft.outbox.extend((name, request) for name in raft.peer_names)
         self.receive(raft.name, request)
 
@@ -107,6 +122,7 @@ class Comparison:
             if self.view is not None and message.term == self._raft.term:
                 if self._request not in (None, message):
                     self._absent_names = self._raft.peer_names - self._get_answers().keys()
+                    self._record_dispute()
                 self._request, self.due_index = message, message.index
                 if self._machine.applied_index == message.index:
                     self.send_digest()
@@ -116,7 +132,7 @@ class Comparison:
             # It may have another database.
             self.diverged_names.discard(sender)
             self.differing_names.discard(sender)
-        if has_restarted or sender in self._skipped_names:
+        if has_restarted or sender in self._skipped_names or message.disputed_key is not None:
             self._pass_end_ms, self._is_pass_partial = -inf, True
         self._absent_names.discard(sender)
         self._skipped_names.discard(sender)
@@ -131,7 +147,7 @@ class Comparison:
         # After a quorum override, an applied entry of an earlier term can have the same index.
         if self._machine.applied_term == request.term:
             value = self._compute_digest(request.key_range)
-            digest = Digest(request, value, raft.boot.nonce, self.is_diverged)
+            digest = Digest(request, value, raft.boot.nonce, self.is_diverged, self._disputed_key)
             raft.outbox.extend((name, digest) for name in raft.peer_names)
             self.receive(raft.name, digest)
 
@@ -163,19 +179,40 @@ class Comparison:
         expected_names = {self._raft.name, *self._raft.peer_names} - self._absent_names
         return len(names) > 1 and names >= expected_names
 
+    def _find_majority_value(self, answers: dict[str, bytes]) -> bytes | None:
+        ((value, count),) = Counter(answers.values()).most_common(1)
+        return value if 2 * count > len(self._raft.peer_names) + 1 else None
+
+    def _record_dispute(self) -> None:
+        """Run when a round ends, so that the order of its digests suspends nobody."""
+        request, answers = self._request, self._get_answers()
+        values = {value for name, value in answers.items() if name not in self.diverged_names}
+        if request is None or len(values) < 2 or self._find_majority_value(answers):
+            return
+        if not self.was_disputed:
+            logger.error("replicas differ at index %d, and no majority agrees", request.index)
+        self.was_disputed = True
+        if request.key_range is None:
+            self._is_state_disputed = True
+        elif self._disputed_key is None:
+            self._disputed_key = request.key_range[0]
+
     def _compare_answers(self) -> None:
         raft, request, answers = self._raft, self._request, self._get_answers()
         if request is None or raft.name not in answers:
             return
         self.differing_names |= {name for name in answers if answers[name] != answers[raft.name]}
-        ((common_value, count),) = Counter(answers.values()).most_common(1)
-        if 2 * count > len(raft.peer_names) + 1:
+        if common_value := self._find_majority_value(answers):
+            if request.key_range is None:
+                self._is_state_disputed = False
+            elif request.key_range[0] == self._disputed_key:
+                self._disputed_key = None
             for name, value in answers.items():
                 if value != common_value and name not in self.diverged_names:
                     logger.error("%s has diverged from its group at index %d", name, request.index)
                     self.diverged_names.add(name)
         if request.key_range is None:
-            if len(answers) > len(raft.peer_names):
+            if common_value and len(answers) > len(raft.peer_names):
                 self._compared_index = request.index
         elif self._is_round_complete():
             first_key, end_key = request.key_range

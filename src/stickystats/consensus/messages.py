@@ -161,6 +161,7 @@ class Keepalive(Compact, tag=16):
 class DigestRequest(BaseMessage, tag=17):
     index: int  # of an entry of `term`
     key_range: tuple[bytes, bytes | None] | None  # without its end; `None` selects the state
+    round_number: int  # tells the next round of an idle group from a duplicate
 
 
 class Digest(Compact, tag=18):
@@ -168,6 +169,7 @@ class Digest(Compact, tag=18):
     value: bytes
     nonce: bytes
     is_diverged: bool  # the sender knows that from an earlier round
+    disputed_key: bytes | None  # the start of a range on which the sender awaits a majority
 
 
 Message = (

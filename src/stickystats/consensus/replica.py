@@ -136,7 +136,7 @@ class Replica(Generic[A]):
         self.raft.propose(command)
 
     def request_read(self, callback: Callable[[], None]) -> None:
-        if not self.comparison.is_diverged:
+        if not self.comparison.is_suspended:
             self._reads.add(callback)
 
     def transfer_leadership(self, successor: str | None = None) -> None:
@@ -144,7 +144,7 @@ class Replica(Generic[A]):
             self.raft.leader.choose_successor(successor)
 
     def get_state(self) -> State:
-        if not self.raft.is_trusted or self.comparison.is_diverged:
+        if not self.raft.is_trusted or self.comparison.is_suspended:
             return "recovering"
         return "follower" if self._leadership_term is None else "leader"
 
@@ -199,12 +199,11 @@ class Replica(Generic[A]):
             self._reads.receive_reply(message)
         elif isinstance(message, (DigestRequest, Digest)):
             self.comparison.receive(sender, message)
-        elif (
-            isinstance(message, (ApplicationMessage, ChunkRequest)) and self.comparison.is_diverged
-        ):
+        elif isinstance(message, ChunkRequest) and self.comparison.is_diverged:
             pass
         elif isinstance(message, ApplicationMessage):
-            self.application.receive_from_replica(sender, message.payload)
+            if not self.comparison.is_suspended:
+                self.application.receive_from_replica(sender, message.payload)
         elif isinstance(message, (ChunkRequest, Chunk)):
             self.checkpoints.receive(sender, message)
         elif not isinstance(message, Keepalive):
@@ -220,7 +219,7 @@ class Replica(Generic[A]):
         raft, machine, reads = self.raft, self.machine, self._reads
         comparison = self.comparison
         raft.process_inputs()
-        if self._leadership_term is not None and (not raft.leader or comparison.is_diverged):
+        if self._leadership_term is not None and (not raft.leader or comparison.is_suspended):
             self._report_leadership_loss()
         if machine.applied_index < raft.commit_index:
             for _ in range(self._get_apply_count()):
@@ -233,7 +232,7 @@ class Replica(Generic[A]):
             comparison.start_round()
             if comparison.is_diverged or self._is_blocked_by_disk():
                 self.transfer_leadership()
-        if raft.leader and self._leadership_term is None and not comparison.is_diverged:
+        if raft.leader and self._leadership_term is None and not comparison.is_suspended:
             self._report_leadership_gain(raft.leader.first_index)
         if not reads.is_idle:
             reads.exchange_messages()

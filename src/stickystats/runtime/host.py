@@ -189,6 +189,7 @@ class Host(Generic[A]):
             "scores_ms": replica.selection.scores_ms,
             "pid": os.getpid(),
             "is_diverged": self.comparison.is_diverged,
+            "is_disputed": self.comparison.is_disputed,
             "differing_replicas": sorted(self.comparison.differing_names),
         }
 
@@ -199,10 +200,11 @@ class Host(Generic[A]):
                 "its state has diverged from its group's, so it neither answers nor leads; "
                 "see `cluster resync`"
             )
-        elif names := sorted(comparison.differing_names - comparison.diverged_names):
+        elif comparison.is_disputed:
             yield (
-                f"its state differs from that of {', '.join(names)}, and no majority agrees; "
-                "start every replica, or see `cluster resync`"
+                "its group's states differ and no majority agrees, so it neither answers nor "
+                "leads; start every replica, or see `cluster resync`, which copies the state of "
+                f"{self._replica.leader_name or 'the next leader'}"
             )
         if self._replica.is_disk_stalled():
             yield "a write to its data directory does not finish; check that disk"
@@ -291,6 +293,9 @@ class Host(Generic[A]):
             write_private_file(self._divergence_path, b"")
         if output.replica_messages or output.peer_messages:
             self._transport.send_messages(output.replica_messages, output.peer_messages)
+        comparison = self.comparison
+        if comparison.was_disputed and not (comparison.is_disputed or comparison.is_diverged):
+            raise RestartRequired("a majority has confirmed this replica's state")
         if output.log_write:
             self._segments.start_write(*output.log_write)
         if output.job:

@@ -32,7 +32,7 @@ class SiteReplica:
 
     @property
     def is_diverged(self) -> bool:
-        return self._host.comparison.is_diverged
+        return self._host.comparison.is_suspended
 
     @property
     def leader_term(self) -> int | None:
