@@ -8,6 +8,7 @@ from stickystats.coordinator.state.redirects import follow_analyst
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.test_inherited_releases import UpgradedLog
+from tests.coordinator.test_schemas import create_schema, extend_schema
 from tests.simulation.fixtures import ADMINISTRATOR
 from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import DATASET, SITES, build_admit_command
@@ -37,9 +38,16 @@ def read_final_document(coordinator, release_id):
     return coordinator.read_document(release_id)
 
 
+def recover_requests(coordinator):
+    assert coordinator.recover_history() == []
+    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
+        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
+    assert not coordinator.machine.state.requests
+
+
 @parametrize_output
 @pytest.mark.parametrize("outcome", ["superseded", "published", "refused"])
-@pytest.mark.parametrize("change", ["rotation", "retirement", "threshold", "drop"])
+@pytest.mark.parametrize("change", ["rotation", "retirement", "threshold", "drop", "return"])
 def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome, change):
     old_id = admit_count(coordinator, output)
     with coordinator.roll_back_on_exit():
@@ -55,15 +63,14 @@ def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome,
         elif change == "drop":
             coordinator.change_roster(SITES[0])
         coordinator.sites[SITES[2]] = dropped_site
+        if change == "return":
+            coordinator.change_roster(*SITES)
         expected_document = read_final_document(coordinator, old_id)
         assert bool(expected_document) == (outcome != "refused")
         expected_accounts = coordinator.get_site_accounts()
     request = coordinator.machine.state.requests[old_id]
-    assert coordinator.application.get_waiting_sites(request) == list(SITES[:2])
-    assert coordinator.recover_history() == []
-    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
-        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
-    assert not coordinator.machine.state.requests
+    assert coordinator.application.get_waiting_sites(request)[:2] == list(SITES[:2])
+    recover_requests(coordinator)
     assert read_final_document(coordinator, old_id) == expected_document
     if expected_document:
         assert coordinator.read_document(admit_count(coordinator, output)) == expected_document
@@ -87,3 +94,25 @@ def test_recovery_rebinds_only_the_keys_that_were_not_used_again(is_upgraded_fir
     log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
     assert log.admit_count({"rho": 1}, key="unused").release_id == old_id != new_id
     assert log.admit_count({"rho": 1}, key="reused").release_id == new_id
+
+
+def test_roster_is_recovered_from_a_backup_of_old_disks(coordinator):
+    with coordinator.roll_back_on_exit(is_restore=False):
+        coordinator.change_roster(*SITES[:2])
+        expected_roster_id = coordinator.dataset.roster_id
+    with coordinator.roll_back_on_exit():
+        pass
+    recover_requests(coordinator)
+    assert coordinator.dataset.roster_id == expected_roster_id
+
+
+def test_recovered_release_can_have_the_schema_of_a_dropped_site(coordinator):
+    extend_schema(coordinator, create_schema("ab"))
+    coordinator.approve_offers(SITES[2])
+    coordinator.publish_snapshot(SITES[2], "next")
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITES[:2])
+        release_id = admit_count(coordinator, "sites")
+        coordinator.settle_messages()
+    recover_requests(coordinator)
+    assert coordinator.machine.admission.is_inherited(release_id, (2, len(SITES)))

@@ -206,10 +206,10 @@ class BodyParser:
         name, has_fixed_costs = record.dataset, cached and not cached.canonical.has_margin
         dataset = self._backend.machine.state.datasets[name]
         contexts, own_id = archive.list_inherited_contexts(network_id), b""
+        if has_fixed_costs and all(version == record.schema_version for version, _ in contexts):
+            return None
         # The network snapshot's own context marks a recovered release, and so is listed with one.
         for version, site_count in sorted(contexts, key=lambda item: item != record.context):
-            if has_fixed_costs and version == record.schema_version:
-                continue
             schema = dataset.schemas[version - 1]
             pooling = Pooling(dataset.unit, site_count, None, get_form_version(dataset.lineage))
             try:

@@ -136,6 +136,8 @@ class DatasetRecovery:
         """
         active = self._archive.get_roster(self._state.datasets[name].roster_id)
         obsolete_ids = self._state.rollback.obsolete_roster_ids if self._state.rollback else []
+        if self._site in active.site_names and get_roster_id(active) not in pinned:
+            obsolete_ids = []  # A backup of old disks has the views from after the lost change.
         newer_ids = [
             item for item in pinned if pinned[item] > active.version and item not in obsolete_ids
         ]

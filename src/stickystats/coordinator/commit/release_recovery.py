@@ -9,6 +9,7 @@ that a site whose own rollback lost the values computes them again, and votes.
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from itertools import product
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
 from stickystats.coordinator.commit.first_payers import FirstPayers, iterate_commits, read_votes
@@ -24,6 +25,7 @@ from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.coordinator.state.rollback import may_report_history
+from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.protocol import recovery
 from stickystats.protocol.messages import Restriction
 from stickystats.query.errors import InvalidRequest
@@ -36,7 +38,8 @@ from stickystats.query.statistic_codec import decode_without_filter
 WINDOW_RELEASE_COUNT = 4096
 WINDOW_BYTES = 8 << 20
 MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
-MAX_POSSIBLE_CONTEXTS = 4  # Each costs a request one more canonicalization.
+# Of site counts, and of schema versions. Each pair costs a request one more canonicalization.
+MAX_POSSIBLE_CONTEXTS = 4
 REPEAT_TIMEOUT_MS = 300_000.0
 
 
@@ -280,17 +283,26 @@ class ReleaseRecovery:
             batch = [lost for index, lost in enumerate(batch) if index not in failed_sites]
 
     def _list_possible_contexts(self, lost: _LostRelease) -> tuple[tuple[int, int], ...]:
-        """Return the contexts in which a margin may have got its cost, the release's own first.
+        """Return the contexts in which the release may have been canonicalized, its own first.
 
         It may have been pending at a drop, and no site hears of a request while another is down.
         """
         record = lost.network.record
         version, site_count = record.context
-        max_count = len(self._machine.state.datasets[record.dataset].totals)
+        dataset = self._machine.state.datasets[record.dataset]
+        max_count = len(dataset.totals)
         if max_count <= site_count or read_mechanism(lost.release.definitions[0]):
             return ()
         counts = [*range(site_count, max_count)[:MAX_POSSIBLE_CONTEXTS], max_count]
-        return tuple((version, count) for count in counts)
+        newer_versions = {
+            other_version
+            for site in dataset.totals.keys() - record.sites
+            if (view := self._machine.registry.get_view(site, record.dataset))
+            for snapshot in view.snapshots
+            if (other_version := find_snapshot_version(dataset, view, snapshot) or 0) > version
+        }
+        versions = [version, *sorted(newer_versions)][:MAX_POSSIBLE_CONTEXTS]
+        return tuple(product(versions, counts))
 
     def _list_earlier_payers(self, lost: _LostRelease) -> tuple[tuple[str, bytes, str], ...]:
         payers, network = [], lost.network

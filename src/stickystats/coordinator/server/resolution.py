@@ -60,7 +60,7 @@ def create_resolution_job(
             for context in machine.archive.list_inherited_contexts(network_id)
         },
         list_older_schemas(machine.registry, network),
-        _list_recovered_targets(machine, request),
+        _list_recovered_targets(machine, request) if request.requires_charged_draws else [],
     )
     empty = ResolvedForm(request.release_id, network_id, ())
     return partial(_resolve_sources, empty, tuple(request.sources), target)

@@ -34,8 +34,6 @@ def has_lost_outcome(state: CoordinatorState, archive: Archive, request: Request
 
 def list_successor_network_ids(archive: Archive, request: Request) -> list[bytes]:
     """Return the recovered network snapshots to which lost drops can have moved `request`."""
-    if not request.requires_charged_draws:
-        return []
     old = archive.get_network(request.network_snapshot_id).snapshots_by_site
     is_pooled, network_ids = read_mechanism(request.definitions[0]) is not None, []
     for network_id in archive.list_recovered_network_ids(request.dataset):

@@ -65,10 +65,14 @@ class Supersession:
         self._reserve_request = reserve_request
 
     def needs_dropped_site(self, request: Request) -> bool:
+        """A drop that a rollback lost counts even if the site has returned since."""
         network_id = request.target_network_id or request.network_snapshot_id
         roster = self._archive.get_roster(self._state.datasets[request.dataset].roster_id)
         sites = self._archive.get_network(network_id).record.sites
-        return not set(roster.site_names).issuperset(sites)
+        return not set(roster.site_names).issuperset(sites) or (
+            has_lost_outcome(self._state, self._archive, request)
+            and bool(list_successor_network_ids(self._archive, request))
+        )
 
     def ends_pooled_attempt(self, roster_id: bytes) -> bool:
         """Return whether the activation of the roster would supersede a pooled attempt."""
@@ -215,6 +219,10 @@ class Supersession:
             self._ledger.refund(old)
         contexts = self._list_other_contexts(old, network_id, old.has_margin)
         network = self._archive.get_network(network_id)
+        if keeps_votes and self._state.rules_version:
+            # A recovered roster has no transitional one, so it can add a site.
+            old_sites = self._archive.get_network(old.network_snapshot_id).record.sites
+            keeps_votes = set(network.record.sites) <= set(old_sites)
         # Versions up to 0.5.0 logged no sources. Such a request keeps its costs.
         if not old.sources:
             contexts = self._list_other_contexts(old, network_id, has_margin=False)
