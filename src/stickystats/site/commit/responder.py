@@ -97,7 +97,11 @@ class Responder:
             except messages.DECODE_ERRORS as error:
                 return messages.log_decode_error(route.caller, call.body, error)
             self._attempt_count += len(body.attempts[1:])
-            self._start_call(_PendingCall(call.call_id, body, routes), call.body)
+            pending = _PendingCall(call.call_id, body, routes)
+            if isinstance(body, Prepare) and self._predates_restore(call):
+                # It can lack the signature of a lost yes vote, so each new vote is postponed.
+                return self._finish_call(pending)
+            self._start_call(pending, call.body)
 
     def abort_closed_attempts(self, floors: dict[str, int]) -> None:
         """End the attempts that no call will end, after a drop or a rollback on either side."""
@@ -152,6 +156,10 @@ class Responder:
         self.delegator.cancel_late_delegations(self.now_ms)
         self._attempt_count = self._sealed_bytes = 0
         self._sender.remove_expired(self.now_ms)
+
+    def _predates_restore(self, call: messages.Call) -> bool:
+        restored_sequence = self._machine.state.restored_sequence
+        return call.position is not None and 0 < call.position.sequence <= restored_sequence
 
     def _start_call(self, pending: _PendingCall, encoded_body: bytes = b"") -> None:
         body = pending.body
