@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.rollback import record_rollback
+from stickystats.coordinator.state.rollback import record_lost_attempt, record_rollback
 from stickystats.protocol.messages import Refusal
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit
@@ -46,10 +46,42 @@ def refuse_attempt(log, request):
 @pytest.mark.parametrize("output", ["pooled", "sites"])
 @pytest.mark.parametrize("end_attempt", [settle_attempt, refuse_attempt])
 def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(end_attempt, output):
+    check_recovery_charges_quota_once(end_attempt, output, record_rollback)
+
+
+@pytest.mark.parametrize(
+    ("end_attempt", "output", "detect_rollback"),
+    [
+        (settle_attempt, "sites", lambda state: record_lost_attempt(state, b"nonce")),
+        (settle_attempt, "pooled", lambda state: None),
+        (refuse_attempt, "sites", lambda state: None),
+    ],
+)
+def test_recovered_release_costs_quota_after_old_disks(end_attempt, output, detect_rollback):
+    check_recovery_charges_quota_once(end_attempt, output, detect_rollback)
+
+
+def test_recovered_repeat_of_a_republished_release_stays_free():
+    log = CoordinatorLog()
+    for name in ("ada", "ben"):
+        log.create_analyst(name, "5")
+    old = log.requests[log.admit_count({"rho": 1}, "ada").release_id]
+    record_rollback(log.machine.state)  # The lost entries have published `old`, and then a repeat.
+    fields = (old.release_id, old.attempt, {}, Refusal("site_policy", ""), SITES[:1])
+    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
+    log.publish_release(old.release_id)
+    fields = (old.network_snapshot_id, old.definitions * 2, ("1", "1"), "ben", b"x")
+    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+    quotas = log.machine.admission.ledger.quotas
+    charges = [quotas.get_account(name, old.dataset).charged for name in ("ada", "ben")]
+    assert charges == [log.dataset.accounts[SITES[0]].charged, 0]
+
+
+def check_recovery_charges_quota_once(end_attempt, output, detect_rollback):
     log = CoordinatorLog()
     log.create_analyst("ada", "5")
     old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
-    record_rollback(log.machine.state)  # The lost entries have published `old`.
+    detect_rollback(log.machine.state)  # The lost entries have published `old`.
     end_attempt(log, old)
     for count in (1, 2):  # The second release has the same draw.
         fields = (old.network_snapshot_id, old.definitions * count, ("1",) * count, "ada", b"x")

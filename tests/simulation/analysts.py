@@ -296,15 +296,17 @@ class Analysts:
         if self._has_refusal_cause(submission, refusal, refusal.sites):
             return
         lifetimes = self._world.coordinator.lifetimes.list_overlapping(submission)
+        is_invalidated = self._model.rollback_count and any(x.is_invalidated for x in lifetimes)
+        self._world.counters["provisional request refused"] += is_invalidated
         if refusal.detail == INVALIDATED_REQUEST_MESSAGE:
-            self._world.counters["provisional request refused"] += 1
-            has_cause = self._model.rollback_count and any(x.is_invalidated for x in lifetimes)
+            has_cause = is_invalidated
         elif refusal.detail == CLOSED_NUMBERS_DETAIL:
             has_cause = any(self._count_closed_attempts(x) >= MAX_READMISSIONS for x in lifetimes)
         elif ENDED_REQUEST_REFUSAL.detail in refusal.detail:
             is_no_vote_lost = self._is_no_vote_lost(submission)
             self._world.counters["no vote lost"] += is_no_vote_lost
             has_cause = is_no_vote_lost or any(map(self._count_closed_attempts, lifetimes))
+            has_cause |= is_invalidated
         else:
             has_cause = False
         require(has_cause, f"P4: a request was refused without cause: {refusal}")

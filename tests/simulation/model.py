@@ -17,6 +17,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.packing import encode_reply_values
 from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.query.identity import get_statistic_id
 from stickystats.query.pooled import read_mechanism
 from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_batch
 from tests.simulation.attempt_calls import Abort, Aborted, Commit, Committed, Prepare, Vote
@@ -92,7 +93,7 @@ class SiteModel:
         self.recorded_draws = set()  # The coordinator's log charged them.
         self.quota_draws = set()  # It charged an analyst's quota for them too.
         self.lost_quota_draws = set()  # Only the entries that its rollback lost did so.
-        # Since its rollback, a refusal or a settlement has charged them, which costs no quota.
+        # A refusal or a settlement has charged them. They cost quota only once they are recovered.
         self.deferred_draws = set()
         self.conflicted_draws = set()  # A cheating coordinator sent their commit and their abort.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
@@ -255,7 +256,7 @@ class Model:
         )
         now_ms = self._scheduler.now_ms
         draws = {
-            name: (site.recorded_draws.copy(), site.quota_draws.copy())
+            name: (site.recorded_draws.copy(), site.quota_draws.copy(), site.deferred_draws.copy())
             for name, site in self.sites.items()
         }
         return {name: copy.copy(getattr(self, name)) for name in names}, draws, now_ms
@@ -271,8 +272,8 @@ class Model:
         vars(self).update(attributes)
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():
-            site.lost_quota_draws, site.deferred_draws = site.quota_draws - draws[name][1], set()
-            site.recorded_draws, site.quota_draws = draws[name]
+            site.lost_quota_draws = site.quota_draws - draws[name][1]
+            site.recorded_draws, site.quota_draws, site.deferred_draws = draws[name]
         self.rollback_count += 1
         self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
 
@@ -487,8 +488,12 @@ class Model:
         charged, quota = self.quota_charges[analyst], self.quotas.get(analyst)
         is_within_quota = quota is None or charged <= quota
         require(is_within_quota, f"P4: {analyst} spent {charged} of the quota {quota}")
+        # Such a release is published again, so it pays like a recovered one.
+        for name in attempt.snapshots if attempt.call.requires_charged_draws else ():
+            draws = attempt.get_draws(name) & self.sites[name].deferred_draws
+            self._charge_quota(analyst, name, draws)
 
-    def check_recovery(self, release_id, stored_document, analyst):
+    def check_recovery(self, release_id, stored_document, analyst, earlier_payers):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
         commit_sites = set().union(*(item.commit_sites for item in attempts))
         attempts = [item for item in attempts if item.is_unanimous()]
@@ -498,16 +503,19 @@ class Model:
         attempt = copy.copy(attempts[-1])
         # The sites' answers to the recovery stand for commit replies, which may have been lost.
         attempt.outcomes = dict.fromkeys(attempt.snapshots, True)
-        self._record_release(attempt, stored_document, analyst)
+        payers_by_draw = {(name, key): payer for name, key, payer in earlier_payers}
         for name in attempt.snapshots:
             site = self.sites[name]
-            draws = attempt.get_draws(name) & site.deferred_draws
-            site.deferred_draws -= draws
-            self._charge_quota(analyst, name, draws)
-            self._counters["deferred quota charged"] += bool(draws)
+            for draw in attempt.get_draws(name) - (site.recorded_draws - site.deferred_draws):
+                payer = payers_by_draw.get((name, get_statistic_id(draw[1])), analyst)
+                payers = sorted(site.possible_payers[draw])
+                require(payer in payers, f"P4: {payer!r} pays at {name} for a draw of {payers}")
+                self._charge_quota(payer, name, {draw})
+                site.recorded_draws.add(draw)
             unpaid = attempt.get_draws(name) & site.lost_quota_draws - site.quota_draws
             is_paid = unpaid <= site.conflicted_draws
             require(is_paid, f"P4: a recovered release has lost its quota charge at {name}")
+        self._record_release(attempt, stored_document, analyst)
         if commit_sites == attempt.snapshots.keys():
             self.recovered_ids.add(release_id)
         self._counters["release recovered"] += 1
@@ -549,7 +557,11 @@ class Model:
         site.recorded_draws |= draws
 
     def _charge_quota(self, analyst, site, draws):
+        self._counters["deferred quota charged"] += bool(draws & self.sites[site].deferred_draws)
+        self.sites[site].deferred_draws -= draws
         self.sites[site].quota_draws |= draws
+        for draw in draws:  # A recovery may repeat this charge.
+            self.sites[site].possible_payers[draw].add(analyst)
         self.site_quota_charges[analyst, site] += self.sites[site].get_cost(draws)
         self.quota_charges[analyst] = max(
             self.quota_charges[analyst], self.site_quota_charges[analyst, site]

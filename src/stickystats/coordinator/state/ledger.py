@@ -151,7 +151,7 @@ class Ledger:
 
         The entries that a rollback lost can have published it. Its recovery then charges the quota.
         """
-        if self._state.rollback is None:
+        if not self._state.rules_version:
             return
         network = self._archive.get_network(network_snapshot_id)
         for key, (sites, _) in self._list_uncharged_costs(request, network).items():
@@ -160,7 +160,7 @@ class Ledger:
                 self._archive.put_deferred_quota((request.dataset, site, snapshot, key))
 
     def charge_deferred_quota(self, request: Request) -> None:
-        """Call for a recovered release, before its other draws are charged."""
+        """Call for a recovered or republished release, before its other draws are charged."""
         network = self._archive.get_network(request.network_snapshot_id)
         costs: Counter[str] = Counter()
         for key, (sites, cost) in list_draws(request, network.record.sites).items():
@@ -195,6 +195,8 @@ class Ledger:
             self.quotas.add_charge(analyst, dataset, network.record.roster_id, amounts)
 
     def publish(self, request: Request) -> None:
+        if request.requires_charged_draws:
+            self.charge_deferred_quota(request)
         amounts = self.charge(request, request.network_snapshot_id)
         account = self.quotas.get_account(request.analyst, request.dataset)
         if not request.is_legacy or account.roster_id:
