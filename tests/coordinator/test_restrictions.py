@@ -13,6 +13,7 @@ from stickystats.coordinator.state import admission, commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.schema_transfer import get_schema_digest
+from stickystats.query.errors import TooLarge
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import requests, restrictions
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
@@ -311,3 +312,20 @@ def test_result_of_a_check_does_not_apply_to_other_restricted_ids(coordinator):
     while jobs:
         finish_checks(coordinator, jobs)
     assert_draw_counts(coordinator, 1, 1, 1)
+
+
+@pytest.mark.parametrize("is_costly", [False, True])
+def test_bounded_jobs_of_a_margin_finish_unless_it_is_costly(coordinator, is_costly):
+    publish_values(coordinator, "abc", "site-a")
+    filters = map(create_costly_filter, range(50)) if is_costly else [NOT_A]
+    statistics = [{"kind": "count", "margin": 200, "where": where} for where in filters]
+    body, job_options = {"dataset": DATASET, "statistics": statistics}, []
+    command = build_admit_command(coordinator, body, on_job=job_options.append)
+    canonicalize_body, restrict_definitions = (item["bounded_job"] for item in job_options)
+    if is_costly:
+        for job in (canonicalize_body, restrict_definitions):
+            with pytest.raises(TooLarge):
+                job()
+    else:
+        assert canonicalize_body().definitions == command.definitions
+        assert restrict_definitions() == command.restricted_ids

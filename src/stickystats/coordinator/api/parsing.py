@@ -22,6 +22,7 @@ from stickystats.coordinator.server.canonicalization import (
     MAX_BOUNDED_STEPS,
     CanonicalRequest,
     canonicalize_body,
+    canonicalize_bounded,
 )
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import Admit
@@ -287,4 +288,5 @@ class BodyParser:
         self, caller: Caller, body: bytes, schema: bytes, pooling: Pooling
     ) -> CanonicalRequest:
         job = partial(canonicalize_body, body, schema, pooling)
-        return await self._queues.run_job(caller.name, len(body), job)
+        bounded_job = partial(canonicalize_bounded, body, schema, pooling)
+        return await self._queues.run_job(caller.name, len(body), job, bounded_job=bounded_job)
