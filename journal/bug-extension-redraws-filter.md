@@ -29,6 +29,6 @@ therefore refuses a request for a draw that it has at another cost.
 **Tests.** `tests/coordinator/test_restrictions.py` and `tests/query/test_restriction.py`. They replace an expected
 failure that demanded equal definitions under both schemas, which would have omitted the rows with the new value.
 
-**Cost.** While the sites use different schemas, a new request with a category takes one more worker job. A site spends
-about 20,000 steps per 200 ms on its checks, and postpones further votes. A statistic with a filter or case that needs
-more steps than that is not restricted (`bug-restriction-step-limits.md`). A histogram over the extended column has another cell, and remains a new statistic.
+**Cost.** While the sites use different schemas, a new request with a category takes one more worker job. A site checks
+costly ids in a worker process, and postpones its vote meanwhile (`bug-restriction-step-limits.md`).
+A histogram over the extended column has another cell, and remains a new statistic.

@@ -30,17 +30,10 @@ already admitted. A roster change, which canonicalizes open requests again, igno
 columns need a declaration too. Several tests and two benchmarks now declare a pattern. A refused spelling is
 canonicalized twice.
 
-**Limits.** A snapshot that an earlier version loaded without points keeps its rows, and `E11.9` finds nobody in
-it. Only its rows show that, and refusing `E11.9` in every older dataset would break the reference schema's
-requests. `site validate` reports such a source. `N02A` is accepted as ATC, although ICD-10-CM has `N02.A`.
-
 **A new pattern.** An independent tester (a model) declared the pattern that one site's load suggested, while another
-site had `E11.9`. `E119` then counted nobody there. A site whose snapshot has an older schema than the request now
+site had `E11.9`. `E119` then counted nobody there. A site whose snapshot has another schema than the request now
 applies that schema's spelling rules before it charges (`tests/coordinator/test_older_code_spelling.py`). Checking the
-rows instead would reveal them. The cost is that a correct `E119` is refused too until every site has published again,
-and that the check, which runs on the event loop, refuses over 2,000 such codes. Once all sites have published under
-a pattern that allows both spellings, a filter still counts only the one that it names.
+rows instead would reveal them. The cost is that a correct `E119` is refused too until every site has published again.
 
-**Open.** Another tester (a model) found two gaps, which have strict xfails in that file. A lost schema that a repair
-records as an alias of a version with a new pattern has the request's version, so the site skips the check. A request
-with one new statistic is refused for the code of another that is already charged.
+See also [the regressions of that check](bug-site-spelling-check.md), [two loadable spellings](bug-two-loadable-spellings.md)
+and [snapshots of earlier versions](bug-older-snapshot-without-points.md).

@@ -13,7 +13,9 @@ from stickystats.query.statistic_codec import encode_statistic
 from stickystats.query.validation import DefinitionValidator
 from stickystats.query.work import check_scan_work
 
-SCHEMA = parse_schema(SCHEMA_PATH.read_text().replace('"codes"', '"codes"\npattern = ".+|[0-9]+"'))
+SCHEMA = parse_schema(
+    SCHEMA_PATH.read_text().replace('"codes"', '"codes"\npattern = "[A-Z].*|[0-9]+"')
+)
 
 
 def get_work(body):

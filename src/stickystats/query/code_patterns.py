@@ -16,6 +16,7 @@ from stickystats.query.codes import (
     is_valid_prefix,
     list_dotted_spellings,
     list_other_spellings,
+    list_point_insertions,
 )
 from stickystats.query.errors import InvalidRequest, UnmatchableCode, quote_input
 from stickystats.query.predicate import format_column_name
@@ -167,11 +168,6 @@ def _expand_range(text: str) -> list[str]:
     return [f"{stem}{number:0{len(low)}}*" for number in range(int(low), int(high) + 1)]
 
 
-def _insert_point(code: str) -> str:
-    """ICD-10 has no category from E90 on, so E900 to E999 are ICD-9's external causes."""
-    return re.sub(r"^([Ee]9\d\d|\w{3})(?=\w)", r"\g<0>.", code)
-
-
 def _find_valid_spelling(column: Column, pattern: str, is_invalid: bool = False) -> str | None:
     excluded = pattern if is_invalid else None
     stem = pattern.removesuffix("*")
@@ -180,7 +176,9 @@ def _find_valid_spelling(column: Column, pattern: str, is_invalid: bool = False)
     elif FLOAT_SPELLING.fullmatch(pattern):
         pattern = re.sub(r"\.0+$", "", pattern)
     pattern = _FOREIGN_WILDCARD.sub("*", pattern)
-    spellings = [pattern, pattern.replace(".", ""), _insert_point(pattern)]
+    stem, star, rest = pattern.upper().partition("*")
+    dotted = [it + star + rest for it in list_point_insertions(stem)]
+    spellings = [pattern, pattern.replace(".", ""), *dotted]
     texts = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
     candidates = (text for text in dict.fromkeys(texts) if text != excluded)
     return next((text for text in candidates if not _describe_pattern_error(column, text)), None)

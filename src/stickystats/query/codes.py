@@ -199,6 +199,11 @@ def _insert_points(column: Column, code: str, is_prefix: bool) -> list[str]:
         return []
     if not is_prefix and _CODE_WITH_FILLER.fullmatch(code):
         return []
+    return list_point_insertions(code)
+
+
+def list_point_insertions(code: str) -> list[str]:
+    """Return `code` with a point, at each index where ICD can have one."""
     matches = filter(None, (expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES))
     return [f"{match[1]}.{code[match.end(1) :]}" for match in matches]
 

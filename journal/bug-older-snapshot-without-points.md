@@ -1,0 +1,28 @@
+# `E11.9` counts nobody in a snapshot that an earlier version loaded without points
+
+**Found by** an independent tester (a model). **Open:** every fix breaks another promise.
+`test_filter_with_the_point_does_not_miss_an_older_snapshot_without_it` is a strict expected failure.
+
+**Cause.** Versions up to 0.4.0 loaded `E119` into a column with no declared spelling, and 0.5.0 did so unless most
+codes had that shape. The load now refuses it, but stored snapshots keep their rows.
+
+**Proof.** Take two sites that an earlier version loaded under the reference schema, with equal snapshot ids and ledgers.
+D has `E11.9` in its rows, and U has `E119`. Only the rows differ. After the upgrade, each gets
+`has_code(diagnoses, 'E11.9')`, which the earlier version may have drawn before a restore lost that draw. U can do four things:
+
+1. **Refuse, while D answers.** The refusal is then a function of the rows with no noise. Change D into U one row at a
+   time: some single row turns the answer into a refusal, whatever threshold decides it. That breaks P9.
+2. **Refuse, as D does.** Then every network with correct data loses each filter with a point at the upgrade, until all
+   its stewards publish again. That rotation draws and charges every statistic again. A program that follows the
+   released documents must keep working.
+3. **Count `E119` under the same identity.** The noise is the same, so the difference from the earlier document is the
+   exact count of `E119`, and a recovered release has other bytes. That breaks P2 and the privacy of the rows.
+4. **Count `E119` under another identity.** The identity is public, so by case 1, D must use it too. D then draws fresh
+   noise for a value that it has released. That breaks P3. A look-up in the ledger does not help, since a restore can
+   have lost the draw (`bug-distributed-filter.md`).
+
+Case 2 is the only one that costs no privacy. It cannot be narrowed to the snapshots at most risk, those of 0.4.0
+and before: neither the ledger nor a store that 0.5.0 has rewritten records the version that loaded it.
+
+**Remedy.** The steward, who may read the rows, runs `site validate` on the source, which names such a code, and
+publishes a corrected snapshot. Until then, `has_code(diagnoses, 'E11.9', 'E119')` is right for both sites.
