@@ -21,6 +21,12 @@ on a running cluster.
 **Alternatives.** The complement alone does not suffice: `zip < '10000'` has 10,000 values on each side. A terser
 writer cannot guarantee the original's length: that is the minimization of a Boolean formula.
 
-**Still open.** The whole rewritten body can exceed 1 MiB: `test_request_near_the_body_limit_round_trips` starts from
-517 KB. That limit applies before a body is read, so the same exemption would let every caller send larger bodies.
-Storing each original body would cover new releases alone, and was not tried.
+**The whole body.** A rewritten body could still exceed 1 MiB, from an original of 517 KB. That limit applies before a
+body is read, so the same exemption would let every caller send larger bodies. Such a body is now written again without
+the columns' own bounds. If it is still too large, `/request` returns the statistics as they were sent: the coordinator
+keeps them, without the purpose, for each release with over 64 KiB of definitions. That costs up to 1 MiB of disk each.
+`tests/coordinator/test_saved_sources.py` shows it.
+
+**What cannot be fixed.** A release that an earlier version saved, or that a repair recovered from the sites, has no
+stored body, so it has only the terser writer. A body of minimal length within 78 bytes of the limit has no room for
+its `snapshot`.

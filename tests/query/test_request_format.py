@@ -7,7 +7,8 @@ import random
 import pytest
 
 from stickystats.coordinator.server.canonicalization import canonicalize_body
-from stickystats.query.errors import TooLarge
+from stickystats.coordinator.server.summaries import format_request
+from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.query.limits import MAX_BODY_BYTES, MAX_WHERE_BYTES
 from stickystats.query.request import Pooling
 from stickystats.query.request_format import format_statistic
@@ -66,6 +67,10 @@ def test_filter_at_the_size_limit_round_trips():
     resend_statistic(f"size>3 AND day IN {format_list(days)}", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=TooLarge, reason="the rewritten body exceeds 1 MiB")
 def test_request_near_the_body_limit_round_trips():
-    resend_statistic(" OR ".join(f"size={i} AND day>'{DAYS[i]}'" for i in range(1200)), 13)
+    where = " OR ".join(f"size={i} AND day>'{DAYS[i]}'" for i in range(1200))
+    statistic = build_statistic(SCHEMA, where=where + " OR size<-5 AND day<'1950-01-01'")
+    entry = CatalogueEntry(b"", "patients", bytes(32), (encode_statistic(statistic),) * 13)
+    body = format_request(entry, encode_schema(SCHEMA), b"")
+    result = canonicalize_body(body, encode_schema(SCHEMA), Pooling("rho", 1))
+    assert result.definitions == entry.definitions

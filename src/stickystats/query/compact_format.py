@@ -65,6 +65,25 @@ def format_compact_leaf(schema: Schema, leaf: RangeSet | CategorySet | HasCode) 
     return min(plain, conditions, key=_measure_conditions)
 
 
+def format_terse_leaf(schema: Schema, leaf: RangeSet | CategorySet | HasCode) -> list[str]:
+    """As `format_compact_leaf`, but a single range omits the column's own bounds, and spaces."""
+    conditions = format_compact_leaf(schema, leaf)
+    if not isinstance(leaf, RangeSet) or leaf.type == "boolean" or leaf.includes_null:
+        return conditions
+    if len(leaf.ranges) != 1 or not schema.has_column(leaf.column):
+        return conditions
+    column, (low, high) = schema.get_column(leaf.column), leaf.ranges[0]
+    if low == high or high == column.maximum:
+        operator, units = "=" if low == high else ">=", low
+    elif low == column.minimum:
+        operator, units = "<=", high
+    else:
+        return conditions
+    text = format_units(units, leaf.type, leaf.scale)
+    literal = quote_string(text) if leaf.type == "date" else text
+    return [format_column_name(leaf.column) + operator + literal]
+
+
 def _measure_conditions(conditions: Sequence[str]) -> int:
     return len(" OR ".join(conditions))
 

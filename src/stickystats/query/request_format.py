@@ -4,7 +4,7 @@ from functools import partial
 from typing import Any
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.query.compact_format import format_compact_leaf
+from stickystats.query.compact_format import format_compact_leaf, format_terse_leaf
 from stickystats.query.predicate import TRUE, LeafFormatter, format_predicate
 from stickystats.query.schema import Schema
 from stickystats.query.statistic import (
@@ -17,8 +17,10 @@ from stickystats.query.statistic import (
 )
 
 
-def format_statistic(statistic: Statistic, schema: Schema) -> dict[str, Any]:
-    formatter = partial(format_compact_leaf, schema)
+def format_statistic(
+    statistic: Statistic, schema: Schema, is_terse: bool = False
+) -> dict[str, Any]:
+    formatter = partial(format_terse_leaf if is_terse else format_compact_leaf, schema)
     fields: dict[str, Any] = {"kind": statistic.kind}
     if measure := statistic.measure:
         fields["column"] = measure.column

@@ -1,7 +1,6 @@
 """Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
 
 from fractions import Fraction
-from typing import Any
 
 import msgspec
 
@@ -16,6 +15,7 @@ from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
 from stickystats.query.empty_cells import EmptyCellFinder
+from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.query.margins import get_margin
 from stickystats.query.request_format import format_statistic
 from stickystats.query.statistic_codec import decode_statistic
@@ -99,12 +99,22 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
     ]
 
 
-def format_request(entry: CatalogueEntry, schema: bytes) -> dict[str, Any]:
-    """Return a request that is equivalent to the saved release."""
+def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes:
+    """Return a body that is equivalent to the saved release, within `MAX_BODY_BYTES` if possible.
+
+    `source` is a body that was admitted for the release, or empty.
+    """
     statistics = list(map(decode_statistic, entry.definitions))
-    return {
+    fields = {
         "dataset": entry.dataset,
         "snapshot": entry.network_snapshot_id.hex(),
         **({"output": "pooled"} if statistics[0].pooled else {}),
-        "statistics": [format_statistic(item, decode_cached_schema(schema)) for item in statistics],
     }
+    for is_terse in (False, True):
+        items = [format_statistic(it, decode_cached_schema(schema), is_terse) for it in statistics]
+        if len(body := msgspec.json.encode(fields | {"statistics": items})) <= MAX_BODY_BYTES:
+            return body
+    if not source:
+        return body
+    source_fields = msgspec.json.decode(source, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode(fields | {"statistics": source_fields["statistics"]})

@@ -5,6 +5,7 @@ first step. The leader logs a `ContinueSweeps` for each further step.
 """
 
 from stickystats.coordinator.state.archive import (
+    MAX_BYTES_WITHOUT_SOURCE,
     Archive,
     CatalogueEntry,
     IdempotencyRecord,
@@ -552,6 +553,8 @@ class Admission:
             request.restrictions,
         )
         self._archive.put_catalogue_entry(number, entry)
+        if release_id and request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
+            self._archive.put_source(number, min(sorted(request.sources), key=len))
         for site, time_ms in {"": request.vote_time_ms, **request.site_times_ms}.items():
             if time_ms:
                 requester = (request.analyst, request.requesters[0].purpose)

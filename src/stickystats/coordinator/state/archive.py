@@ -20,6 +20,8 @@ from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 
 ID_SIZE_BYTES = 32
+# Of definitions. A larger release keeps a source, since its rewritten request may not fit a body.
+MAX_BYTES_WITHOUT_SOURCE = 64 << 10
 
 # Documents and catalogue entries are keyed by their number in order of publication, so the bulk of
 # the history is appended, and only small records have random keys.
@@ -31,6 +33,7 @@ _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
+_SOURCE = b"Y"
 _POOLED_SUFFIX = b"p"
 
 
@@ -260,6 +263,13 @@ class Archive:
     def put_origin(self, number: int, origin: ReleaseOrigin, site: str = "") -> None:
         """An origin with a `site` replaces the common one for that site."""
         self._records.put(_ORIGIN + number.to_bytes(8) + site.encode(), encode(origin))
+
+    def get_source(self, number: int) -> bytes:
+        """Return an `Admit.source` of catalogue entry `number`, or b"" if none is stored."""
+        return self._records.get(_SOURCE + number.to_bytes(8)) or b""
+
+    def put_source(self, number: int, source: bytes) -> None:
+        self._records.put(_SOURCE + number.to_bytes(8), source)
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(_omit_empty_end(*astuple(entry))))

@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import msgspec
+
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.fairness import AnalystQueues
@@ -14,7 +16,7 @@ from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
 from stickystats.coordinator.server.summaries import format_request
-from stickystats.coordinator.state.archive import CatalogueEntry, Saved
+from stickystats.coordinator.state.archive import Saved
 from stickystats.query.errors import quote_input
 
 
@@ -37,21 +39,22 @@ class SavedReleaseHandlers:
 
     async def get_request(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
-        entry = self._get_entry(request.match_info["id"])
-        machine = self._backend.machine
+        number, machine = self._get_number(request.match_info["id"]), self._backend.machine
+        entry = machine.archive.get_catalogue_entry(number)
         version = machine.archive.get_network(entry.network_snapshot_id).record.schema_version
         schema = machine.state.datasets[entry.dataset].schemas[version - 1]
-        fields = await self._queues.run_job(
+        body = await self._queues.run_job(
             caller.name,
             sum(map(len, entry.definitions)),
-            partial(format_request, entry, schema),
+            partial(format_request, entry, schema, machine.archive.get_source(number)),
         )
-        return create_json_response(fields)
+        return create_json_response(msgspec.Raw(body))
 
     async def derive_intervals(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
         fields = read_json(request, IntervalRequest)
-        entry = self._get_entry(request.match_info["id"])
+        number = self._get_number(request.match_info["id"])
+        entry = self._backend.machine.archive.get_catalogue_entry(number)
         if fields.statistic >= len(entry.definitions):
             detail = f"`statistic` must be below {len(entry.definitions)}, got {fields.statistic}"
             raise Problem("invalid_request", detail)
@@ -66,9 +69,10 @@ class SavedReleaseHandlers:
         )
         return create_json_response(intervals)
 
-    def _get_entry(self, release_id: str) -> CatalogueEntry:
+    def _get_number(self, release_id: str) -> int:
+        """Return the number of a saved release in the catalogue."""
         archive = self._backend.machine.archive
         release = archive.get_release(parse_id(release_id) or b"")
         if not isinstance(release, Saved):
             raise Problem("not_found", f"there is no saved release {quote_input(release_id)}")
-        return archive.get_catalogue_entry(release.number)
+        return release.number
