@@ -1,5 +1,7 @@
 """Which attempt numbers of a site show a rebooted coordinator that it has lost entries."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from stickystats.coordinator.state import numbering
@@ -31,14 +33,15 @@ def report_attempt(state, site, last_attempt):
 
 @pytest.fixture
 def state():
-    state = CoordinatorState(sites=dict.fromkeys("abcd"))
+    state = CoordinatorState(
+        sites=dict.fromkeys("abcd", SimpleNamespace(event_number=0, unsettled_attempts={}))
+    )
     reboot_coordinator(state)
     return state
 
 
 @pytest.mark.parametrize("lost_attempt_count", [0, 1])
 def test_number_that_this_log_has_sent_is_no_sign_of_a_rollback(state, lost_attempt_count):
-    state.sites.clear()
     last_attempt = numbering.create_sparse_floor(state).number - 1 + lost_attempt_count
     elect_leader(state)
     assert report_attempt(state, "a", last_attempt) == bool(lost_attempt_count)

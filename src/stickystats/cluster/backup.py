@@ -149,7 +149,9 @@ def restore_backup(
         description_path = work_directory / DESCRIPTION_NAME
         description = msgspec.json.decode(description_path.read_bytes(), type=Description)
         if description.role == "coordinator":
-            check_removed_sites(removed_sites, sites := suspend_restored_tokens(work_directory))
+            state = suspend_restored_tokens(work_directory)
+            sites = tuple(name for name, site in state.sites.items() if site.authority)
+            check_removed_sites(removed_sites, sites)
             description = msgspec.structs.replace(description, sites=sites)
         confirm(msgspec.structs.replace(description, authorities=_read_authorities(work_directory)))
         _renew_replicas(work_directory, description, replaces_authority)
@@ -166,9 +168,10 @@ def restore_backup(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
             )
             if description.role == "coordinator":
-                commands: list[Command] = [ConfirmSites(removed_sites)]
+                commands: list[Command] = [ConfirmSites(removed_sites, b"", state.last_attempt)]
                 if client_config_path is not None:
-                    commands.append(ConfirmOperatorToken(read_token_hash(client_config_path)))
+                    token_hash = read_token_hash(client_config_path)
+                    commands.append(ConfirmOperatorToken(token_hash, state.last_attempt))
                 encoded = msgspec.msgpack.encode(commands)
                 write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, encoded)
             else:

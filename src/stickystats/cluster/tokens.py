@@ -41,8 +41,8 @@ def read_token_hash(client_config_path: Path) -> bytes:
     return hash_token(str(_read_client_config(client_config_path).get("token", "")))
 
 
-def suspend_restored_tokens(data_directory: Path) -> tuple[str, ...]:
-    """Suspend every token and site in the checkpoint of a coordinator's backup; return the sites.
+def suspend_restored_tokens(data_directory: Path) -> CoordinatorState:
+    """Suspend every token and site in the checkpoint of a coordinator's backup; return its state.
 
     The result must depend on the backup alone, since each machine may restore it separately.
     """
@@ -52,7 +52,7 @@ def suspend_restored_tokens(data_directory: Path) -> tuple[str, ...]:
         state = decode_state(checkpoint.state, CoordinatorState)
         record_rollback(state)
         database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
-    return tuple(name for name, site in state.sites.items() if site.authority)
+    return state
 
 
 def _read_client_config(path: Path) -> dict[str, Any]:

@@ -296,6 +296,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
     sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
     cold_start_id: CallId = b""  # Set until the coordinator has checked itself against its sites.
+    site_rollback_id: CallId = b""  # `Status.rollback_id` of the site's latest status.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -331,6 +332,9 @@ class Status(Message, frozen=True, tag=2):
     drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
     needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
     cold_start_id: CallId = b""  # Of the acknowledgement that `lost_revocation_ids` answers.
+    rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
+    is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
+    confirmed_event_number: Number = 0  # The latest that any coordinator has acknowledged.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

@@ -79,7 +79,10 @@ class Authenticator:
         return caller
 
     async def _identify_token(self, token_hash: bytes) -> Caller:
-        if self._backend.has_leader() and self._backend.machine.state.cold_start is None:
+        backend = self._backend
+        if backend.has_leader() and not (
+            backend.machine.state.cold_start or backend.is_awaiting_sites()
+        ):
             with suppress(Refused):  # The local state may lack a new token.
                 return self._get_caller(token_hash)
         return await self.confirm_token(token_hash)

@@ -9,7 +9,7 @@ from typing import Any
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
+from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE, get_cold_start_id
 from stickystats.coordinator.state.commands import Call, Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
@@ -47,7 +47,7 @@ class Backend:
         self.loop = asyncio.get_running_loop()
         self._next_readers: list[asyncio.Future[bool]] = []
         self._outstanding_barrier_count = 0
-        self._cold_start_id, self._cold_start_deadline_s = b"", 0.0
+        self._report_ids, self._report_deadline_s = (b"", b""), 0.0
         self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
         self._long_polls: set[asyncio.Future[bool]] = set()
         self._long_poll_counts: Counter[str | None] = Counter()  # By analyst.
@@ -77,15 +77,19 @@ class Backend:
             raise Problem("unavailable", f"{self.name} cannot reach a quorum of coordinators")
 
     async def wait_for_revocations(self) -> None:
-        """As `wait_for_read_barrier`. Once per cold start, also wait for the sites that are up."""
+        """As `wait_for_read_barrier`, and while `is_awaiting_sites`."""
         await self.wait_for_read_barrier()
-        while (cold_start := self.machine.state.cold_start) is not None:
-            if cold_start.cold_start_id != self._cold_start_id:
-                self._cold_start_id = cold_start.cold_start_id
-                self._cold_start_deadline_s = self.loop.time() + COLD_START_TIMEOUT_S
-            if self.loop.time() >= self._cold_start_deadline_s:
-                return
+        while self.is_awaiting_sites():
             await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+
+    def is_awaiting_sites(self) -> bool:
+        """Once per cold start or rollback, the sites that are up get some time to report."""
+        state = self.machine.state
+        if state.cold_start is None and not state.outdated_sites:
+            return False
+        if (ids := (get_cold_start_id(state), state.rollback_id)) != self._report_ids:
+            self._report_ids, self._report_deadline_s = ids, self.loop.time() + COLD_START_TIMEOUT_S
+        return self.loop.time() < self._report_deadline_s
 
     def require_site_reports(self, sites: Collection[str] | None = None) -> None:
         """Raise `Problem` if one of `sites`, or of all, has not reported since a cold start."""

@@ -326,13 +326,19 @@ class Coordinator:
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
-        self._check_site(link, status, size_bytes)
+        if self._check_site(link, status, size_bytes):
+            self._record_event(link, status, size_bytes, self.driver)
+            self._confirm_view(link, status)
+
+    def _record_event(
+        self, link: Link, status: messages.Status, size_bytes: int, driver: Driver
+    ) -> None:
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
             return
         sites, proposed = self.machine.state.sites, self._proposed_events
         unlogged_sites = {name for name in proposed if proposed[name] > sites[name].event_number}
-        drained_ids = self.driver.drain_for_event(event, unlogged_sites | {link.name})
+        drained_ids = driver.drain_for_event(event, unlogged_sites | {link.name})
         if drained_ids is None:
             return
         if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
@@ -353,18 +359,30 @@ class Coordinator:
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
 
-    def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> None:
+    def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> bool:
+        """Return whether the site's events may be logged: before its check, one can hide a loss."""
+        state = self.machine.state
+        if not is_site_unchecked(state, link.name):
+            return True
+        is_current = status.cold_start_id == get_cold_start_id(state)
+        if not is_current or not link.take_log_credit(size_bytes, self._now_ms):
+            return False
+        reported_ids = status.lost_revocation_ids
+        lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
+        report = (status.last_attempt, lost_ids, status.confirmed_event_number)
+        self._propose(commands.CheckSite(status.cold_start_id, link.name, *report))
+        return True
+
+    def _confirm_view(self, link: Link, status: messages.Status) -> None:
+        """A status with the current rollback id was created after the rollback."""
         state = self.machine.state
         if (
-            is_site_unchecked(state, link.name)
-            and status.cold_start_id == get_cold_start_id(state)
-            and link.take_log_credit(size_bytes, self._now_ms)
+            link.name in state.outdated_sites
+            and status.rollback_id == state.rollback_id
+            and status.is_position_checked
+            and link.take_log_credit(0, self._now_ms)
         ):
-            reported_ids = status.lost_revocation_ids
-            lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
-            self._propose(
-                commands.CheckSite(status.cold_start_id, link.name, status.last_attempt, lost_ids)
-            )
+            self._propose(commands.ConfirmView(state.rollback_id, link.name, status.event_number))
 
     def _acknowledge_all_sites(self) -> None:
         self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
@@ -424,6 +442,7 @@ class Coordinator:
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
                     cold_start_id=get_cold_start_id(state),
+                    site_rollback_id=link.rollback_id,
                     sparse_floor=get_sparse_floor() if link.needs_sparse_floor else None,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):

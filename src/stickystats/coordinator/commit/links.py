@@ -51,6 +51,7 @@ class Link:
     is_serving: bool = False
     last_attempt: int = 0  # The highest attempt number that the site reports.
     event_number: int = 0  # The latest that the site reports.
+    rollback_id: bytes = b""  # As the site reports it.
     schema_range: SchemaRange | None = None  # For the next acknowledgement.
     needs_sparse_floor: bool = False
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
@@ -108,7 +109,7 @@ class Link:
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
-        self.needs_sparse_floor = status.needs_sparse_floor
+        self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
         self.replicas[peer] = None
         return True
 

@@ -106,7 +106,10 @@ def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     cold_start = state.cold_start
     assert cold_start is not None
     cold_start.unchecked_sites.remove(entry.site)
-    if any(low < entry.last_attempt < high for low, high in cold_start.skipped_ranges):
+    has_lost_attempt = any(
+        low < entry.last_attempt < high for low, high in cold_start.skipped_ranges
+    )
+    if has_lost_attempt or entry.confirmed_event_number > state.sites[entry.site].event_number:
         record_lost_attempt(state, entry.cold_start_id)
 
 

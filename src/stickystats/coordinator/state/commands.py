@@ -236,6 +236,7 @@ class ConfirmOperatorToken(Message, frozen=True, tag=41):
     """Reactivate the suspended token of an administrator."""
 
     token_hash: bytes
+    backup_attempt: int | None = None  # As in `ConfirmSites`.
 
 
 class ConfirmSites(Message, frozen=True, tag=47):
@@ -244,6 +245,9 @@ class ConfirmSites(Message, frozen=True, tag=47):
     removed_sites: tuple[str, ...]
     # Random, from `override-quorum`. A disk from before an earlier override raises no term.
     override_id: bytes = b""
+    # From `backup restore`: the backup's `last_attempt`. Each restored replica submits the command
+    # at its first start, which can be much later.
+    backup_attempt: int | None = None
 
 
 class RecoverDataset(Message, frozen=True, tag=42):
@@ -439,6 +443,15 @@ class CheckSite(Message, frozen=True, tag=51):
     site: str
     last_attempt: int
     lost_revocation_ids: tuple[bytes, ...]
+    confirmed_event_number: int = 0
+
+
+class ConfirmView(Message, frozen=True, tag=58):
+    """The site's latest event was `event_number` after it had learned of `rollback_id`."""
+
+    rollback_id: bytes
+    site: str
+    event_number: int
 
 
 class ContinueSweeps(Message, frozen=True, tag=60):
@@ -471,6 +484,7 @@ AnyEntry = (
     | StartIncarnation
     | RecordColdStart
     | CheckSite
+    | ConfirmView
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts

@@ -22,7 +22,7 @@ from stickystats.coordinator.state.model import (
 )
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.rollback import detect_rollback
+from stickystats.coordinator.state.rollback import confirm_view, detect_rollback
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.upgrade import upgrade_state
 from stickystats.privacy.amounts import parse_amount
@@ -81,6 +81,8 @@ class CoordinatorMachine:
         cold_start.update_cold_start(self.state, self.archive.get_roster)
         if cold_start.count_unchecked_sites(self.state) < unchecked_count:
             self.admission.retry_waiting()
+            if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
+                self._refresh_datasets()
         if self.state.rules_version and not rules_version:
             upgrade_state(self.state, self.admission)
         if isinstance(entry, commands.Submission) and isinstance(
@@ -132,6 +134,8 @@ class CoordinatorMachine:
                 if entry.lost_revocation_ids:
                     self.registry.apply(commands.RecordLostRevocations(entry.lost_revocation_ids))
                 cold_start.check_site(self.state, entry)
+            case commands.ConfirmView():
+                confirm_view(self.state, entry)
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)

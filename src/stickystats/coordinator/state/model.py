@@ -298,6 +298,7 @@ class Rollback(msgspec.Struct):
     obsolete_roster_ids: list[bytes] = []
     recovered_sites: list[str] = []  # Those whose history has been recovered completely.
     changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
+    removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
 
 
 class ColdStart(msgspec.Struct):
@@ -335,6 +336,9 @@ class CoordinatorState(msgspec.Struct):
     # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
     last_unrecorded_attempt: int = 0
     cold_start: ColdStart | None = None
+    outdated_sites: list[
+        str
+    ] = []  # Their logged views may predate the rollback; see `ConfirmView`.
 
     def predates_rollback(self, request: Request) -> bool:
         """Return whether entries that a rollback lost can have ended `request`."""

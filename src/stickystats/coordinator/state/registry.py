@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands, schemas
 from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
+from stickystats.coordinator.state.cold_start import is_site_unchecked
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
-from stickystats.coordinator.state.rollback import confirm_sites
+from stickystats.coordinator.state.rollback import confirm_sites, is_restore_obsolete
 from stickystats.coordinator.state.sites import (
     invite_site,
     is_removed,
@@ -68,7 +69,17 @@ class Registry:
             return pinned_id
         if dataset.network_snapshot_id is None:
             raise self._create_unavailable_error(dataset_name)
+        if sites := ", ".join(self.list_outdated_sites(dataset_name)):
+            detail = f"no current snapshot is known of {sites} since the coordinator's rollback"
+            raise Refused("unavailable", f"{detail}; each must connect and serve, or be dropped")
         return dataset.network_snapshot_id
+
+    def list_outdated_sites(self, dataset_name: str) -> list[str]:
+        """Return the members whose latest publications a rollback may have lost."""
+        if not self._state.outdated_sites:
+            return []
+        roster = self._archive.get_roster(self._state.datasets[dataset_name].roster_id)
+        return sorted(set(self._state.outdated_sites).intersection(roster.site_names))
 
     def _create_unavailable_error(self, dataset_name: str) -> Refused:
         dataset = self._state.datasets[dataset_name]
@@ -141,6 +152,8 @@ class Registry:
             case commands.ConfirmToken():
                 return self.analysts.confirm_token(command)
             case commands.ConfirmOperatorToken():
+                if is_restore_obsolete(self._state, command.backup_attempt):
+                    return
                 return self.analysts.confirm_operator_token(command)
             case commands.RecordLostRevocations():
                 return repeat_revocations(self._state, self.analysts, command.revocation_ids)
@@ -214,6 +227,7 @@ class Registry:
         is_activated = (
             bool(proposed_ids)
             and dataset.supersession_sweep is None
+            and not self._drops_unchecked_site(dataset.roster_id, proposed_ids[0])
             and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
         )
         dataset.is_draining = bool(is_activated and needs_drain and needs_drain(proposed_ids[0]))
@@ -222,6 +236,14 @@ class Registry:
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
         return is_activated
+
+    def _drops_unchecked_site(self, roster_id: bytes, proposed_id: bytes) -> bool:
+        """A cold start waits for members only, and that site may be the one with intact disks."""
+        if self._state.cold_start is None:
+            return False
+        sites = set(self._archive.get_roster(roster_id).site_names)
+        dropped_sites = sites.difference(self._archive.get_roster(proposed_id).site_names)
+        return any(is_site_unchecked(self._state, site) for site in dropped_sites)
 
     def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
         """Return the members that lack the roster or a snapshot, or have unsettled attempts."""

@@ -1,7 +1,12 @@
 """What a restore of a backup, or an override of the quorum, changes in the replicated state."""
 
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
-from stickystats.coordinator.state.commands import ConfirmSites, RemoveSite, StartIncarnation
+from stickystats.coordinator.state.commands import (
+    ConfirmSites,
+    ConfirmView,
+    RemoveSite,
+    StartIncarnation,
+)
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.revocations import track_revocations
 from stickystats.coordinator.state.schemas import find_snapshot_version
@@ -28,14 +33,29 @@ def are_sites_suspended(state: CoordinatorState) -> bool:
     return state.rollback is not None and state.rollback.are_sites_suspended
 
 
+def is_restore_obsolete(state: CoordinatorState, backup_attempt: int | None) -> bool:
+    """Return whether another rollback has followed the restore of that backup."""
+    return backup_attempt is not None and (
+        state.rollback is None or state.rollback.last_attempt != backup_attempt
+    )
+
+
 def confirm_sites(state: CoordinatorState, confirmation: ConfirmSites) -> None:
+    if is_restore_obsolete(state, confirmation.backup_attempt):
+        return
+    removed_sites, is_repeat = list(confirmation.removed_sites), False
+    if confirmation.backup_attempt is not None and (rollback := state.rollback) is not None:
+        removed_sites = [site for site in removed_sites if site not in rollback.removed_sites]
+        rollback.removed_sites += removed_sites
+        is_repeat = not rollback.are_sites_suspended
     if confirmation.override_id and not are_sites_suspended(state):
         record_rollback(state)
         assign_rollback_id(state, confirmation.override_id)
-    for command in map(RemoveSite, confirmation.removed_sites):
+    for command in map(RemoveSite, removed_sites):
         with track_revocations(state, command):
             remove_site(state, command, ())
-    state.cold_start = None
+    if not is_repeat:
+        state.cold_start = None
     if state.rollback is not None:
         state.rollback.are_sites_suspended = False
 
@@ -68,10 +88,20 @@ def record_lost_attempt(state: CoordinatorState, nonce: bytes) -> None:
 def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
+    state.outdated_sites = list(state.sites)
     if state.cold_start is not None:
         state.cold_start.has_rollback_id = True
     if state.rollback is not None:
         state.rollback.needs_id = False
+
+
+def confirm_view(state: CoordinatorState, entry: ConfirmView) -> None:
+    if (
+        entry.rollback_id == state.rollback_id
+        and entry.site in state.outdated_sites
+        and entry.event_number <= state.sites[entry.site].event_number
+    ):
+        state.outdated_sites.remove(entry.site)
 
 
 def may_report_history(state: CoordinatorState, site: str) -> bool:

@@ -106,6 +106,8 @@ class Participant:
             return
         if isinstance(entry, commands.AttemptBatch):
             return self._responder.on_applied(entry)
+        if isinstance(entry, commands.ConfirmEvent):
+            return self.reporter.notify_waiters(self.machine)
         self.reporter.request_status()
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
             self._steward_callbacks.pop(entry.ticket)(None if error is None else ValueError(error))
@@ -180,6 +182,8 @@ class Participant:
             return
         is_current = self.check_position(message.position)
         if not isinstance(message, messages.RecoveryQuery):
+            if self._is_outdated(message):
+                return
             self._check_coordinator(message)
         if isinstance(message, messages.HistoryPage):
             self._history_pages[message.query_id] = message
@@ -194,6 +198,8 @@ class Participant:
         self.reporter.receive(self.machine, message, self._now_ms)
         self._deliver_history_pages(self.reporter)
         self._save_revocations(message.revocation_ids)
+        if number := self.reporter.take_confirmed_event_number(self.machine):
+            self._propose(commands.ConfirmEvent(self._get_time_ms(), number))
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._responder.abort_closed_attempts(message.floors)
@@ -324,12 +330,23 @@ class Participant:
             return
         self._propose(commands.RecordRestore(self._get_time_ms(), cause, term))
 
+    def _is_outdated(self, message: messages.Acknowledgement | messages.HistoryPage) -> bool:
+        """Return whether `message` may predate the coordinator's rollback id in this ledger."""
+        if isinstance(message, messages.HistoryPage):
+            return message.query_id not in self._history_callbacks
+        known_ids = (message.rollback_id, message.site_rollback_id)
+        return self.machine.state.coordinator_rollback_id not in known_ids
+
     def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
         state, rollback_id = self.machine.state, message.rollback_id
         is_final = isinstance(message, messages.Acknowledgement) and not message.cold_start_id
         is_due = state.is_restore_unchecked or (state.is_cold_start_unchecked and is_final)
         if is_due or rollback_id != state.coordinator_rollback_id:
-            self._propose(commands.CheckCoordinator(self._get_time_ms(), rollback_id, is_final))
+            expected_id = None
+            if isinstance(message, messages.Acknowledgement):
+                expected_id = message.site_rollback_id
+            time_ms = self._get_time_ms()
+            self._propose(commands.CheckCoordinator(time_ms, rollback_id, is_final, expected_id))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -25,6 +25,7 @@ class Reporter:
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
         self._lost_revocation_ids: tuple[bytes, ...] = ()
         self._cold_start_id = b""
+        self._proposed_event_number = 0
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
@@ -75,6 +76,9 @@ class Reporter:
             schema_range=self.schema_fetcher.get_next_range(),
             lost_revocation_ids=self._lost_revocation_ids,
             cold_start_id=self._cold_start_id,
+            rollback_id=state.coordinator_rollback_id,
+            is_position_checked=is_checked,
+            confirmed_event_number=state.confirmed_event_number,
             drifted_datasets=tuple(
                 name for name, item in state.datasets.items() if item.drifted_hosts
             ),
@@ -91,15 +95,32 @@ class Reporter:
             self.deadline_ms = now_ms + acknowledgement.status_delay_ms
         self.acknowledgement = acknowledgement
         self._receive_offers(machine, acknowledgement)
+        self.notify_waiters(machine)
+
+    def _get_acknowledged_event_number(self, machine: SiteMachine) -> int:
+        if (acknowledgement := self.acknowledgement) is None:
+            return 0
         position = acknowledgement.position
         if position is not None and machine.audit.is_missing(position):
-            return  # `event_number` then counts events of the lost chain.
-        restored_sequence = machine.state.restored_sequence
-        if restored_sequence and acknowledgement.event_number <= restored_sequence:
-            return  # It still does, until the coordinator has logged the restore.
+            return 0  # `event_number` then counts events of the lost chain.
+        if acknowledgement.event_number <= machine.state.restored_sequence:
+            return 0  # It still does, until the coordinator has logged the restore.
+        return min(acknowledgement.event_number, machine.state.event_number)
+
+    def take_confirmed_event_number(self, machine: SiteMachine) -> int | None:
+        """Return an acknowledged number that the site's log lacks, once."""
+        number = self._get_acknowledged_event_number(machine)
+        if number <= max(self._proposed_event_number, machine.state.confirmed_event_number):
+            return None
+        self._proposed_event_number = number
+        return number
+
+    def notify_waiters(self, machine: SiteMachine) -> None:
+        """An event is confirmed once the site could prove its loss to a rolled-back coordinator."""
+        acknowledged_number = self._get_acknowledged_event_number(machine)
         waiters, self._event_waiters = self._event_waiters, []
         for event_number, callback in waiters:
-            if event_number <= acknowledgement.event_number:
+            if event_number <= min(acknowledged_number, machine.state.confirmed_event_number):
                 callback()
             else:
                 self._event_waiters.append((event_number, callback))

@@ -294,6 +294,14 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
 
     rollback_id: bytes
     is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
+    # If set, the entry changes only a ledger that has this id. A delayed message has an older one.
+    expected_rollback_id: bytes | None = None
+
+
+class ConfirmEvent(Entry, frozen=True, tag=58):
+    """The coordinator has logged the event `number`, so one that lacks it was rolled back."""
+
+    number: int
 
 
 class RecordHour(Entry, frozen=True, tag=51):
@@ -325,6 +333,7 @@ AnyEntry = (
     | CheckPosition
     | RecordRestore
     | RecordColdStart
+    | ConfirmEvent
     | CheckCoordinator
     | RecordHour
     | UnpinRosters

@@ -98,6 +98,8 @@ class SiteMachine:
                 self.administration.restoration.record_restore(entry)
             case commands.RecordColdStart() if state.key_check_value:
                 state.is_cold_start_unchecked = True
+            case commands.ConfirmEvent():
+                state.confirmed_event_number = max(state.confirmed_event_number, entry.number)
             case commands.CheckCoordinator():
                 self.administration.restoration.check_coordinator(entry)
             case commands.RaiseSparseFloor() if self.is_serving:

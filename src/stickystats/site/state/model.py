@@ -238,6 +238,7 @@ class SiteState(msgspec.Struct):
     has_lost_time: bool = False
     coordinator_rollback_id: bytes = b""  # It changes with each rollback of the coordinator.
     is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
+    confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
 
     def get_dataset(self, name: str) -> Dataset:

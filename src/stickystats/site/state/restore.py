@@ -87,11 +87,18 @@ class Restoration:
     def check_coordinator(self, entry: commands.CheckCoordinator) -> None:
         """A coordinator whose `rollback_id` is in this ledger has all that the ledger has lost."""
         state = self._state
+        known_ids = (entry.expected_rollback_id, entry.rollback_id)
+        if (
+            entry.expected_rollback_id is not None
+            and state.coordinator_rollback_id not in known_ids
+        ):
+            return
         is_incomplete = state.is_restore_unchecked or state.missing_position is not None
         is_incomplete |= state.is_cold_start_unchecked
         state.is_cold_start_unchecked &= not entry.is_final
         if is_incomplete and entry.rollback_id != state.coordinator_rollback_id:
-            state.has_lost_time = True
+            # One account covers all that the cold start lost, whatever the coordinator finds later.
+            state.has_lost_time, state.is_cold_start_unchecked = True, False
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
                 detail = "the coordinator was rolled back too"

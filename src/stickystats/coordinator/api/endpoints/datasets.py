@@ -120,6 +120,8 @@ class DatasetHandlers:
         network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
         if network_id is not None:
             schema_version = machine.archive.get_network(network_id).record.schema_version
+        if machine.registry.list_outdated_sites(name):
+            network_id = None  # A client would pin it as the current snapshot.
         self._backend.host.wake()
         mechanisms = machine.admission.mechanisms
         site_names = machine.archive.get_roster(dataset.roster_id).site_names
