@@ -56,14 +56,11 @@ def test_new_release_never_uses_an_older_snapshot(coordinator, is_restore, has_d
     assert list_drawn_snapshots(coordinator) == ["newer"]
 
 
-def test_pinned_or_keyed_repeat_needs_no_site_after_a_restore(coordinator):
-    keyed = replace(REQUEST, idempotency_key="key")
-    pinned = replace(REQUEST, network_snapshot_id=coordinator.dataset.network_snapshot_id)
-    release_id = coordinator.apply_command(keyed).release_id
+def test_repeat_needs_no_site_after_a_restore(coordinator):
+    release_id = coordinator.apply_command(REQUEST).release_id
     with coordinator.roll_back_on_exit(silent_site=SITE):
         rotate_twice(coordinator)
-    assert {coordinator.submit(item).release_id for item in (keyed, pinned)} == {release_id}
-    assert SITE in coordinator.submit(REQUEST).refusal.detail
+    assert coordinator.submit(REQUEST).release_id == release_id
 
 
 def test_unconfirmed_rotation_is_no_sign_of_a_rollback(coordinator):

@@ -69,10 +69,12 @@ class Registry:
             return pinned_id
         if dataset.network_snapshot_id is None:
             raise self._create_unavailable_error(dataset_name)
+        return dataset.network_snapshot_id
+
+    def check_views_are_current(self, dataset_name: str) -> None:
         if sites := ", ".join(self.list_outdated_sites(dataset_name)):
             detail = f"no current snapshot is known of {sites} since the coordinator's rollback"
             raise Refused("unavailable", f"{detail}; each must connect and serve, or be dropped")
-        return dataset.network_snapshot_id
 
     def list_outdated_sites(self, dataset_name: str) -> list[str]:
         """Return the members whose latest publications a rollback may have lost."""
@@ -108,6 +110,7 @@ class Registry:
         if record.roster_id != self._state.datasets[record.dataset].roster_id:
             detail = "the roster changed after this snapshot; use the current snapshot"
             raise Refused("snapshot_retired", detail)
+        self.check_views_are_current(record.dataset)
 
     def check_snapshots_are_live(self, network_snapshot_id: bytes) -> None:
         record = self._archive.get_network(network_snapshot_id).record
