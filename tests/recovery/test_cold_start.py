@@ -94,7 +94,33 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     assert network.call_api("DELETE", "/v1/analysts/ben/token", node="coordinator-r1").status == 200
     assert network.call_api("GET", "/v1/me", token=leaked_token).status == 401
     run_command("network", "confirm-sites", coordinator)
-    assert network.call_api("POST", "/v1/releases?wait=0", new_release).status == 202
+    assert network.call_api("POST", "/v1/analysts", {"name": "eve"}).status == 201
+    response = network.call_api("POST", "/v1/releases?wait=0", new_release, node="coordinator-r1")
+    assert response.status == 503 and b"no current snapshot is known of site-02" in response.body
+    network.start_all()
+    wait_until(lambda: network.call_api("POST", "/v1/releases", new_release).status == 200)
+
+
+@pytest.mark.parametrize("coordinator_source", ["backup", "old disks"])
+def test_new_release_waits_for_a_lost_publication(network, tmp_path, coordinator_source):
+    coordinator = network.directory / "coordinator"
+    create_backup(coordinator, tmp_path / "backup", PASSPHRASE)
+    roll_back_disks = copy_disks(network, "coordinator")
+    ages.publish_rows(network, "site-02", "s2", 20)
+    processes.stop_cluster(network.directory / "site-02")
+    roll_back_disks()
+    if coordinator_source == "backup":
+        shutil.rmtree(coordinator)
+        restore_group(tmp_path / "backup", coordinator, network.client_config_path)
+        network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    processes.start_cluster(coordinator)
+    early = network.request_release([ages.create_new_count()], 0, node="coordinator-r1")
+    assert early.status == (503 if coordinator_source == "backup" else 202)
+    network.start_all()
+    if early.status == 202:
+        assert network.get_release(early.json()["id"]).status == 409
+    wait_until(lambda: request_count(network).status == 200)
+    assert ages.request_new_counts(network)["site-02"] == ("s2", 20)
 
 
 @pytest.mark.parametrize("is_steward_remote", [False, True])

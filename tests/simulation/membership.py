@@ -1,7 +1,7 @@
 """The network's operator: changes of the first dataset's roster and schema."""
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
+from stickystats.coordinator.state.commands import ConfirmSites, ExtendSchema, ProposeRoster
 from stickystats.query.schema import encode_schema
 from tests.simulation.scheduler import require, wait_until
 
@@ -48,8 +48,12 @@ class Operator:
         if len(dataset.schemas) < self._schema_count:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
-        is_proposed = roster.site_names == self._members
-        return None if is_proposed else ProposeRoster(name, tuple(self._members))
+        if roster.site_names != self._members:
+            return ProposeRoster(name, tuple(self._members))
+        if dataset.proposed_roster_id and (cold_start := machine.state.cold_start):
+            is_blocked = all(self._world.sites[it].is_offline for it in cold_start.unchecked_sites)
+            return ConfirmSites(()) if is_blocked else None  # As the runbook says.
+        return None
 
     def maintain_network(self):
         """Submit each change until the coordinator has it, and again if a rollback loses it."""
