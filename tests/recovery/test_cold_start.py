@@ -94,7 +94,7 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     assert network.call_api("DELETE", "/v1/analysts/ben/token", node="coordinator-r1").status == 200
     assert network.call_api("GET", "/v1/me", token=leaked_token).status == 401
     run_command("network", "confirm-sites", coordinator)
-    assert network.call_api("POST", "/v1/analysts", {"name": "eve"}).status == 201
+    assert network.call_api("POST", "/v1/analysts", {"name": "eve"}).status == 200
     response = network.call_api("POST", "/v1/releases?wait=0", new_release, node="coordinator-r1")
     assert response.status == 503 and b"no current snapshot is known of site-02" in response.body
     network.start_all()

@@ -81,6 +81,8 @@ class CoordinatorLog(Replayer):
 
     def start_incarnation(self, rules_version=1):
         self.apply_entry(commands.StartIncarnation(1, 0, 1, True, rules_version))
+        for site in list(self.machine.state.outdated_sites):
+            self.apply_entry(commands.ConfirmView(self.machine.state.rollback_id, site, 0))
 
     def restart_replica(self):
         self.application.restore(self.application.serialize())

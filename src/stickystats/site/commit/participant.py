@@ -91,6 +91,7 @@ class Participant:
         self.checks = CheckRunner()
         self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
         self.backup_chain_hash = b""  # Of the backup that this replica's disk was restored from.
+        self.has_started_before = False  # This replica has, possibly with another disk.
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
@@ -125,8 +126,8 @@ class Participant:
             callback(LeadershipLost())
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
-            time_ms = self._get_time_ms()
-            self._propose(commands.Genesis(time_ms, check_value, self._genesis, RULES_VERSION))
+            fields = (check_value, self._genesis, RULES_VERSION, self.has_started_before)
+            self._propose(commands.Genesis(self._get_time_ms(), *fields))
         elif is_leader and self.machine.state.rules_version < RULES_VERSION:
             self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))
         if is_leader:

@@ -1,4 +1,4 @@
-"""Tells a site's first leader that its ledger came from a backup.
+"""Tells a site's first leader that its ledger came from a backup, or replaces a lost one.
 
 The marker is the head of the backup's audit chain. The leader's `RecordRestore` moves that head, so
 the marker takes effect once, on whichever replica leads, and never in a group that has moved on.
@@ -11,8 +11,10 @@ from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.site.state.model import SiteState
+from stickystats.store.presence import is_present
 
 MARKER_NAME = "restored-backup.v1"
+START_MARKER_NAME = "started"  # Beside `node.toml`, so that it outlives the data directory.
 
 
 def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
@@ -21,6 +23,13 @@ def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
         checkpoint = database.open()
     state = SiteState() if checkpoint is None else decode_state(checkpoint.state, SiteState)
     write_private_file(data_directory / MARKER_NAME, state.chain_hash)
+
+
+def mark_replica_started(replica_directory: Path) -> bool:
+    """Return whether the replica had started before."""
+    if not (has_started := is_present(path := replica_directory / START_MARKER_NAME)):
+        write_private_file(path, b"")
+    return has_started
 
 
 def read_backup_marker(data_directory: Path) -> bytes:

@@ -15,7 +15,7 @@ from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
-from stickystats.site.server.backup_marker import read_backup_marker
+from stickystats.site.server.backup_marker import mark_replica_started, read_backup_marker
 from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.check_workers import CheckWorkers
 from stickystats.site.server.drift import DriftMonitor
@@ -85,6 +85,7 @@ def _start_services(
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
+    host.application.has_started_before = mark_replica_started(lifecycle.config_path.parent)
     host.application.unconfirmed_events = read_unconfirmed_events(config.authority_file.parent)
     replica = SiteReplica(host)
     host.comparison.view = create_logical_view(lambda: replica.machine)

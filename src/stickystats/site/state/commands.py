@@ -191,6 +191,7 @@ class Genesis(Entry, frozen=True, tag=1):
     key_check_value: bytes
     commands: tuple[StewardCommand, ...]
     rules_version: int = 0  # In effect after `commands`; see `SiteState`.
+    is_cold_start: bool = False  # The replica has run before, so an earlier ledger may be lost.
 
 
 class AdoptRules(Entry, frozen=True, tag=17):

@@ -115,6 +115,7 @@ class SiteMachine:
                 self.audit.append_steward_event("upgrade", "", f"rules {entry.rules_version}")
             case commands.Genesis() if not state.key_check_value:
                 state.key_check_value = entry.key_check_value
+                state.is_cold_start_unchecked = entry.is_cold_start
                 self._check_noise_key()
                 for command in entry.commands:
                     self.administration.apply(command)
