@@ -3,7 +3,6 @@
 import asyncio
 import os
 from collections.abc import Sequence
-from glob import glob
 from itertools import groupby
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
@@ -11,6 +10,7 @@ from typing import Any, Literal, NamedTuple, Self
 import msgspec
 import uvloop
 
+from stickystats.cluster.discovery import find_config_files
 from stickystats.cluster.node import LOG_NAME, get_node_pid, raise_open_file_limit
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
@@ -67,9 +67,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 def list_nodes(directory: Path) -> list[Node]:
     """Return the replicas of a cluster's or of one group's `directory`, coordinators first."""
     directory = Path(directory).resolve()
-    # Unlike `Path.glob`, this skips hidden directories, which a publication creates and deletes.
-    patterns = (f"*/{NODE_CONFIG_NAME}", f"*/*/{NODE_CONFIG_NAME}")
-    paths = [directory / name for item in patterns for name in glob(item, root_dir=directory)]
+    paths = find_config_files(directory, NODE_CONFIG_NAME, max_depth=2)
     if not paths:
         raise ConfigError(f"{directory} contains no replica; create it with `cluster init`")
     nodes = [Node(path, load_node_config(path)) for path in paths]
