@@ -9,7 +9,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CASES
 from stickystats.query.request import Pooling, ReleaseRequest, define_statistics
 from stickystats.query.restriction import Restrictor, restrict_definitions
-from stickystats.query.schema import encode_schema
+from stickystats.query.schema import encode_schema, parse_schema
 from tests.query.test_normal_form import create_schema
 
 OLD_SCHEMA, NEW_SCHEMA = create_schema("fmo"), create_schema("fmoa")
@@ -76,6 +76,32 @@ def test_step_limit_refuses_the_request_and_changes_no_id():
     schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})
     with pytest.raises(TooLarge, match="older schemas takes more than 5,000 steps"):
         restrict_definitions(definitions, *schemas, 5000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the old form depends on the spelling"
+)
+def test_filter_that_is_expanded_under_one_schema_only_is_restricted():
+    columns = "".join(f'x{it} = {{ type = "integer", min = 0, max = 99 }}\n' for it in "034")
+    old_schema, new_schema = (
+        parse_schema(f"""
+            dataset = "d"
+            key = "id"
+            [columns]
+            bmi = {{ type = "integer", min = 10, max = 60, nullable = true }}
+            c = {{ type = "codes" }}
+            sex = {{ type = "category", values = {list(values)} }}
+            {columns}
+        """)
+        for values in ("fm", "fmo")
+    )
+    where = """
+        (bmi > 30 OR x3 > 24 OR sex = 'f') AND x4 > 70
+        OR (has_code(c, 'A35') AND bmi IS NULL OR has_code(c, 'A29')) AND sex <> 'm'
+        AND has_code(c, 'A36') AND (x0 < 64 OR has_code(c, 'A24'))
+    """
+    old, new = (create_definition(item, where=where) for item in (old_schema, new_schema))
+    assert Restrictor(old_schema).get_restricted_id(new) == get_statistic_id(old)
 
 
 def test_costly_filter_is_restricted():
