@@ -2,6 +2,9 @@
 
 **Found by** an independent tester (a model), as a lead from reading.
 
+**How it showed.** A follower was paused under an administrator's writes, the leader restarted, and the token was revoked.
+In 3 of 12 trials, up to 11 writes applied after the confirmed revocation. With the fix, none did.
+
 **Cause.** These outcomes were not logged for a `Call-Id`, so they did not bind the call's other copies.
 
 | Status | How a late copy could apply | Fix |

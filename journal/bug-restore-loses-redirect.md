@@ -26,8 +26,12 @@ the leader no longer does.
 would refuse those anyway. `cluster status` names the remedy.
 
 **What failed.** With steps 1, 2 and 4 alone, the tester's script passed, but its output showed that a later drop or
-change of t still released the key. Storing the refused request, and matching it at the repair, was rejected: a
+change of t still released the key. The waiting requests also made a recovered replacement ask for a transitional roster
+that the sites had unpinned, so the roster never became active, and a site's return hid its drop. Runs on a real cluster showed both.
+Storing the refused request, and matching it at the repair, was rejected: a
 retry before the repair would already have a new release.
 
 **What remains.** No site unpins the roster if every site was dropped, or if the coordinator failed before the drop's
-last release had finished on a transitional roster. The old id can then be refused. No site can prove more.
+last release had finished on a transitional roster. The old id can then be refused, which releases its keys. An
+approval of a later roster cannot stand in as proof, since the request would then wait for good after a withdrawn proposal.
+The last test of that file shows it, as an expected failure.

@@ -96,6 +96,22 @@ def test_recovery_rebinds_only_the_keys_that_were_not_used_again(is_upgraded_fir
     assert log.admit_count({"rho": 1}, key="reused").release_id == new_id
 
 
+@parametrize_output
+def test_recovered_replacement_needs_no_transitional_roster(coordinator, output):
+    coordinator.change_roster(*SITES[:2])
+    old_id = admit_count(coordinator, output)
+    with coordinator.roll_back_on_exit():
+        dropped_site = coordinator.sites.pop(SITES[1])
+        coordinator.change_roster(SITES[0], SITES[2])
+        coordinator.settle_messages()
+        coordinator.sites[SITES[1]] = dropped_site
+        assert (expected_document := read_final_document(coordinator, old_id))
+        expected_roster_id = coordinator.dataset.roster_id
+    recover_requests(coordinator)
+    assert coordinator.dataset.roster_id == expected_roster_id
+    assert read_final_document(coordinator, old_id) == expected_document
+
+
 def test_roster_is_recovered_from_a_backup_of_old_disks(coordinator):
     with coordinator.roll_back_on_exit(is_restore=False):
         coordinator.change_roster(*SITES[:2])
@@ -116,3 +132,17 @@ def test_recovered_release_can_have_the_schema_of_a_dropped_site(coordinator):
         coordinator.settle_messages()
     recover_requests(coordinator)
     assert coordinator.machine.admission.is_inherited(release_id, (2, len(SITES)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site unpins the old roster")
+def test_old_id_redirects_if_every_site_was_dropped(coordinator):
+    coordinator.change_roster(SITES[1])
+    old_id = admit_count(coordinator, "sites")
+    with coordinator.roll_back_on_exit():
+        dropped_site = coordinator.sites.pop(SITES[1])
+        coordinator.change_roster(SITES[0])
+        coordinator.settle_messages()
+        coordinator.sites[SITES[1]] = dropped_site
+        expected_document = read_final_document(coordinator, old_id)
+    recover_requests(coordinator)
+    assert read_final_document(coordinator, old_id) == expected_document

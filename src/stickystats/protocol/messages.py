@@ -217,6 +217,8 @@ class Abort(Message, frozen=True, tag=3):
     # By attempt number. It decides an attempt that is in doubt, and affects no other.
     keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
     floor: Number = 0
+    # Up to this number, entries that the coordinator has lost may have published an attempt.
+    last_uncertain_attempt: Number = 0
 
 
 CallBody = Prepare | Commit | Abort

@@ -65,7 +65,7 @@ class ListCommits(Message, frozen=True, tag=5):
 
 
 class AttemptEvent(Message, frozen=True):
-    """A yes vote or a commit, at `sequence` in the site's audit trail."""
+    """A yes vote, a commit or the abort of a commit, at `sequence` in the site's audit trail."""
 
     sequence: Number
     release_id: Digest
@@ -74,6 +74,7 @@ class AttemptEvent(Message, frozen=True):
     time_ms: Number = 0
     is_restored: bool = False  # From `site restore`. It stands for both the vote and the commit.
     restricted_ids: RestrictedIds = ()
+    is_unpublished: bool = False  # An abort, by a coordinator that had not published the attempt.
 
 
 class CommitPage(Message, frozen=True):

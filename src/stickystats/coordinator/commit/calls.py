@@ -6,6 +6,7 @@ from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.reply_sizes import ReplySizes
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.coordinator.state.schemas import get_schema_versions
 from stickystats.protocol import messages
 from stickystats.protocol.schema_transfer import get_schema_digest
@@ -79,7 +80,11 @@ class CallBuilder:
                 attempt.charged_sites, attempt.in_doubt_sites = set(), set()
         dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
         return messages.Abort(
-            dataset, tuple(numbers), keeps_charge, self._get_floor(dataset, links)
+            dataset,
+            tuple(numbers),
+            keeps_charge,
+            self._get_floor(dataset, links),
+            get_last_uncertain_attempt(self._state),
         )
 
     def _get_schema_version(self, request: Request) -> int:

@@ -23,6 +23,8 @@ def iterate_commits(
     `votes` has the sequence of each release id's latest vote, and is updated for the next page.
     """
     for event in page.events:
+        if event.is_unpublished:
+            continue
         vote_sequence = votes.pop(event.release_id, None)
         if event.is_restored:
             vote_sequence = event.sequence

@@ -75,6 +75,7 @@ class ReleaseRecovery:
         self._machine = run.machine
         self._network_ids = network_ids
         self._first_payers = FirstPayers(run)
+        self._unpublished: set[tuple[bytes, int]] = set()  # Release ids, with attempt numbers.
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
@@ -101,12 +102,26 @@ class ReleaseRecovery:
     ) -> dict[int, recovery.AttemptEvent]:
         """Return the commits of lost releases, by the sequence of their vote."""
         commits = {}
+        self._record_unpublished_attempts(page)
         for vote_sequence, event in iterate_commits(page, votes):
             if self._is_commit_lost(event):
                 commits[vote_sequence] = event
             elif self._is_open(event):
                 self._open_commits[vote_sequence] = event
         return commits
+
+    def _record_unpublished_attempts(self, page: recovery.CommitPage) -> None:
+        self._unpublished.update(
+            (it.release_id, it.attempt) for it in page.events if it.is_unpublished
+        )
+
+    def _may_be_published(self, lost: _LostRelease) -> bool:
+        """A dropped site can complete the commit of an attempt that was already superseded."""
+        is_aborted = (
+            lost.release.release_id,
+            lost.commits[self._site].attempt,
+        ) in self._unpublished
+        return len(lost.commits) == len(lost.network.record.sites) and not is_aborted
 
     def _is_lost(self, release_id: bytes) -> bool:
         if isinstance(release := self._machine.get_release(release_id), Request):
@@ -200,8 +215,7 @@ class ReleaseRecovery:
             try:
                 self._check_roster(roster_id)
                 yield from self._find_commits(releases, sites)
-                # The other releases never opened, since some site has not committed them.
-                published = [lost for lost in releases.values() if len(lost.commits) == len(sites)]
+                published = list(filter(self._may_be_published, releases.values()))
                 ends = {
                     site: max((lost.commits[site].sequence for lost in published), default=0)
                     for site in sites
@@ -231,6 +245,7 @@ class ReleaseRecovery:
             queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
             pages = yield from self._run.query_sites(queries, recovery.CommitPage)
             for site, page in pages.items():
+                self._record_unpublished_attempts(page)
                 for event in page.events:
                     if event.is_commit and event.release_id in missing_ids[site]:
                         if not event.is_restored:  # A later commit would need no new vote.

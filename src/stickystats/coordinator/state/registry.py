@@ -9,6 +9,7 @@ from stickystats.coordinator.state import commands, schemas
 from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.cold_start import is_site_unchecked
+from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.rollback import confirm_sites, is_restore_obsolete
@@ -470,7 +471,11 @@ class Registry:
         for member in roster.members:
             if (site := self._state.sites[member.name]).member in active.members:
                 site.member = member
-        is_idle = not self._list_open_roster_ids(name)
+        # No attempt can finish on a roster that is unpinned; see `lost_rosters`.
+        is_idle = all(
+            list_sites_without_roster(self._state, self._archive, item)
+            for item in self._list_open_roster_ids(name)
+        )
         dataset.proposed_roster_id = roster_id
         dataset.transitional_roster_ids = (
             {}

@@ -104,6 +104,12 @@ def confirm_view(state: CoordinatorState, entry: ConfirmView) -> None:
         state.outdated_sites.remove(entry.site)
 
 
+def get_last_uncertain_attempt(state: CoordinatorState) -> int:
+    """Return the value for `Abort.last_uncertain_attempt`."""
+    is_unchecked = state.cold_start or (state.rollback and state.rollback.needs_id)
+    return state.last_attempt if is_unchecked else state.last_unrecorded_attempt
+
+
 def may_report_history(state: CoordinatorState, site: str) -> bool:
     """Return whether one site's word suffices for a lost dataset, schema version or roster.
 

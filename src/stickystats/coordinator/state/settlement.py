@@ -17,6 +17,7 @@ from itertools import islice
 from stickystats.coordinator.state.archive import Archive, UnsettledAttempt
 from stickystats.coordinator.state.commands import RecordSiteCharges, SettleAttempts
 from stickystats.coordinator.state.model import CoordinatorState, Request, Site
+from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
 from stickystats.query.identity import get_statistic_id
@@ -64,6 +65,7 @@ def create_aborts(state: CoordinatorState, site: Site) -> list[messages.Abort]:
             name,
             tuple(numbers),
             {item: item not in site.void_attempts for item in numbers if item not in undecided},
+            last_uncertain_attempt=get_last_uncertain_attempt(state),
         )
         for name, numbers in numbers_by_dataset.items()
     ]

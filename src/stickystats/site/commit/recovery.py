@@ -25,7 +25,7 @@ from stickystats.protocol.seal import SiteValues
 from stickystats.query.identity import get_draw_ids, get_network_snapshot_id, get_release_id
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
-from stickystats.site.state.audit import AuditEvent, decode_audit_event
+from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.rosters import find_roster
 
@@ -107,13 +107,15 @@ class HistoryReader:
                 return recovery.CommitPage(tuple(events), sequence)
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
-            if event.kind in ("prepare", "commit", RESTORED_KIND) and event.release_id:
+            is_commit = event.kind in ("commit", RESTORED_KIND)
+            if (is_commit or event.kind in ("prepare", UNPUBLISHED_KIND)) and event.release_id:
                 events.append(
                     recovery.AttemptEvent(
                         sequence,
                         event.release_id,
                         event.attempt,
-                        is_commit=event.kind != "prepare",
+                        is_commit=is_commit,
+                        is_unpublished=event.kind == UNPUBLISHED_KIND,
                         time_ms=max(0, event.time_ms),
                         is_restored=event.kind == RESTORED_KIND,
                         restricted_ids=event.restricted_ids,

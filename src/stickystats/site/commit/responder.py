@@ -268,6 +268,8 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
             return True  # A tombstone, against a late prepare.
         is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
         is_new = attempt is not None and attempt.state != "aborted" and not attempt.is_unpublished
+        if attempt and attempt.state == "committed" and number <= call.last_uncertain_attempt:
+            is_new = False  # An `unpublished` event would prevent the recovery of its document.
         return is_decided or is_new
 
     return [
