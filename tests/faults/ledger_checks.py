@@ -6,10 +6,12 @@ from decimal import Decimal
 from itertools import pairwise, product
 
 from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
+from tests.faults.analysts import ADMINISTRATOR
 from tests.faults.drift_checks import list_possible_drifts
 from tests.faults.history import History, is_forbidden
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
 from tests.faults.record import NETWORK, Action, Call, Json, Ledger
+from tests.faults.redaction_checks import is_sender_refused, list_redacted_posts
 
 
 def iterate_ledgers(history: History, site: str) -> Iterator[Ledger]:
@@ -221,19 +223,19 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         is_bound = any(post.snapshot or post.idempotency_key for post in posts)
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
+    is_redacted = call.fields.get("detail") == PERSONAL_DETAIL
+    if is_redacted:
+        posts = list_redacted_posts(history, call, posts)
+    elif call.analyst != ADMINISTRATOR and code == "quota_exceeded":
+        posts = [post for post in posts if post.analyst == call.analyst]
     if code == "quota_exceeded":
         accounts = [history.coordinator_samples[-1].quotas[post.analyst] for post in posts]
         return any(
             account["total"] and Decimal(account["charged"]) + cost > Decimal(account["total"])
             for account in accounts
         )
-
-    if call.fields.get("detail") == PERSONAL_DETAIL:  # Another analyst's, so it names no site.
-        return code == "site_policy" and any(
-            policy in ("purpose", f"block={post.analyst}")
-            for site, post in product(history.site_samples, posts)
-            for policy in history.get_possible_values("policy", site, start_s, call.end_s)
-        )
+    if is_redacted:  # It names no site.
+        return code == "site_policy" and any(is_sender_refused(history, x, call) for x in posts)
 
     def get_causes(site: str) -> set[str]:
         causes = set()
