@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import json
 import os
-from contextlib import suppress
+from contextlib import chdir, suppress
 from functools import partial
 from unittest.mock import patch
 
@@ -40,11 +40,12 @@ def network(create_network, tmp_path):
 
 
 def run_replica(config_path):
-    os.dup2(os.open(config_path.with_name(node_module.LOG_NAME), os.O_WRONLY | os.O_APPEND), 2)
+    with chdir(config_path.parent):  # A relative path gets no fault.
+        os.dup2(os.open(node_module.LOG_NAME, os.O_WRONLY | os.O_APPEND), 2)
     with (
         patch.object(os, "execv", lambda *arguments: os._exit(RESTARTED)),
         patch.object(node_module, "RESTART_DELAY_S", 0),
-        suppress(ConfigError),
+        suppress(ConfigError, OSError),  # The entry points print these in one line.
     ):
         return node_module.run_node(config_path)
     return INVALID_CONFIG

@@ -130,7 +130,8 @@ def test_no_failed_call_loses_a_committed_command(server, tmp_path, start, has_p
         count = int((tmp_path / "committed").read_text())
         assert server.run_child(partial(check_commands, directory, count)) == 0, context
     assert status == 0
-    assert all(any(kind in call for call in calls) for kind in ("read", "write", "sync"))
+    for kind in ("open", "stat", "read", "write", "sync"):
+        assert any(kind in call for call in calls), kind
 
 
 def check_log_is_empty(directory):

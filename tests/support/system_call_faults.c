@@ -2,13 +2,17 @@
 
 #define _GNU_SOURCE
 #undef _FORTIFY_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { ONCE, PERSISTENT, KILLED }; /* As `MODES`. */
@@ -40,16 +44,26 @@ static int inject_path_fault(const char *call, const char *path) {
     return 1;
 }
 
-static int inject_descriptor_fault(const char *call, int descriptor) {
-    char link[64], path[PATH_MAX] = "";
+/* `name` is relative to `descriptor`, as in openat(). An empty one means the descriptor's file. */
+static int inject_relative_fault(const char *call, int descriptor, const char *name) {
+    char link[64], parent[PATH_MAX] = "", path[2 * PATH_MAX];
+    if (!target_pid || name[0] == '/')
+        return inject_path_fault(call, name);
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    return target_pid && readlink(link, path, sizeof path - 1) > 0 && inject_path_fault(call, path);
+    if (readlink(link, parent, sizeof parent - 1) < 0)
+        return 0;
+    snprintf(path, sizeof path, "%s%s%s", parent, name[0] ? "/" : "", name);
+    return inject_path_fault(call, path);
 }
 
-#define WRAP_CALL(type, name, inject_fault, parameters, ...)                  \
-    type name parameters {                                                    \
-        __typeof__(name) *original = dlsym(RTLD_NEXT, #name);                 \
-        return inject_fault(#name, file) ? -1 : original(file, ##__VA_ARGS__); \
+static int inject_descriptor_fault(const char *call, int descriptor) {
+    return inject_relative_fault(call, descriptor, "");
+}
+
+#define GET_ORIGINAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+#define WRAP_CALL(type, name, inject_fault, parameters, ...)                             \
+    type name parameters {                                                               \
+        return inject_fault(#name, file) ? -1 : GET_ORIGINAL(name)(file, ##__VA_ARGS__); \
     }
 #define WRAP_TRANSFER(name, buffer_type) \
     WRAP_CALL(ssize_t, name, inject_descriptor_fault, (int file, buffer_type data, size_t size), \
@@ -68,6 +82,47 @@ WRAP_CALL(int, ftruncate64, inject_descriptor_fault, (int file, off_t size), siz
 WRAP_CALL(int, truncate64, inject_path_fault, (const char *file, off_t size), size)
 WRAP_CALL(int, rename, inject_path_fault, (const char *file, const char *target), target)
 WRAP_CALL(int, unlink, inject_path_fault, (const char *file))
+WRAP_CALL(int, mkdir, inject_path_fault, (const char *file, mode_t permissions), permissions)
+WRAP_CALL(int, stat64, inject_path_fault, (const char *file, struct stat64 *status), status)
+WRAP_CALL(int, fstat64, inject_descriptor_fault, (int file, struct stat64 *status), status)
+
+/* Resolving a path repeats this call for each parent directory, so only other files get faults. */
+int lstat64(const char *file, struct stat64 *status) {
+    int is_directory = GET_ORIGINAL(lstat64)(file, status) == 0 && S_ISDIR(status->st_mode);
+    if (!is_directory && inject_path_fault("lstat64", file))
+        return -1;
+    return GET_ORIGINAL(lstat64)(file, status);
+}
+
+int fstatat64(int parent, const char *file, struct stat64 *status, int flags) {
+    if (inject_relative_fault("fstatat64", parent, file))
+        return -1;
+    return GET_ORIGINAL(fstatat64)(parent, file, status, flags);
+}
+
+#define WRAP_OPEN(name, parent, ...)                                      \
+    int name(__VA_ARGS__, int flags, ...) {                               \
+        va_list arguments;                                                \
+        va_start(arguments, flags);                                       \
+        int is_new = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; \
+        mode_t permissions = is_new ? va_arg(arguments, mode_t) : 0;      \
+        va_end(arguments);                                                \
+        if (inject_relative_fault(#name, parent, file))                   \
+            return -1;                                                    \
+        return GET_ORIGINAL(openat64)(parent, file, flags, permissions);  \
+    }
+
+WRAP_OPEN(open, AT_FDCWD, const char *file)
+WRAP_OPEN(open64, AT_FDCWD, const char *file)
+WRAP_OPEN(openat64, parent, int parent, const char *file)
+
+FILE *fopen64(const char *file, const char *flags) {
+    return inject_path_fault("fopen64", file) ? NULL : GET_ORIGINAL(fopen64)(file, flags);
+}
+
+DIR *opendir(const char *file) {
+    return inject_path_fault("opendir", file) ? NULL : GET_ORIGINAL(opendir)(file);
+}
 
 /* The page cache outlives a killed process, so a successful sync can do nothing. */
 int fsync(int file) { return -inject_descriptor_fault("fsync", file); }

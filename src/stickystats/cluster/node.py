@@ -189,5 +189,5 @@ def check_node_files(config: NodeConfig) -> None:
 if __name__ == "__main__":
     try:
         sys.exit(run_node(Path(sys.argv[1]), OVERRIDE_ARGUMENT in sys.argv[2:]))
-    except ConfigError as config_error:
-        sys.exit(f"error: {config_error}")
+    except (ConfigError, OSError) as start_error:
+        sys.exit(f"error: {start_error}")

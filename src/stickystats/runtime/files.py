@@ -44,6 +44,8 @@ def read_with_retry(path: Path) -> bytes:
     """One error does not prove a bad sector."""
     try:
         return path.read_bytes()
+    except FileNotFoundError:
+        raise
     except OSError:
         return path.read_bytes()
 
