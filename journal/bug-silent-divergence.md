@@ -31,7 +31,8 @@ A developer (a model) later found five gaps, and showed each with a test:
 | The third later repair of a replica deleted the files of its resync. | Those are never deleted. |
 
 Two live replicas that differed both kept serving while the third was down, since neither can tell which is wrong. Both
-now stop when a round ends without a majority, and the leader repeats that comparison until one exists. This costs the
+now stop when a round ends without a majority, and the leader repeats that comparison until one exists. A marker
+keeps that through a restart. This costs the
 group its availability until then. A confirmed replica restarts instead of resuming, because it has dropped reads, and
 would lead twice in one term. The test of this also showed that a resync with the third replica down halted the group,
 since the emptied replica left it no quorum. That resync is now refused.

@@ -77,6 +77,8 @@ def test_two_differing_replicas_answer_nothing_until_a_remedy(create_network, tm
 
     change_checkpoint(network, names[1], change_expiry, running_count=2)
     wait_until(lambda: list(network.get_states("coordinator").values()).count("recovering") == 2)
+    network.kill_node(names[1])
+    network.start_node(names[1])
     assert network.get_release(bytes(32).hex(), node=names[1]).status == 503
     assert not any(map(resync_replica, names[:2]))
     if remedy == "start":

@@ -41,6 +41,13 @@ class LogicalView(NamedTuple):
     get_record_commitment: Callable[[bytes], str | None] = lambda key: None
 
 
+class Dispute(NamedTuple):
+    """The comparisons in which replicas have differed, and that still await a majority."""
+
+    covers_state: bool = False
+    first_key: bytes | None = None  # Of a range of records.
+
+
 def encode_state(description: object) -> bytes:
     """Sort dicts and sets. The JSON encoder alone sorts only dicts with `str` keys."""
     converted = msgspec.to_builtins(description, str_keys=True, order="deterministic")
@@ -61,8 +68,7 @@ class Comparison:
         self.diverged_names: set[str] = set()  # This replica's own name is never removed.
         self.differing_names: set[str] = set()  # Peers that differ from this replica.
         self.was_disputed = False  # Its reads were dropped, so only a restart resumes it.
-        self._is_state_disputed = False
-        self._disputed_key: bytes | None = None  # The start of a disputed range.
+        self.dispute = Dispute()
         self.due_index = -1  # `send_digest` must run when exactly this index is applied.
         self._request: DigestRequest | None = None
         self._digests: dict[str, Digest] = {}  # The latest of each replica.
@@ -79,7 +85,7 @@ class Comparison:
 
     @property
     def is_disputed(self) -> bool:
-        return self._is_state_disputed or self._disputed_key is not None
+        return self.dispute.covers_state or self.dispute.first_key is not None
 
     @property
     def is_suspended(self) -> bool:
@@ -147,7 +153,9 @@ class Comparison:
         # After a quorum override, an applied entry of an earlier term can have the same index.
         if self._machine.applied_term == request.term:
             value = self._compute_digest(request.key_range)
-            digest = Digest(request, value, raft.boot.nonce, self.is_diverged, self._disputed_key)
+            digest = Digest(
+                request, value, raft.boot.nonce, self.is_diverged, self.dispute.first_key
+            )
             raft.outbox.extend((name, digest) for name in raft.peer_names)
             self.receive(raft.name, digest)
 
@@ -193,9 +201,9 @@ class Comparison:
             logger.error("replicas differ at index %d, and no majority agrees", request.index)
         self.was_disputed = True
         if request.key_range is None:
-            self._is_state_disputed = True
-        elif self._disputed_key is None:
-            self._disputed_key = request.key_range[0]
+            self.dispute = self.dispute._replace(covers_state=True)
+        elif self.dispute.first_key is None:
+            self.dispute = self.dispute._replace(first_key=request.key_range[0])
 
     def _compare_answers(self) -> None:
         raft, request, answers = self._raft, self._request, self._get_answers()
@@ -204,9 +212,9 @@ class Comparison:
         self.differing_names |= {name for name in answers if answers[name] != answers[raft.name]}
         if common_value := self._find_majority_value(answers):
             if request.key_range is None:
-                self._is_state_disputed = False
-            elif request.key_range[0] == self._disputed_key:
-                self._disputed_key = None
+                self.dispute = self.dispute._replace(covers_state=False)
+            elif request.key_range[0] == self.dispute.first_key:
+                self.dispute = self.dispute._replace(first_key=None)
             for name, value in answers.items():
                 if value != common_value and name not in self.diverged_names:
                     logger.error("%s has diverged from its group at index %d", name, request.index)

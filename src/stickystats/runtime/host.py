@@ -19,6 +19,7 @@ from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.dispute_marker import DisputeMarker
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
@@ -131,6 +132,8 @@ class Host(Generic[A]):
         self._is_divergence_saved = is_present(self._divergence_path)
         if self._is_divergence_saved:
             self.comparison.diverged_names.add(config.name)
+        is_obsolete = overrides_quorum or not self._replica.raft.log.last_index
+        self._dispute_marker = DisputeMarker(config.data_directory, self.comparison, is_obsolete)
         self._replica.selection.is_ready = lambda: (
             self.is_ready() and not (self.comparison.is_diverged or self._replica.is_disk_stalled())
         )
@@ -293,9 +296,7 @@ class Host(Generic[A]):
             write_private_file(self._divergence_path, b"")
         if output.replica_messages or output.peer_messages:
             self._transport.send_messages(output.replica_messages, output.peer_messages)
-        comparison = self.comparison
-        if comparison.was_disputed and not (comparison.is_disputed or comparison.is_diverged):
-            raise RestartRequired("a majority has confirmed this replica's state")
+        self._dispute_marker.save_dispute()
         if output.log_write:
             self._segments.start_write(*output.log_write)
         if output.job:
