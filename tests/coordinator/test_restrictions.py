@@ -16,6 +16,7 @@ from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.errors import TooLarge
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import requests, restrictions
+from stickystats.site.commit.checks import MAX_INLINE_CHECKS_PER_FLUSH
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
 from stickystats.steward.reconciliation import compare_ledgers
 from tests.coordinator.test_recovery import assert_recovered
@@ -284,6 +285,18 @@ def test_count_does_not_wait_for_costly_checks(coordinator):
     assert len(jobs) == 2 * len(costly_ids)
     finish_checks(coordinator, jobs)
     assert_draw_counts(coordinator, 21, 21, 21)
+
+
+def test_large_batch_leaves_its_further_checks_to_workers(coordinator):
+    publish_values(coordinator, "abc", "site-a")
+    jobs, release_count = defer_checks(coordinator), MAX_INLINE_CHECKS_PER_FLUSH + 20
+    for age in range(release_count):
+        coordinator.submit(build_command(coordinator, f"{NOT_A} AND age = {age}"))
+    coordinator.settle_messages()
+    assert 0 < len(jobs) <= 2 * 20
+    request_counts(coordinator, NOT_A)
+    finish_checks(coordinator, jobs)
+    assert_draw_counts(coordinator, *[release_count + 1] * 3)
 
 
 def test_request_is_not_validated_again_while_its_check_runs(coordinator, monkeypatch):

@@ -13,6 +13,7 @@ from stickystats.query.errors import TooLarge
 from stickystats.query.statistic import Statistic
 from stickystats.query.weight import is_heavy_release
 
+MAX_INLINE_CHECKS_PER_FLUSH = 32  # Each takes up to about a millisecond.
 MAX_PENDING_BYTES = 32 << 20
 JOB_OVERHEAD_BYTES = 4096
 MAX_RESULT_COUNT = MAX_PENDING_BYTES // JOB_OVERHEAD_BYTES
@@ -39,6 +40,7 @@ class CheckRunner:
         # It reports later, through `finish_job`. Without it, every check runs in the caller.
         self.start_job: Callable[[CheckJob], None] | None = None
         self.pending_release_ids: set[bytes] = set()
+        self.inline_check_count = 0  # Since the participant's last flush.
         self._pending_bytes = 0
         self._results: dict[bytes, Refusal | None] = {}  # Oldest first.
 
@@ -51,8 +53,10 @@ class CheckRunner:
         release_id, definitions = request.release_id, request.definitions
         if release_id + digest in self._results:
             return self._results[release_id + digest]
-        with suppress(TooLarge):
-            return check(True)
+        if self.inline_check_count < MAX_INLINE_CHECKS_PER_FLUSH:
+            self.inline_check_count += 1
+            with suppress(TooLarge):
+                return check(True)
         if release_id not in self.pending_release_ids and self._pending_bytes < MAX_PENDING_BYTES:
             size_bytes = sum(map(len, definitions)) + JOB_OVERHEAD_BYTES
             is_heavy = is_heavy_release(definitions, sum(it.value_count for it in statistics))

@@ -156,6 +156,7 @@ class Participant:
         return max(self._now_ms, deadline_ms)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
+        self.checks.inline_check_count = 0
         if self._responder is not None:
             self._responder.flush()
             if self._now_ms - self._hour_start_ms >= MILLISECONDS_PER_HOUR:
