@@ -356,3 +356,22 @@ def test_vocabulary_ignores_files_that_are_none_of_its_tables(tmp_path):
     (tmp_path / "CONCEPT.2.csv.zip").write_bytes(b"PK\x03\x04")
     with pytest.raises(ValueError, match="may be a part"):
         Vocabulary(tmp_path)
+
+
+@pytest.mark.parametrize("token", ["", "NULL", "NA", "\\N"])
+def test_mapping_is_valid_with_any_spelling_of_null(tmp_path, token):
+    lines = [TABLES["concept_relationship"][0], f"5,4,Maps to,{token}", "6,4,Maps to,U"]
+    write_csv(tmp_path, "\n".join(lines), "concept_relationship.csv")
+    assert Vocabulary(tmp_path).find_mapped_ids([4]) == {5}
+
+
+def test_incomplete_hierarchy_is_refused(tmp_path):
+    header = TABLES["concept_ancestor"][0]
+    write_csv(tmp_path, f"{header}\n1,1\n", "concept_ancestor.csv")
+    with pytest.raises(ValueError, match="lists no ancestor"):
+        Vocabulary(tmp_path).find_descendants([1])
+    path = write_csv(tmp_path, f"{header}\n1,2\n", "concept_ancestor_2.csv")
+    with pytest.raises(ValueError, match="may be a part"):
+        Vocabulary(tmp_path)
+    path.rename(tmp_path / "concept_ancestor.2.csv")
+    assert Vocabulary(tmp_path).find_descendants([1]) == {2}

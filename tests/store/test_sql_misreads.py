@@ -186,6 +186,15 @@ def test_token_does_not_erase_a_renamed_category_value(load_query):
             ],
             "parse_date",
         ),
+        ("v < '2024-01-01'", ["2023-01-31", "0000-00-00"], "invalid date.*parse_date"),
+        ("left(v, 4) < '2024'", ["2023-01-31", "0000-00-00"], "invalid date.*parse_date"),
+        ("v = (SELECT min(v) FROM t)", ["2023-01-31", "0000-00-00"], "invalid date.*parse_date"),
+        ("try_cast(v AS DATE) IS NULL", ["2024-01-31-08.30.00.000000"], "does not preserve"),
+        ("try_cast(v AS TIMESTAMPTZ) IS NULL", ["2024-01-31 08:30:00,123"], "does not preserve"),
+        ("try_cast(v AS INT) > 5", ["7", "3000000000"], "does not preserve"),
+        ("try_cast(v AS DECIMAL(4, 1)) > 5", ["1500.5"], "does not preserve"),
+        ("v::VARCHAR IN ('469', '470')", pa.array([470.0]), "apply parse_integer"),
+        ("v::VARCHAR = id::VARCHAR", pa.array([0.0]), "apply parse_integer"),
         ("v > '10'", pa.array([b"9.5"]), "parse_number"),
         ("v > '10'", ["9.5", "growth", "no growth", "pending"], "parse_number"),
         ("split_part(v, ' ', 2) > '10'", ["dose 9.5"], "parse_number"),
@@ -700,3 +709,57 @@ def test_unread_table_with_equal_columns_can_be_left_out(load_query):
         load_query("FROM t", files)
     Path("export/other.csv").rename("export/_other.csv")
     assert load_query("FROM t", {}) == [10]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "v = 'NA'",
+        "lower(v) IN ('na', 'k')",
+        "'' = trim(v)",
+        "CASE WHEN v = '' THEN NULL ELSE 1 END",
+    ],
+)
+def test_constant_that_was_replaced_with_null_is_refused(load_query, condition):
+    sql = f"SELECT id, ({condition})::INT AS x FROM t"
+    with pytest.raises(LoadError, match="which reaches it as NULL"):
+        load_query(sql, create_table(["NA", "", "K"]), null_tokens=("NA",))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "v IS NULL OR trim(v) = ''",
+        "coalesce(v, '') = ''",
+        "nullif(nullif(trim(v), ''), 'NA') IS NULL",
+        "(v <> '' AND v NOT IN ('NA', '-')) IS NOT TRUE",
+    ],
+)
+def test_constant_beside_a_test_for_null_is_accepted(load_query, condition):
+    sql = f"SELECT id, ({condition})::INT AS x FROM t"
+    assert load_query(sql, create_table(["NA", "", "K"]), null_tokens=("NA",)) == [10, 10, 0]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "parse_number(replace(v, ',', '.'))",
+        "replace(v, ',', '.')",
+        "printf('%g', parse_number(v))",
+        "coalesce(v, '1.250')",
+    ],
+)
+def test_point_that_the_query_writes_is_no_thousands_separator(load_query, expression):
+    load = partial(load_query, files=create_table(["7,125"]), decimal_separator=",")
+    with pytest.raises(LoadError, match="writes a decimal point"):
+        load(f"SELECT id, {expression} AS x FROM t")
+    assert load("SELECT id, replace(split_part(v, ' ', 1), '.', '') AS x FROM t") == [71]
+
+
+@pytest.mark.parametrize("spelling", ["943 476 5000", "943-476-5000", "9.43477E+09"])
+def test_join_of_identifiers_in_two_formats_is_refused(load_query, spelling):
+    sql = "SELECT nhs AS id, count(ward) AS x FROM p LEFT JOIN t USING (nhs) GROUP BY 1"
+    files = {"p.csv": "nhs,sex\n9434765000,f\n", "t.csv": "nhs,ward\n9434765000,a\n"}
+    assert load_query(sql, files) == [10]
+    with pytest.raises(LoadError, match=r"different formats|may have rounded"):
+        load_query(sql, {"t.csv": f"nhs,ward\n{spelling},a\n"})

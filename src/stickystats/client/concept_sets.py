@@ -1,5 +1,6 @@
 """Concept sets of OHDSI's ATLAS, as filters on the columns of the OMOP recipe."""
 
+import re
 from collections.abc import Collection, Iterable, Mapping
 from functools import cached_property
 from pathlib import Path
@@ -19,6 +20,8 @@ from stickystats.store.source_listing import list_data_files
 
 RECORDED_SUFFIX = "_recorded"
 _TABLE_NAMES = ("concept", "concept_ancestor", "concept_relationship")
+_TABLE_FILE_NAME = re.compile(rf"({'|'.join(_TABLE_NAMES)})([\W_]*(part[\W_]*)?\d.*)?")
+_INVALID_REASONS = ["D", "U"]  # Any other text is an export's spelling of null.
 
 
 class _Concept(msgspec.Struct, rename="upper"):
@@ -46,8 +49,14 @@ class Vocabulary:
     def __init__(self, directory: Path | str) -> None:
         self._directory = Path(directory)
         self._files = list_data_files(
-            [self._directory], lambda path: _get_table_name(path) in _TABLE_NAMES
+            [self._directory], lambda path: bool(_TABLE_FILE_NAME.fullmatch(_get_table_name(path)))
         )
+        named_files = (it for it in self._files if _TABLE_FILE_NAME.fullmatch(_get_table_name(it)))
+        for path in (it for it in named_files if _get_table_name(it) not in _TABLE_NAMES):
+            raise ValueError(
+                f"{path} may be a part of a vocabulary table; name a part like "
+                "concept_ancestor.2.csv, and move any other version out of the directory"
+            )
 
     def find_unknown_ids(self, concept_ids: Collection[int]) -> set[int]:
         return set(concept_ids) - _select_ids(self._concepts, 0, 0, concept_ids)
@@ -78,7 +87,13 @@ class Vocabulary:
     @cached_property
     def _hierarchy(self) -> pa.Table:
         table = self._read_ids("concept_ancestor", ["ancestor_concept_id", "descendant_concept_id"])
-        return table.filter(pc.not_equal(table[0], table[1]))
+        table = table.filter(pc.not_equal(table[0], table[1]))
+        if not table.num_rows:
+            raise ValueError(
+                f"concept_ancestor in {self._directory} lists no ancestor of another concept; "
+                "export it from the complete vocabulary"
+            )
+        return table
 
     @cached_property
     def _mappings(self) -> pa.Table:
@@ -107,7 +122,10 @@ class Vocabulary:
                 table = batch.table
                 for name, value in conditions.items():
                     texts = table[headers[name]].cast(pa.string()).fill_null("")
-                    table = table.filter(pc.equal(texts, value))
+                    texts = pc.utf8_upper(pc.utf8_trim_whitespace(texts))
+                    if name == "invalid_reason":
+                        texts = pc.if_else(pc.is_in(texts, pa.array(_INVALID_REASONS)), texts, "")
+                    table = table.filter(pc.equal(texts, value.upper()))
                 tables.append(
                     pa.table([table[headers[it]] for it in id_names], id_names).cast(schema)
                 )

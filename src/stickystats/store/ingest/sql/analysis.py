@@ -1,5 +1,6 @@
 """Checking each statement of a query before it runs, and deciding how its text is parsed."""
 
+import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from copy import deepcopy
@@ -30,6 +31,8 @@ from stickystats.store.ingest.sql.text_uses import (
 )
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
+
+_FOLDING_STEP = re.compile(r'"([lr]?trim|lower|upper|[lu]case)"')
 
 
 class QueryAnalysis:
@@ -76,6 +79,8 @@ class QueryAnalysis:
             self._checker.check_use(use)
             if use.kind == "null":
                 self._null_tested_texts |= use.origins
+            elif use.kind == "constant":
+                self._check_constants(use)
         for type_name in PARSED_TYPES.values():
             column = get_unbounded_column("", type_name)
             origins = Origins().union(*(use.origins for use in uses if use.kind == type_name))
@@ -193,6 +198,23 @@ class QueryAnalysis:
                         f"of {column.name!r}; instead pass --null COLUMN=TOKEN for each column in "
                         "which it means null, or use nullif in the query"
                     )
+
+    def _check_constants(self, use: TextUse) -> None:
+        """A text that staging replaced with NULL equals no constant."""
+        literals = set(map(str.lower, use.literals))
+        columns = get_input_columns(use.origins)
+        unchanged = Origins(it for it in columns if all(map(_FOLDING_STEP.match, it.steps)))
+        for cleaner in self._get_cleaners(unchanged):
+            for text in sorted(it for it in cleaner.null_texts if it.lower() in literals):
+                advice = (
+                    ", or if it is a value here, pass --null COLUMN=TOKEN for the other columns"
+                )
+                raise LoadError(
+                    f"{cleaner.source.name}, column {cleaner.header!r}: the query compares it with "
+                    f"{quote_value(text)}, which reaches it as NULL; use IS NULL"
+                    + advice
+                    * bool(text)
+                )
 
     def _record_dependency(self, use: TextUse) -> None:
         columns = get_input_columns(use.origins)

@@ -56,7 +56,7 @@ class ColumnCleaner:
         self.data_type = _get_staged_type(source, header)
         self.common_type: pa.DataType | None = None  # Set if the view's files differ in type.
         self.error: str | None = None
-        self.null_texts: set[str] = set()  # The values that matched a token.
+        self.null_texts: set[str] = set()  # The values that were empty or matched a token.
         self.key_tokens: set[str] = set()  # The tokens that a column of the key's name has.
         self.alphabetic_key_lengths: set[int] = set()  # Of the other keys without a digit.
         self.has_formatted_fraction = False
@@ -100,7 +100,10 @@ class ColumnCleaner:
         is_text = is_text_type(array.type)
         if is_text:
             array = pc.utf8_trim_whitespace(convert_to_text(array))
-            array = _replace_with_null(array, pc.equal(array, ""))
+            is_empty = pc.equal(array, "")
+            if is_empty.true_count:
+                self.null_texts.add("")
+            array = _replace_with_null(array, is_empty)
         tokens = sorted(self.tokens.qualified | self.tokens.unqualified)
         if not tokens or (
             not any(map(spelling.has_digit, tokens))

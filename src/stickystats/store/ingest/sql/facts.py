@@ -113,7 +113,7 @@ class InputFacts:
     ) -> tuple[Any, ...] | None:
         """Return a row of `query`, whose table `texts` has each distinct `value` of the inputs."""
         selections = [f"SELECT value FROM ({self._select_values(it)})" for it in columns]
-        union = " UNION ".join([*selections, "SELECT unnest($constants::VARCHAR[])"])
+        union = " UNION ".join([*selections, "SELECT unnest($constants::VARCHAR[]) AS value"])
         rows = self._cursor.execute(
             f"WITH texts AS ({union}) FROM ({query}) ORDER BY 1 LIMIT 1",
             {"constants": list(constants), **parameters},

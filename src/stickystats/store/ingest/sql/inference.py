@@ -4,6 +4,7 @@ Each file's column has its own, as in a direct load. A parser does not know whic
 from, so it uses a convention only if every origin with an ambiguous value has that one.
 """
 
+import re
 from collections import defaultdict
 
 from stickystats.query.schema import Column
@@ -22,6 +23,9 @@ from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
 _NO_TOKENS = NullTokens()
+_POINT_ADDING_STEP = re.compile(
+    r"""("((regexp_)?replace|translate)"\(value, '[^']*'|"(concat\w*|\|\|)").*\."""
+)
 
 
 class QueryInference:
@@ -62,6 +66,17 @@ class QueryInference:
         self.collect_evidence(origins, column, tokens)
         separators: set[DecimalSeparator | None] = set()
         orders: set[DateOrder | None] = set()
+        is_numeric = column.type in ("integer", "decimal")
+        if (
+            is_numeric
+            and self._options.decimal_separator == ","
+            and any(map(_may_add_point, origins))
+        ):
+            raise LoadError(
+                "the query converts typed numbers to text or writes a decimal point, which "
+                "--decimal-separator , would misread; apply parse_number to each unchanged input, "
+                "and write constants without quotes"
+            )
         for origin in origins:
             if isinstance(origin, InputColumn):
                 for source, item in self._evidence.get((origin, column), {}).items():
@@ -69,12 +84,7 @@ class QueryInference:
                         others = [] if origin.steps else self._evidence_by_source[source]
                         separators.add(item.get_separator(others, source.uses_decimal_point()))
                         orders.add(item.get_date_order())
-            elif origin is Computed.FRACTION and column.type in ("integer", "decimal"):
-                if self._options.decimal_separator == ",":
-                    raise LoadError(
-                        "the query converts typed numbers to text, which --decimal-separator , "
-                        "would misread; apply parse_number to each input before combining them"
-                    )
+            elif origin is Computed.FRACTION and is_numeric:
                 separators.add(".")
             elif _may_be_ambiguous(origin):
                 separators.add(None)
@@ -86,6 +96,14 @@ class QueryInference:
             separators.pop() if len(separators) == 1 else None,
             orders.pop() if len(orders) == 1 else None,
         )
+
+
+def _may_add_point(origin: InputColumn | Computed | str) -> bool:
+    if isinstance(origin, InputColumn):
+        return any(map(_POINT_ADDING_STEP.match, origin.steps))
+    return origin in (Computed.FRACTION, Computed.TEXT) or (
+        isinstance(origin, str) and "." in origin
+    )
 
 
 def _may_be_ambiguous(origin: Computed | str) -> bool:

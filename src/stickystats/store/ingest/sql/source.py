@@ -92,6 +92,7 @@ class SqlSource(Source):
         self._functions = ParseFunctions(options)
         self._conventions: dict[Column, Conventions] = {}
         self._key_tokens: dict[str, set[str]] = {}  # By the name of the result's key.
+        retained_bytes = options.memory_limit_bytes // 16 // options.threads
         self._connection = duckdb.connect(
             config={
                 "threads": options.threads,
@@ -99,6 +100,10 @@ class SqlSource(Source):
                 "temp_directory": str(work_directory / "query"),
                 # The other half is for the rows that the query returns.
                 "max_temp_directory_size": f"{get_usable_bytes(work_directory) // 2}B",
+                "enable_external_file_cache": False,  # The kernel caches the staged copies.
+                # Freed memory does not count towards DuckDB's limit, and each thread retains some.
+                "allocator_flush_threshold": f"{retained_bytes}B",
+                "allocator_bulk_deallocation_flush_threshold": f"{retained_bytes}B",
                 "autoinstall_known_extensions": False,
             }
         )

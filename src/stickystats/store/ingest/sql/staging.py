@@ -101,6 +101,7 @@ class Stager:
             table = pa.table(arrays)
             with claim_space(Path(path).parent, 2 * table.nbytes):  # An upper estimate.
                 pq.write_table(table, path, compression="none", write_statistics=False)
+            pa.default_memory_pool().release_unused()
             return path
 
         batches = (
@@ -111,6 +112,7 @@ class Stager:
             )
         )
         paths = list(map_in_order(write_batch, enumerate(batches), self._options.threads))
+        pa.default_memory_pool().release_unused()  # DuckDB cannot reuse Arrow's freed memory.
         if not paths:
             paths = [f"{prefix}.parquet"]
             pq.write_table(

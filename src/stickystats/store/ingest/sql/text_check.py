@@ -49,10 +49,12 @@ _OTHER_SPELLINGS = r"""[value,
     regexp_replace(value, '(^|[^\w.])(\d\d)(\d\d?)($|[^\w.])', '\1\2.\3\4', 'g')]"""
 # Unlike `^[A-Z]\d+$`, which tests a format, such a pattern has a part of a code or of a word.
 _LITERAL_PART = re.compile(r"(?<![-{,\\])[^\W_](\d|\[\d)|(?<![\w:{])[^\W\d_]{3}")
+_ISO_DAY = "try_cast(left(value, 10) AS DATE)"
 _ICD_9_CODE = re.compile(r"\d{3}\.?\d\d?")
 _ICD_SUBCATEGORY = re.compile(r"([A-Za-z\d]\d\d)(\.?)\d\w{0,3}")
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
+_ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
     Computed.FRACTION: "7.5",
@@ -83,6 +85,7 @@ class TextChecker:
         self._checked_uses.append(use)
         columns = list(filter(self._facts.get_examples, get_input_columns(use.origins)))
         if not columns:
+            _check_formatted_numbers(use)
             return
         texts = {text.strip() for it in columns for text in self._facts.get_examples(it)}
         texts.update(text for origin, text in _CAST_EXAMPLES.items() if origin in use.origins)
@@ -103,6 +106,9 @@ class TextChecker:
     def _describe_order_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]
     ) -> str | None:
+        inputs = [it.remove_steps() for it in columns]
+        if text := self._find_iso_text(inputs, f"{_ISO_DAY} IS NULL"):
+            return f"compares or sorts it, which treats the invalid date {text!r} as valid"
         if is_order_safe(self._facts, use, columns, texts):
             return None
         return "compares or sorts it, which can differ from the order of its values"
@@ -128,6 +134,10 @@ class TextChecker:
             columns, "regexp_matches", _NON_FINITE
         ):
             return f"converts it to {type_name}, in which NaN or Inf exceeds every number"
+        if type_name.startswith(("DATE", "TIMESTAMP")) and not is_computed(use.origins):
+            condition = f"{_ISO_DAY} IS NOT NULL AND try_cast(value AS {type_name}) IS NULL"
+            if unread := self._find_iso_text(columns, condition):
+                return f"converts it to {type_name}, which does not preserve the value {unread!r}"
         for text in sorted(texts):
             number, readings = _PLAIN_NUMBER.fullmatch(text), spelling.parse_number(text)
             if type_name.startswith(("DATE", "TIMESTAMP")):
@@ -152,6 +162,14 @@ class TextChecker:
                 is_changed = not number or len(number["fraction"]) > scale
             if is_changed:
                 return f"converts it to {type_name}, which does not preserve the value {text!r}"
+        if type_name == "DECIMAL":
+            type_name += f"({target_type['type_info']['width']}, {scale})"
+        query = "FROM texts WHERE isfinite(try_cast(value AS DOUBLE)) AND "
+        query += f"try_cast(value AS {type_name}) IS NULL"
+        if re.search("INT|DECIMAL", type_name) and (
+            row := self._facts.query_texts(query, [], texts)
+        ):
+            return f"converts it to {type_name}, which does not preserve the value {row[0]!r}"
         return None
 
     def _describe_equality_problem(
@@ -191,9 +209,16 @@ class TextChecker:
         rules = {
             "boolean": any(text.lower() in spelling.BOOLEANS for text in texts)
             and not self._facts.has_match(columns, "regexp_matches", _OTHER_THAN_FLAG),
-            "key": all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names),
+            "key": (use.is_comparison and len(columns) > 1)
+            or all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names),
             "words": use.is_comparison,
         }
+        if rules["key"] and not literals and any(len(it) > 6 and it.isdigit() for it in texts):
+            for text in filter(_ROUNDED_KEY.fullmatch, sorted(texts)):
+                raise LoadError(
+                    f"the query matches {text!r} with long integers in column {columns[0].name!r}, "
+                    "but a spreadsheet may have rounded it; export the column with all its digits"
+                )
         has_ambiguous_number = any(map(spelling.is_ambiguous_number, texts | literals))
         separators = self._get_separators(use.origins) if has_ambiguous_number else (".",)
         has_comma = separators == (",",) or any("," in text for text in texts)
@@ -297,6 +322,13 @@ class TextChecker:
             r"regexp_replace(value, '\d\d', '11', 'g')",
         )
 
+    def _find_iso_text(self, columns: list[InputColumn], condition: str) -> str | None:
+        """Return a `value` that starts like an ISO date and satisfies the SQL `condition`."""
+        columns = [it for it in columns if any(map(ISO_DATE.match, self._facts.get_examples(it)))]
+        query = f"FROM texts WHERE regexp_matches(value, '^{ISO_DATE.pattern}') AND {condition}"
+        row = self._facts.query_texts(query, columns) if columns else None
+        return str(row[0]) if row else None
+
     def _has_dates(self, columns: list[InputColumn]) -> bool:
         return any(has_dates(self._facts.get_examples(it.remove_steps())) for it in columns)
 
@@ -311,6 +343,15 @@ class TextChecker:
         dated = [it for it in columns if any(map(_needs_date_order, self._facts.get_examples(it)))]
         orders = self._inference.list_date_orders(Origins(dated))
         return len(orders) > 1 and (None in orders or len(set(orders)) > 1)
+
+
+def _check_formatted_numbers(use: TextUse) -> None:
+    has_integer = Computed.INTEGER in use.origins or any(map(_INTEGER.fullmatch, use.literals))
+    if use.kind == "equality" and Computed.FRACTION in use.origins and has_integer:
+        raise LoadError(
+            "the query converts floats or decimals to text and matches them with integers, but "
+            "'470.0' differs from '470'; apply parse_integer before the cast"
+        )
 
 
 def _bind_pattern(expression: str, pattern: str) -> str:

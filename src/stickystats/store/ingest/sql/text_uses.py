@@ -69,6 +69,7 @@ _PERIOD_START_INDEXES = {
     "COMPARE_LESSTHANOREQUALTO": 0,
     "COMPARE_GREATERTHAN": 0,
 }
+_MATCHING_NODES = ("COMPARE_EQUAL", "COMPARE_IN", "COMPARE_NOT_DISTINCT_FROM")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
@@ -85,7 +86,7 @@ Columns = list[Origins] | None  # An operator's output. With None, any input may
 
 @dataclass(frozen=True)
 class TextUse:
-    kind: str  # order, equality, cast, substring, pattern, null, other, or a parsed type.
+    kind: str  # order, equality, cast, substring, pattern, null, constant, other, or a parsed type.
     origins: Origins
     target_type: Node | None = None  # Of a cast.
     is_comparison: bool = False  # As opposed to sorting or grouping the values of one expression.
@@ -242,6 +243,8 @@ class PlanTracer:
             return self._trace_expression(node["else_expr"], inputs)  # A parse macro's own casts.
         if kind in ("CONJUNCTION_OR", "CONJUNCTION_AND"):
             return self._derive_origins(node, [], self._trace_conjunction(node, inputs))
+        for comparison in _list_excluding_tests(node):
+            comparison["excludes_matches"] = True
         operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
@@ -274,7 +277,7 @@ class PlanTracer:
 
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
         """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
-        origins = Origins()
+        origins, first_index = Origins(), len(self._uses)
         literals_by_use: dict[tuple[str, str, Origins], frozenset[str]] = {}
         for child in node["children"]:
             use_count = len(self._uses)
@@ -285,6 +288,20 @@ class PlanTracer:
                 use = self._uses.pop()
                 key = (use.kind, use.function, use.origins - use.literals)
                 literals_by_use[key] = use.literals.union(literals_by_use.get(key, ()))
+        uses = self._uses[first_index:]
+        null_tested = Origins().union(*(it.origins for it in uses if it.kind == "null"))
+        if node["type"] == "CONJUNCTION_OR":  # `x IS NULL OR x = ''` misses no row.
+            self._uses[first_index:] = [
+                it
+                for it in uses
+                if it.kind != "constant"
+                or null_tested.isdisjoint(
+                    [
+                        *it.origins,
+                        *(column.remove_steps() for column in get_input_columns(it.origins)),
+                    ]
+                )
+            ]
         for (kind, function, operand), literals in literals_by_use.items():
             use = TextUse(kind, operand, literals=literals, function=function)
             if kind == "equality":
@@ -313,6 +330,11 @@ class PlanTracer:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
         elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function) or is_list_search:
+            if kind in _MATCHING_NODES and not node.get("excludes_matches"):
+                constants = (get_constant(it) for it in iterate_operands(node))
+                variables = Origins().union(*filter(get_input_columns, operands))
+                literals = frozenset(it for it in constants if isinstance(it, str)) - variables
+                self._uses.append(TextUse("constant", variables, literals=literals))
             use_kind = "order" if _ORDERING_NODE.fullmatch(kind) else "equality"
             self._add_comparison(use_kind, operands, _PERIOD_START_INDEXES.get(kind))
         elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
@@ -393,6 +415,23 @@ class DependencyTracer(PlanTracer):
         ):
             return Origins(it for it in origins if not isinstance(it, str))
         return origins
+
+
+def _list_excluding_tests(node: Node) -> list[Node]:
+    """Return the test of `NOT test` or of `nullif`, for which a NULL is as good as a match."""
+    if node.get("type") == "OPERATOR_NOT":
+        return list(node["children"])
+    return [
+        it["when_expr"]
+        for it in node.get("case_checks", ())
+        if _is_null(it["then_expr"]) and node["else_expr"] in iterate_operands(it["when_expr"])
+    ]
+
+
+def _is_null(node: Node) -> bool:
+    if node["type"] == "OPERATOR_CAST":
+        return _is_null(next(iterate_operands(node)))
+    return node["type"] == "VALUE_CONSTANT" and bool(node["value"].get("is_null"))
 
 
 def _has_text(node: Node) -> bool:
