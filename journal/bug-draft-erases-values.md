@@ -24,6 +24,13 @@ every value of that patient. The load must then change the value or stop. So the
 options with which the unedited draft loads, and without them the load stops. Clamping would count a code such
 as 999 as a high value, and a confirmation would be answered by the `--yes` of every scheduled load.
 
+**0.5.0's promise contradicts itself.** It said that (1) a draft accepts its sources, and (2) one extreme patient does
+not set its bounds. A load must also (3) give no wrong count. Take 99 patients with the values 1 to 99, and one with a
+real value v above them. By (2), the drafted maximum M is the same for every v, so choose v = M + 1. By (1) that source
+loads, and a store holds only null or a value up to M. As null, v is missing from `x > 99`. As a value w, it is wrongly
+counted by `x = w`. Both contradict (3). Version 0.5.0 gave up (3). Giving up (2) would publish a patient's value. So (1)
+now needs the options that the draft prints, or `rare_outliers = "null"`, which gives 0.5.0's behaviour.
+
 **Cost.** A mean that is clamped to a long-tailed column's drafted bounds has more noise.
 
 **Other codes.** An independent tester (a model) found that the warning missed 888, and 999 beside 998. It now lists

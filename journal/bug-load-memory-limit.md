@@ -16,3 +16,9 @@ for 1,500 columns; those runs were not repeated.
 `tests/store/test_load_memory.py`.
 
 **Cost.** More parsing under a low limit.
+
+**With `--sql`.** Another tester (a model) reported that a query exceeds the limit too. Arrow's allocator retained what
+staging had freed, and DuckDB then took its half in addition, partly as a cache of the staged files. Both now return
+freed memory, and that cache is off. With a limit of 256 MiB, 1 million rows of 12 text columns peaked at 477 MiB of anonymous
+memory before and 301 MiB after, and an aggregate of 5 million events at 389 and 252 MiB. Each is one run, and includes
+the interpreter and its libraries, which the limit does not cover. The test is in `test_load_memory.py`.

@@ -219,3 +219,18 @@ def test_body_temperatures_are_no_missing_value_codes(tmp_path):
 def test_frequent_missing_value_code_is_no_long_tail(tmp_path):
     path = write_table(tmp_path, "id,score", lambda i: f"{i},{i % 10 or 999}")
     assert parse_schema(draft_schema([path]).text).columns[0].maximum == 1500
+
+
+def test_draft_that_ignores_an_outlier_refuses_it_until_the_steward_decides(tmp_path):
+    texts = set()
+    for outlier in (5000, 10**20):
+        rows = "".join(f"{key},{key}\n" for key in range(1, 100))
+        paths = [write_csv(tmp_path, f"id,x\n0,{outlier}\n{rows}")]
+        draft = draft_schema(paths)
+        texts.add(draft.text)
+        schema, token = parse_schema(draft.text), f"x={outlier}"
+        with pytest.raises(LoadError, match="outside the declared range"):
+            validate_sources(schema, paths)
+        assert f"--null '{token}'" in draft.warnings[0]
+        assert validate_sources(schema, paths, LoadOptions(null_tokens=(token,))).row_count == 100
+    assert len(texts) == 1

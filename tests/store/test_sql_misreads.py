@@ -763,3 +763,19 @@ def test_join_of_identifiers_in_two_formats_is_refused(load_query, spelling):
     assert load_query(sql, files) == [10]
     with pytest.raises(LoadError, match=r"different formats|may have rounded"):
         load_query(sql, {"t.csv": f"nhs,ward\n{spelling},a\n"})
+
+
+@pytest.mark.parametrize(
+    ("name", "row"),
+    [("b", "1,1"), ("a - Copy", "1,2"), ("a (1)", "1,2"), ("a.old", "1,2"), ("old/a", "1,2")],
+)
+def test_copy_of_a_part_is_refused(load_query, name, row):
+    files = {"t/a.csv": "id,x\n1,1\n", f"t/{name}.csv": f"id,x\n{row}\n"}
+    with pytest.raises(LoadError, match="remove one"):
+        load_query(COUNT_QUERY.format(""), files)
+
+
+def test_empty_parts_and_hive_partitions_can_be_equal(load_query):
+    files = {f"t/year={year}/1.parquet": {"id": ["1"]} for year in (2023, 2024)}
+    files |= dict.fromkeys(["t/1.csv", "t/2.csv"], "id,year\n")
+    assert load_query(COUNT_QUERY.format(""), files) == [20]

@@ -202,6 +202,7 @@ class SqlSource(Source):
         )
         for view in analysis.scanned_views:
             views.check_copies(view, self._files_by_view[view])
+            views.check_equal_contents(view, self._stager.views[view].nonempty_files)
             sources_by_view[view] = self._stager.views[view].sources
         views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)
 

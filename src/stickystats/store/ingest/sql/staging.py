@@ -37,6 +37,7 @@ class StagedView:
     types: dict[str, pa.DataType] = field(default_factory=dict)
     column_errors: dict[str, str] = field(default_factory=dict)
     error: str | None = None  # The query may use a directory's name only as an alias or a column.
+    nonempty_files: set[Path] = field(default_factory=set)
     scan: str = ""  # The table function that reads the copies.
 
     def find_column_error(self, name: str) -> str | None:
@@ -88,6 +89,8 @@ class Stager:
             batch_index, (part_index, batch) = item
             if error := self._find_label_error(sources[part_index], batch):
                 view.error = error
+            if batch.table.num_rows:
+                view.nonempty_files.add(Path(sources[part_index].name))
             arrays = {PART_COLUMN: pa.repeat(part_index, batch.table.num_rows)}
             for name, data_type in view.types.items():
                 cleaner = cleaners[sources[part_index]].get(name)

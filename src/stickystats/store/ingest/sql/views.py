@@ -1,6 +1,8 @@
 """Which of a load's files form each table of a query."""
 
+import hashlib
 import re
+from collections import Counter
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +14,10 @@ from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.skipped_files import remove_format_suffixes
 from stickystats.store.source_listing import list_data_files
+
+_COPY_MARKER = re.compile(
+    r"(?i)([-_. ]+(copy|old|bak|backup)| ?\(\d+\))+$|/(old|backup)(?=/[^/]*$)"
+)
 
 
 def list_view_names(paths: Sequence[Path]) -> dict[Path, list[str]]:
@@ -55,12 +61,28 @@ def check_copies(view: str, files: Sequence[Path]) -> None:
         )
     originals: dict[tuple[str, Path], Path] = {}
     for file in files:
-        for identity in (("target", file.resolve()), ("stem", remove_format_suffixes(file))):
+        stem = _COPY_MARKER.sub("", str(remove_format_suffixes(file)))
+        for identity in (("target", file.resolve()), ("stem", Path(stem))):
             if originals.setdefault(identity, file) != file:
                 raise LoadError(
                     f"{originals[identity]} and {file} look like copies, and both belong to the "
                     f"table {view}; remove one, or if they are two parts, number them"
                 )
+
+
+def check_equal_contents(view: str, files: Collection[Path]) -> None:
+    """`files` have rows. Equal files in two Hive partitions differ in the partition's column."""
+    size_counts = Counter(file.stat().st_size for file in files)
+    originals: dict[tuple[str, ...], Path] = {}
+    for file in sorted(it for it in files if size_counts[it.stat().st_size] > 1):
+        with file.open("rb") as stream:
+            digest = hashlib.file_digest(stream, "sha256").hexdigest()
+        identity = (digest, *(name for name in file.parent.parts if "=" in name))
+        if originals.setdefault(identity, file) != file:
+            raise LoadError(
+                f"{originals[identity]} and {file} have the same content, and both belong to the "
+                f"table {view}; remove one, or if they are two parts, merge them into one file"
+            )
 
 
 def check_unread_files(
