@@ -289,6 +289,20 @@ class Ledger:
         for number, attempt in attempts.items():
             self._add_doubt(number, attempt)
 
+    def refund_closed_attempts(self, dataset_name: str) -> None:
+        """Abort the prepared attempts that a restore has closed, since no call will end them.
+
+        One whose draws are in doubt may be superseded, and its successor must inherit the vote.
+        """
+        dataset = self._state.datasets[dataset_name]
+        kept_draws = set(map(frozenset, dataset.in_doubt_draws.values()))
+        for number, attempt in dataset.attempts.items() if self._state.rules_version else ():
+            if (
+                dataset.is_closed_by_restore(number)
+                and frozenset(attempt.draw_ids) not in kept_draws
+            ):
+                self._abort(dataset_name, number, "closed by the coordinator")
+
     def _add_doubt(self, number: int, attempt: RestoreCharges) -> None:
         name, snapshot = attempt.dataset, attempt.snapshot
         dataset = self._state.datasets[name]
