@@ -177,6 +177,8 @@ class Coordinator:
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
             link = self.get_link(entry.site)
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
+        elif isinstance(entry, commands.CheckSite) and self.driver is not None:
+            self.driver.on_link_up(self.get_link(entry.site))
         elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
             self.driver.on_votes_recorded(entry.call_id)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
@@ -210,7 +212,12 @@ class Coordinator:
         self.driver = Driver(
             machine,
             followers,
-            Caller(self._origin + term.to_bytes(8), followers, self._get_position),
+            Caller(
+                self._origin + term.to_bytes(8),
+                followers,
+                self._get_position,
+                self._is_site_unchecked,
+            ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
             self.get_link,
@@ -359,6 +366,10 @@ class Coordinator:
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
 
+    def _is_site_unchecked(self, site: str) -> bool:
+        """Such a site gets no call or sparse floor, whose numbers would hide lost attempts."""
+        return is_site_unchecked(self.machine.state, site)
+
     def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> bool:
         """Return whether the site's events may be logged: before its check, one can hide a loss."""
         state = self.machine.state
@@ -424,7 +435,9 @@ class Coordinator:
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
-                has_offers &= not is_site_unchecked(state, link.name)
+                is_checked = not self._is_site_unchecked(link.name)
+                has_offers &= is_checked
+                has_sparse_floor = link.needs_sparse_floor and is_checked
                 schema_range, link.schema_range = link.schema_range, None
                 part = read_requested_schema(self.machine, schema_range) if schema_range else None
                 offers = None if has_offers else registry.get_offers(link.name)
@@ -443,7 +456,7 @@ class Coordinator:
                     rollback_id=state.rollback_id,
                     cold_start_id=get_cold_start_id(state),
                     site_rollback_id=link.rollback_id,
-                    sparse_floor=get_sparse_floor() if link.needs_sparse_floor else None,
+                    sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

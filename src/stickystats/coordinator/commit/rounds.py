@@ -71,7 +71,10 @@ class Caller:
         call_id_prefix: bytes,
         followers: Followers,
         get_position: Callable[[Link], Position | None],
+        is_suspended: Callable[[str], bool],
     ) -> None:
+        """A site for which `is_suspended` holds gets no call, as if it were unreachable."""
+        self._is_suspended = is_suspended
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
@@ -99,7 +102,7 @@ class Caller:
 
     def send_once(self, body: CallBody, link: Link) -> None:
         """Send a call that belongs to no round."""
-        if link.peer is not None:
+        if link.peer is not None and not self._is_suspended(link.name):
             position, encoded = self._get_position(link), messages.encode_body(body)
             call = messages.Call(position, next(self._call_ids), 1, encoded)
             self._outbox.add_call(link, call, 1)
@@ -211,6 +214,8 @@ class Caller:
         links.sort(key=lambda link: -link.round_trip_ms)
         slices: dict[str, list[SiteCall]] = defaultdict(list)
         for link in links:
+            if self._is_suspended(link.name):
+                continue
             copy_count = link.get_copy_count(is_busy=bool(call_round.followers))
             if call_round.followers and link.leader_since_ms < call_round.sent_ms:
                 site_call = (link.name, self._get_position(link), copy_count)
@@ -222,6 +227,8 @@ class Caller:
             self._followers.send_message(name, SliceCall(*fields, site_calls))
 
     def _send_call(self, call_round: Round, link: Link, copy_count: int) -> None:
+        if self._is_suspended(link.name):
+            return
         fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
         call = messages.Call(self._get_position(link), *fields)
         self._outbox.add_call(link, call, copy_count)
