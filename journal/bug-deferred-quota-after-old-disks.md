@@ -9,10 +9,13 @@ charges, and defers the quota until the release is recovered.
 2. If the request was admitted again and published, the deferred charge remained. The recovery of another analyst's
    free repeat then paid it.
 
-**Fix.** Every charged refusal and every pooled settlement defers the quota. Other settlements do so after any detected
-rollback. A release that is published again pays its own deferred charge.
+**Fix.** Every charged refusal or settlement defers the quota, since a rollback can go undetected. A release that is
+published again pays its own deferred charge.
 
-**Test.** `test_recovered_release_costs_quota_after_old_disks` and
+**Test.** `test_recovered_release_costs_quota_once_although_its_attempt_has_ended` and
 `test_recovered_repeat_of_a_republished_release_stays_free`. It was not shown on real processes.
 
-**Cost.** One record per draw that is charged without a release.
+**Cost.** One record per draw that is charged without a release. If a later release uses that draw, and is itself lost and
+recovered, its analyst pays for the draw, although it was free at first.
+
+**What failed.** Deferring only after a detected rollback, which the simulator refuted within 48 seeds.

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.rollback import record_lost_attempt, record_rollback
+from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.protocol.messages import Refusal
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit
@@ -45,20 +45,21 @@ def refuse_attempt(log, request):
 
 @pytest.mark.parametrize("output", ["pooled", "sites"])
 @pytest.mark.parametrize("end_attempt", [settle_attempt, refuse_attempt])
-def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(end_attempt, output):
-    check_recovery_charges_quota_once(end_attempt, output, record_rollback)
-
-
-@pytest.mark.parametrize(
-    ("end_attempt", "output", "detect_rollback"),
-    [
-        (settle_attempt, "sites", lambda state: record_lost_attempt(state, b"nonce")),
-        (settle_attempt, "pooled", lambda state: None),
-        (refuse_attempt, "sites", lambda state: None),
-    ],
-)
-def test_recovered_release_costs_quota_after_old_disks(end_attempt, output, detect_rollback):
-    check_recovery_charges_quota_once(end_attempt, output, detect_rollback)
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(
+    end_attempt, output, is_restore
+):
+    log = CoordinatorLog()
+    log.create_analyst("ada", "5")
+    old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
+    if is_restore:  # Otherwise the disks are old. The lost entries have published `old`.
+        record_rollback(log.machine.state)
+    end_attempt(log, old)
+    for count in (1, 2):  # The second release has the same draw.
+        fields = (old.network_snapshot_id, old.definitions * count, ("1",) * count, "ada", b"x")
+        log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+        account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
+        assert account.charged == log.dataset.accounts[SITES[0]].charged
 
 
 def test_recovered_repeat_of_a_republished_release_stays_free():
@@ -75,16 +76,3 @@ def test_recovered_repeat_of_a_republished_release_stays_free():
     quotas = log.machine.admission.ledger.quotas
     charges = [quotas.get_account(name, old.dataset).charged for name in ("ada", "ben")]
     assert charges == [log.dataset.accounts[SITES[0]].charged, 0]
-
-
-def check_recovery_charges_quota_once(end_attempt, output, detect_rollback):
-    log = CoordinatorLog()
-    log.create_analyst("ada", "5")
-    old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
-    detect_rollback(log.machine.state)  # The lost entries have published `old`.
-    end_attempt(log, old)
-    for count in (1, 2):  # The second release has the same draw.
-        fields = (old.network_snapshot_id, old.definitions * count, ("1",) * count, "ada", b"x")
-        log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
-        account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
-        assert account.charged == log.dataset.accounts[SITES[0]].charged

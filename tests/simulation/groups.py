@@ -12,7 +12,6 @@ from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.query.identity import get_release_id, get_statistic_id
-from stickystats.query.pooled import read_mechanism
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
@@ -239,7 +238,7 @@ class CoordinatorGroup(Group):
             self.world.counters["document part"] += 1
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.SettleAttempts):
-            self._record_settlement(machine, entry)
+            self._record_settlement(machine.archive, entry)
         elif isinstance(getattr(entry, "command", None), commands.RecoverReleases):
             self._record_recovery(machine, entry.command)
         elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
@@ -270,8 +269,7 @@ class CoordinatorGroup(Group):
                     release_id, release.document, release.analyst, release.earlier_payers
                 )
 
-    def _record_settlement(self, machine, entry):
-        archive = machine.archive
+    def _record_settlement(self, archive, entry):
         for number, is_charged in entry.outcomes.items():
             attempt = archive.get_unsettled_attempt(number)
             network = archive.get_network(attempt.network_snapshot_id)
@@ -281,7 +279,5 @@ class CoordinatorGroup(Group):
             draws = {get_draw(snapshot, definition) for definition in attempt.definitions}
             model.check_settlement(entry.site, number, roster, draws, is_charged)
             if is_charged:
-                if machine.state.rollback_id or read_mechanism(attempt.definitions[0]):
-                    model.sites[entry.site].record_unpublished_charges(draws)
-                model.sites[entry.site].recorded_draws |= draws
+                model.sites[entry.site].record_unpublished_charges(draws)
                 self.world.counters["charge of a dropped site settled"] += 1

@@ -260,9 +260,7 @@ class Admission:
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)
-        # The successor of an attempt that is not pooled pays the quota for the same statistics.
-        has_rollback = self._state.rollback is not None or bool(self._state.rollback_id)
-        if is_settlement and (has_rollback or read_mechanism(entry.definitions[0])):
+        if is_settlement:
             request = Request(b"", entry.dataset, network_id, (), costs, [])
             self.ledger.defer_quota(request, network_id)
         new_ids = tuple(
