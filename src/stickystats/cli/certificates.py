@@ -12,7 +12,7 @@ from stickystats.cli.output import print_table
 from stickystats.cluster import authority, credentials
 from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.restart import restart_replicas
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.status import list_local_nodes
 from stickystats.runtime.config import load_group_config
 from stickystats.runtime.net.certificates import get_expiry, get_fingerprint, get_serial
 
@@ -47,7 +47,8 @@ def revoke_certificates(
     """Revoke every certificate that the holder has had, and issue it a new one."""
     path = credentials.renew_certificates(directory, holder)[0].certificate_file
     is_local = any(
-        node.name == holder and get_node_pid(node.config_path) for node in list_nodes(directory)
+        node.name == holder and get_node_pid(node.config_path)
+        for node in list_local_nodes(directory)
     )
     try:
         # First, because no command can reach the replica once its certificate is revoked.

@@ -126,10 +126,7 @@ def replace_replica(
     result = replacement.replace_replica(directory, node, addresses)
     print_revocation_failures(result.revocation_failures)
     for replica, reason in result.config_failures.items():
-        print_warning(
-            f"{replica} did not save the new address ({reason}); "
-            f'set {node} = "{address}" under [peers] in its node.toml'
-        )
+        print_warning(f"{replica} did not save the new address: {reason}")
     print("Changed these files; copy them to the machines that use them:")
     print(*(f"  {path}" for path in result.changed_files), sep="\n")
     if result.node is not None:

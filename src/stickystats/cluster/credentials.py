@@ -21,6 +21,7 @@ from stickystats.cluster.groups import (
 from stickystats.cluster.status import (
     STATUS_TIMEOUT_S,
     get_cluster_status,
+    list_local_nodes,
     list_members,
     list_nodes,
 )
@@ -102,6 +103,7 @@ def renew_certificates(group_directory: Path, holder: str | None = None) -> list
         check_running_replicas(group_directory, "newest_authority", remedy)
     for config_path, config in list_members(group_directory):
         if config.name == holder and not is_present(config_path):
+            list_nodes(group_directory)  # Raises without a replica whose settings can be copied.
             create_missing_replica(config_path.parent, config)
     return _issue_certificates(group_directory, holder)
 
@@ -152,7 +154,9 @@ def _issue_certificates(
             serial = get_serial(leaf.certificate_file.read_bytes())
             superseded.serials.setdefault(leaf.holder, []).append(f"{serial:x}")
     write_private_file(group_directory / SUPERSEDED_NAME, msgspec.json.encode(superseded))
-    replica_directories = [node.config.key_file.parent for node in list_nodes(group_directory)]
+    replica_directories = [
+        node.config.key_file.parent for node in list_local_nodes(group_directory)
+    ]
     store = _open_store(group_directory, *replica_directories)
     for leaf in leaves:
         cutoffs_s = store.list_cutoffs_s(group, leaf.common_name)

@@ -12,11 +12,12 @@ import msgspec
 from prometheus_client import CollectorRegistry, Metric, generate_latest, make_wsgi_app
 from prometheus_client.registry import Collector
 
-from stickystats.cluster.status import Node, StatusClient, list_nodes
+from stickystats.cluster.status import Node, StatusClient, list_members, list_nodes
 from stickystats.cluster.wsgi_server import ServerCredentials, start_server
 from stickystats.runtime.config import is_loopback, parse_address
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.operations import Sample
+from stickystats.store.presence import is_present
 
 PREFIX = "stickystats_"
 GAUGES = {
@@ -68,7 +69,7 @@ class ReplicaCollector(Collector):
             for metric_type, descriptions in definitions.items()
             for name, description in descriptions.items()
         }
-        nodes = list_nodes(self._directory)
+        nodes = list_members(self._directory)
         for node, samples in zip(nodes, asyncio.run(_fetch_samples(nodes)), strict=True):
             identity = {"group": node.config.group, "replica": node.name}
             for name, value, labels in samples:
@@ -109,7 +110,8 @@ async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
             samples = msgspec.convert(await client.call(node, "metrics"), list[Sample])
         except RpcError:
             return [Sample("up", 0)]
-        return [Sample("up", 1), *samples]
+        # The exporter on a remote replica's own machine reports its other samples.
+        return [Sample("up", 1), *(samples if is_present(node.config_path) else ())]
 
     async with StatusClient() as client:
         client.prepare_clients(nodes)

@@ -23,7 +23,7 @@ from stickystats.cluster.groups import (
 )
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.staging import stage_directory
-from stickystats.cluster.status import get_running_addresses, list_nodes
+from stickystats.cluster.status import get_running_addresses, list_local_nodes
 from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
@@ -173,7 +173,7 @@ class OperatorClient:
     def _get_site_addresses(self) -> dict[str, str]:
         peers = self._config.peers
         addresses: dict[str, str | None] = dict.fromkeys(peers)
-        for _, config in list_nodes(self._directory):
+        for _, config in list_local_nodes(self._directory):
             # Another group port means an unused copy from before the replica's replacement.
             if config.peers[config.name] == peers.get(config.name):
                 addresses[config.name] = config.site_address

@@ -22,6 +22,7 @@ from stickystats.cluster.status import (
 )
 from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
+    ConfigError,
     NodeConfig,
     load_group_config,
     load_node_config,
@@ -61,9 +62,12 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
                 f"{directory} has no replica {name!r}; for a coordinator replica of another "
                 "organisation, pass its name and --site-address"
             )
-        return Replacement(None, _update_sites(nodes, name, addresses.site), {}, {})
+        failures = _update_remote_sites(nodes, name, addresses.site)
+        return Replacement(None, _update_sites(nodes, name, addresses.site), {}, failures)
     group_directory = node.config_path.parents[1]
     updated = _move_config(node.config, addresses)
+    if not (is_present(node.config_path) or (addresses.site and addresses.api)):
+        _check_inferred_ports(node.config)
     for status in get_cluster_status(group_directory):
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
@@ -89,7 +93,28 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     config_failures = uvloop.run(
         _update_remote_replicas(group_directory, name, updated.peers[name])
     )
+    if updated.site_address is not None:
+        config_failures |= _update_remote_sites(nodes, name, updated.site_address)
     return Replacement(Node(node.config_path, updated), changed_files, failures, config_failures)
+
+
+def _check_inferred_ports(config: NodeConfig) -> None:
+    """They follow from another replica's, unless either has been given other ports since."""
+    if config.site_address is None:
+        return
+    group_port = parse_address(config.peers[config.name])[1]
+    has_equal_ports = {parse_address(item)[1] for item in config.peers.values()} == {group_port}
+    if not has_equal_ports and parse_address(config.site_address)[1] != group_port + 1:
+        raise ValueError(
+            f"no file here has the ports of {config.name}; pass --site-address and --api-address"
+        )
+
+
+def _update_remote_sites(nodes: list[Node], name: str, address: str) -> dict[str, str]:
+    failures: dict[str, str] = {}
+    for directory in sorted({path.parents[1] for path, it in nodes if name in it.coordinators}):
+        failures |= uvloop.run(_update_remote_replicas(directory, name, address))
+    return failures
 
 
 async def _check_saved_peers(group_directory: Path, replaced_name: str) -> None:
@@ -120,8 +145,10 @@ async def _update_remote_replicas(group_directory: Path, name: str, address: str
                     await client.call(
                         node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address))
                     )
-            except RpcError as error:
-                failures[node.name] = str(error)
+            except (RpcError, ConfigError) as error:
+                table = "peers" if name in node.config.peers else "coordinators"
+                remedy = f'set {name} = "{address}" under [{table}] in its node.toml'
+                failures[node.name] = f"{error}; {remedy}"
     return failures
 
 

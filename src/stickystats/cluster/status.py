@@ -27,6 +27,7 @@ from stickystats.runtime.net.rpc import GroupClient, RpcError
 from stickystats.store.presence import is_present
 
 STATUS_TIMEOUT_S = 5.0
+WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 
 class Node(NamedTuple):
@@ -66,10 +67,17 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 def list_nodes(directory: Path) -> list[Node]:
     """Return the replicas of a cluster's or of one group's `directory`, coordinators first."""
-    directory = Path(directory).resolve()
-    paths = find_config_files(directory, NODE_CONFIG_NAME, max_depth=2)
-    if not paths:
-        raise ConfigError(f"{directory} contains no replica; create it with `cluster init`")
+    if nodes := list_local_nodes(directory):
+        return nodes
+    directory, remedy = Path(directory).resolve(), "create it with `cluster init`"
+    if is_present(directory / GROUP_CONFIG_NAME):
+        remedy = "run this command where a replica's directory is, or copy one here"
+    raise ConfigError(f"{directory} contains no replica; {remedy}")
+
+
+def list_local_nodes(directory: Path) -> list[Node]:
+    """As `list_nodes`, but the result may be empty."""
+    paths = find_config_files(Path(directory).resolve(), NODE_CONFIG_NAME, max_depth=2)
     nodes = [Node(path, load_node_config(path)) for path in paths]
     return sorted(
         nodes, key=lambda node: (node.config.role, len(node.config.group), node.config.name)
@@ -81,8 +89,12 @@ def list_members(directory: Path) -> list[Node]:
 
     The addresses are those of `group.toml`: nothing updates an unused copy of a `node.toml`.
     """
-    members = []
-    for _, group_nodes in groupby(list_nodes(directory), lambda node: node.config.group):
+    members, known_nodes = [], list_local_nodes(directory)
+    if not known_nodes and is_present(Path(directory) / GROUP_CONFIG_NAME):
+        known_nodes = [_infer_first_node(Path(directory).resolve())]
+    for _, group_nodes in groupby(
+        known_nodes or list_nodes(directory), lambda node: node.config.group
+    ):
         nodes = {node.name: _apply_group_peers(node) for node in group_nodes}
         template = next(iter(nodes.values()))
         names = sorted(nodes.keys() | template.config.peers.keys())
@@ -126,6 +138,21 @@ def _apply_group_peers(node: Node) -> Node:
     return Node(path, msgspec.structs.replace(config, peers=peers, **moved_addresses))
 
 
+def _infer_first_node(group_directory: Path) -> Node:
+    """The result serves only to call the replica: its files are placeholders."""
+    group = load_group_config(group_directory)
+    name, address = next(iter(group.peers.items()))
+    (host, port), path = parse_address(address), group_directory / name / NODE_CONFIG_NAME
+    fields = msgspec.structs.asdict(group)
+    fields |= dict.fromkeys(("witness_path", "genesis_file"), path)
+    if group.role == "site":
+        fields |= dict.fromkeys(("keys_file", "coordinator_authority_file"), path)
+    else:
+        fields["site_address"] = format_address(host, min(port + 1, 65535))
+        fields["api_address"] = format_address(host, max(port - len(group.peers), 1))
+    return Node(path, NodeConfig(name=name, data_directory=path.with_name("data"), **fields))
+
+
 def _infer_node(template: Node, name: str) -> Node:
     """Only the group port is certain. A coordinator's other ports are as `init` assigns them."""
     config, names = template.config, list(template.config.peers)
@@ -142,6 +169,7 @@ def _infer_node(template: Node, name: str) -> Node:
     inferred = msgspec.structs.replace(
         config,
         name=name,
+        listen_host=config.listen_host if config.listen_host in WILDCARD_HOSTS else None,
         site_address=move_address(config.site_address, 0 if is_same_port else 2 * index_offset),
         api_address=move_address(config.api_address, index_offset),
         data_directory=template.config_path.parents[1] / name / "data",

@@ -9,7 +9,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from stickystats.cluster.network import OperatorClient
-from stickystats.cluster.status import list_members_with_running_addresses
+from stickystats.cluster.status import get_cluster_status, list_members_with_running_addresses
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.rollback import record_rollback
@@ -61,7 +61,8 @@ def _read_client_config(path: Path) -> dict[str, Any]:
 
 def _describe_api(directory: Path) -> dict[str, Any]:
     configs = [node.config for node in list_members_with_running_addresses(directory)]
-    if configs[0].api_certificate_file is None:
+    has_tls = any(status.details.get("has_api_tls") for status in get_cluster_status(directory))
+    if configs[0].api_certificate_file is None and not has_tls:
         return {"urls": [f"http://{config.api_address}" for config in configs]}
     urls = [f"https://{config.api_address}" for config in configs]
     return {"urls": urls, "ca_file": str(configs[0].authority_file)}

@@ -137,6 +137,7 @@ class OperationsServer:
             "boot_id": self._boot_id,
             "site_address": self._config.site_address,
             "api_address": self._config.api_address,
+            "has_api_tls": self._config.api_certificate_file is not None,
             "certificate_expiry_s": min(self._expiry_times_s.values()),
             "problems": self._list_problems(),
             **self._authorities,
@@ -183,11 +184,11 @@ class OperationsServer:
         name, address = msgspec.msgpack.decode(payload, type=tuple[str, str])
         try:
             config = load_node_config(path := self._lifecycle.config_path)
-            if name not in config.peers:
+            field = "coordinators" if name in config.coordinators else "peers"
+            if name not in (addresses := getattr(config, field)):
                 raise ValueError(f"{config.name} has no peer {name!r}")
-            write_config(
-                path, msgspec.structs.replace(config, peers=config.peers | {name: address})
-            )
+            changes = {field: addresses | {name: address}}
+            write_config(path, msgspec.structs.replace(config, **changes))
         except (ValueError, OSError) as error:
             raise RpcError(str(error)) from error
         return await self._get_status(b"")

@@ -1,0 +1,54 @@
+"""Commands in a copy of a group's directory that lacks some or all of its replicas."""
+
+import shutil
+import tomllib
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.cluster.metrics import format_metrics
+from stickystats.cluster.network import init_network
+from stickystats.cluster.replacement import Addresses, replace_replica
+from stickystats.cluster.status import list_nodes
+from stickystats.runtime.config import write_config
+from tests.support.network import run_command
+
+
+def copy_group(directory, target, omitted_pattern):
+    return shutil.copytree(
+        directory, target, ignore=shutil.ignore_patterns("data", omitted_pattern)
+    )
+
+
+def test_metrics_and_a_new_coordinator_address_cover_remote_replicas(create_network, tmp_path):
+    network = create_network(site_count=1, replica_count=3, coordinator_count=1)
+    machine = copy_group(network.directory / "site-01", tmp_path / "machine", "*-r[23]")
+    network.stop_node("site-01-r3")
+    assert 'stickystats_up{group="site-01",replica="site-01-r3"} 0.0' in format_metrics(machine)
+    result = replace_replica(machine, "coordinator-r1", Addresses(None, "127.0.0.2:1"))
+    assert list(result.config_failures) == ["site-01-r3"]
+    config = list_nodes(network.directory / "site-01")[1].config
+    assert config.coordinators == {"coordinator-r1": "127.0.0.2:1"}
+
+
+def test_operator_needs_no_replica_directory(create_network, tmp_path):
+    network = create_network(site_count=1, replica_count=1, coordinator_count=3)
+    for group in ("site-01", "coordinator"):
+        machine = copy_group(network.directory / group, tmp_path / f"{group}-copy", "*-r[0-9]")
+        assert "leader" in run_command("cluster", "status", machine).stdout
+    run_command("network", "invite", machine, "site-02", "--output", tmp_path / "invitation")
+    run_command("cluster", "reset-token", machine, "--config", path := tmp_path / "new.toml")
+    assert tomllib.loads(path.read_text())["urls"] == list(network.urls.values())
+    run_command("certificates", "revoke", machine, "admin")
+
+
+def test_replacement_copies_no_port_or_interface_of_a_moved_replica(tmp_path):
+    init_network(directory := tmp_path / "coordinator")
+    addresses = Addresses(*(f"127.0.0.2:{port}" for port in (2001, 2002, 2003)))
+    path, config = replace_replica(directory, "coordinator-r1", addresses).node
+    write_config(path, replace(config, listen_host="127.0.0.2"))
+    shutil.rmtree(directory / "coordinator-r2")
+    addresses = Addresses(*(f"127.0.0.3:{port}" for port in (2001, 2002, 2003)))
+    with pytest.raises(ValueError, match="pass --site-address and --api-address"):
+        replace_replica(directory, "coordinator-r2", Addresses(addresses.group))
+    assert replace_replica(directory, "coordinator-r2", addresses).node.config.listen_host is None
