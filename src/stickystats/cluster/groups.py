@@ -33,7 +33,7 @@ from stickystats.runtime.config import (
     parse_address,
     write_config,
 )
-from stickystats.runtime.files import write_private_file
+from stickystats.runtime.files import inherit_group_owner, write_private_file
 from stickystats.runtime.genesis import encode_genesis
 from stickystats.runtime.net.certificates import (
     Credentials,
@@ -143,6 +143,7 @@ def create_replica_directory(
     for path in (directory, config.data_directory):
         path.mkdir(mode=0o700, exist_ok=True)  # A mount point, or from an interrupted command.
         path.chmod(0o700)
+        inherit_group_owner(path, path.parent)
     credentials = issue_certificate(authority, config.group, name)
     write_credentials(credentials, config.certificate_file, config.key_file)
     if config.api_certificate_file and config.api_key_file and config.api_address:

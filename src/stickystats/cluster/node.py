@@ -23,12 +23,19 @@ import msgspec
 import uvloop
 
 from stickystats.consensus.errors import DamagedState, RestartRequired, UnsupportedFormat
-from stickystats.runtime.config import ConfigError, NodeConfig, load_node_config, parse_address
+from stickystats.runtime.config import (
+    ConfigError,
+    NodeConfig,
+    load_node_config,
+    parse_address,
+    write_config,
+)
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.scheduling import disable_wakeup_preemption
+from stickystats.store.presence import is_present
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -76,6 +83,7 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     config = load_node_config(config_path)
     os.umask(0o077)
     lock_descriptor = _acquire_lock(config_path.resolve(), config.name)
+    config = _replace_foreign_witness(config_path, config)
     raise_open_file_limit()
     if config.role == "coordinator":
         use_single_arena()
@@ -100,6 +108,19 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         os.execv(sys.executable, get_node_command(config_path, next_override))
     logger.info("stopped")
     return 0
+
+
+def _replace_foreign_witness(config_path: Path, config: NodeConfig) -> NodeConfig:
+    """After a `chown` of the directory, its owner can neither trust nor delete the old witness."""
+    path, user_id = config.witness_path, os.geteuid()
+    is_foreign = is_present(path) and path.stat().st_uid != user_id
+    if not is_foreign or config_path.stat().st_uid != user_id:
+        return config
+    from stickystats.cluster.groups import create_witness_path
+
+    new_path = create_witness_path(config.name, path.parent)
+    write_config(config_path, config := msgspec.structs.replace(config, witness_path=new_path))
+    return config
 
 
 def _shares_host_with_coordinator(config: NodeConfig) -> bool:

@@ -10,6 +10,15 @@ from pathlib import Path
 from typing import BinaryIO
 
 from stickystats.store.manifest import sync_path
+from stickystats.store.presence import is_present
+
+
+def inherit_group_owner(file: int | Path, parent: Path) -> None:
+    """Give a file that root creates in a group's directory to the user who runs the replicas."""
+    if os.geteuid() == 0 and (status := parent.stat()).st_uid != 0:
+        has_authority = any(is_present(it / "authority.pem") for it in (parent, parent.parent))
+        if has_authority:
+            os.chown(file, status.st_uid, status.st_gid, follow_symlinks=isinstance(file, int))
 
 
 @contextmanager
@@ -19,6 +28,7 @@ def open_private_file(path: Path) -> Iterator[BinaryIO]:
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
+            inherit_group_owner(descriptor, path.parent)
             yield file
             file.flush()
             os.fsync(descriptor)

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Collection
 from typing import Any
 
 from stickystats.coordinator.api.limits import RateLimiter
@@ -91,10 +90,9 @@ class Backend:
             self._report_ids, self._report_deadline_s = ids, self.loop.time() + COLD_START_TIMEOUT_S
         return self.loop.time() < self._report_deadline_s
 
-    def require_site_reports(self, sites: Collection[str] | None = None) -> None:
-        """Raise `Problem` if one of `sites`, or of all, has not reported since a cold start."""
-        cold_start = self.machine.state.cold_start
-        if cold_start and (sites is None or not set(sites).isdisjoint(cold_start.unchecked_sites)):
+    def require_site_reports(self) -> None:
+        """Raise `Problem` if a site has not reported since a cold start."""
+        if self.machine.state.cold_start is not None:
             raise Problem("unavailable", COLD_START_MESSAGE)
 
     async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:

@@ -43,6 +43,8 @@ from stickystats.query.errors import InvalidRequest
 MAX_SCHEMA_RETRIES = 3
 SUPERSESSION_TIMEOUT_S = 5.0
 SUPERSESSION_POLL_INTERVAL_S = 0.05
+SITE_VIEW_TIMEOUT_S = 5.0
+SITE_VIEW_POLL_INTERVAL_S = 0.2
 CACHE_BYTES = 16 << 20
 
 
@@ -172,6 +174,8 @@ class ReleaseHandlers:
         self, caller: Caller, command: Admit, parsed: ParsedBody, request: ApiRequest
     ) -> bytes | None:
         """As `_submit_command`, with one entry of expanded definitions per analyst at a time."""
+        if self._backend.machine.state.outdated_sites:
+            await self._wait_for_site_views(command, parsed, get_wait_s(request))
         if not parsed.is_expanded(len(request.body)):
             return await self._submit_command(caller, command, parsed, request.call)
         if (binding := self._create_key_binding(command, parsed)) is None:
@@ -192,21 +196,23 @@ class ReleaseHandlers:
             return None
         return BindIdempotencyKey(*new_key, machine.admission.resolve_network(command))
 
-    def _require_site_reports(self, command: Admit, parsed: ParsedBody) -> None:
-        """After a rollback, the logged snapshot of a site that has not reported may be outdated."""
-        machine = self._backend.machine
-        network_id = machine.admission.resolve_network(command)
-        if not machine.admission.is_admitted(parsed.get_release_id(network_id)):
-            self._backend.require_site_reports(machine.archive.get_network(network_id).record.sites)
+    async def _wait_for_site_views(self, command: Admit, parsed: ParsedBody, wait_s: float) -> None:
+        """Give a site that is reconnecting after a rollback time, before admission refuses."""
+        backend = self._backend
+        deadline_s = backend.loop.time() + min(wait_s, SITE_VIEW_TIMEOUT_S)
+        while (
+            backend.machine.registry.list_outdated_sites(command.dataset)
+            and backend.loop.time() < deadline_s
+            and not self._is_saved_or_open(command, parsed)
+        ):
+            await asyncio.sleep(SITE_VIEW_POLL_INTERVAL_S)
 
     async def _submit_command(
         self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
-        if (cold_start := self._backend.machine.state.cold_start) is not None:
+        if self._backend.machine.state.cold_start is not None:
             command = replace(command, is_provisional=True)
-            if cold_start.has_rollback_id:
-                self._require_site_reports(command, parsed)
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
         rejection = self._shedder.find_rejection(caller) or self._check_capacity(command)
         if rejection is not None and not self._is_saved_or_open(command, parsed):
