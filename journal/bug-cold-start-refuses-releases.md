@@ -10,8 +10,6 @@ A requester is removed if its token is revoked or suspended meanwhile, or if the
 **Tests.** `tests/coordinator/test_provisional_requests.py`, and
 `test_release_waits_for_an_absent_site_whose_drop_needs_confirmation` in `tests/recovery/test_cold_start.py`.
 
-**Cost.** If old disks have lost an absent site's publication but no attempt, such a request uses the earlier snapshot, and its document names it.
-
 **Rejected.** Before there is a roster, a site that never started still blocks administrators' changes until `network confirm-sites`.
 Disks from before a site's first start look the same. On a running cluster, only this wait kept a replaced administrator's token from creating an analyst.
 

@@ -7,8 +7,9 @@ The first site released rho 16 of 10, and nobody was asked.
 
 **Cause.** A cold start waits only for the members of a roster.
 
-**Fix.** A drop or a removal of a site that has not reported fails, and names `network confirm-sites`.
+**Fix.** A drop or a removal of a site that has not reported fails, and names `network confirm-sites`. A drop that was
+already proposed does not become active before that either; see `tests/coordinator/test_outdated_views.py`.
 
 **Test.** `test_release_waits_for_an_absent_site_whose_drop_needs_confirmation` in `tests/recovery/test_cold_start.py`.
 
-**Cost.** After a plain reboot of the coordinator, dropping a failed site takes one more command. A drop that the disks already hold as a proposal still takes effect without it.
+**Cost.** After a plain reboot of the coordinator, dropping a failed site takes one more command.

@@ -1,14 +1,23 @@
-# Open: a restored coordinator can use an older snapshot
+# A restored coordinator used an older snapshot
 
 **Found by** the simulator, with seed 900090 of `coordinator_restores`.
 
-**Symptom.** An unpinned release used s6 after the site had rotated further. Its document names s6.
+**How it showed.** An unpinned release used s6, from a delayed status, after the site had rotated to s12. Without any status it
+used the backup's s3, which the checker accepted.
 
-**Cause.** The backup had s3, and a status from before the rollback arrived late with s6. The coordinator admits
-requests before each site's current status has arrived. The checker [accepts](stricter-checks.md) the backup's
-snapshot in that time, and no other.
+**Cause.** The coordinator admitted requests before it had each site's current view. Old disks that had lost a publication, but no
+attempt, were not even noticed.
 
-**Fix.** None was attempted. Admission could wait for a status that answers the new rollback id.
+**Fix.** Each new rollback id marks every site's view as outdated. That ends with a status which carries the id, from a site that
+has passed its own rollback check, once its latest event is logged. Until then no request with that site opens, and the dataset
+has no `snapshot` to pin. A site also logs which event the coordinator has acknowledged, before it tells the steward. After a cold start, a
+number above the coordinator's proves a rollback, so the provisional requests make no draw. No event is logged before that check.
 
-**Test.** `test_restored_coordinator_ignores_a_status_from_before_its_rollback`, expected to fail. Any change to the
-order of simulated events can make that seed pass without a fix.
+**Rejected.** The first version also refused unpinned repeats, but [a repeat needs no site](rollback-limits.md). Taking any unlogged event as a
+sign of a rollback: a rotation during a power failure would then make rebooted sites ask for an account.
+
+**Tests.** `tests/coordinator/test_outdated_views.py`, and `test_new_release_waits_for_a_lost_publication` in
+`tests/recovery/test_cold_start.py` on running clusters. Another test there expected 202 after `confirm-sites` on disks that had proved
+to be old. That was this bug, so it now expects 503.
+
+**Cost.** After a rollback, a new release with an absent site waits up to 5 s and gets 503 instead of 202. Each steward action takes one more site entry.

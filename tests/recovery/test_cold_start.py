@@ -85,11 +85,14 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     processes.start_cluster(coordinator)
     assert network.request_release([statistic]).body == document
     new_release = {"dataset": "people", "statistics": [ages.create_new_count()]}
-    for path, body in [("/v1/releases?wait=0", new_release), ("/v1/analysts", {"name": "eve"})]:
-        response = network.call_api("POST", path, body, node="coordinator-r1")
-        assert response.status == 503 and b"confirm-sites" in response.body
     status_command = ("cluster", "status", coordinator)
     wait_until(lambda: "waiting for site-02" in run_command(*status_command).stdout)
+    for path, body, expected in [
+        ("/v1/releases?wait=0", new_release, b"no current snapshot is known"),
+        ("/v1/analysts", {"name": "eve"}, b"confirm-sites"),
+    ]:
+        response = network.call_api("POST", path, body, node="coordinator-r1")
+        assert response.status == 503 and expected in response.body
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
     assert network.call_api("DELETE", "/v1/analysts/ben/token", node="coordinator-r1").status == 200
     assert network.call_api("GET", "/v1/me", token=leaked_token).status == 401
@@ -215,3 +218,21 @@ def test_revoked_token_stays_revoked_on_old_disks_while_every_site_is_absent(net
     roll_back_disks()
     processes.start_cluster(network.directory / "coordinator")
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
+
+
+def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_path):
+    network = create_network(site_count=1, replica_count=1, coordinator_count=1)
+    coordinator, site = network.directory / "coordinator", network.directory / "site-01"
+    processes.stop_cluster(network.directory)
+    processes.remove_witnesses(network.directory)
+    for node in network.nodes.values():
+        shutil.rmtree(node.config.data_directory)
+    processes.start_cluster(coordinator)
+    create_backup(coordinator, tmp_path / "backup", PASSPHRASE)
+    processes.stop_cluster(coordinator)
+    processes.remove_witnesses(coordinator)
+    shutil.rmtree(coordinator)
+    restore_group(tmp_path / "backup", coordinator, network.client_config_path)
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    network.start_all()
+    wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)

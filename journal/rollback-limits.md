@@ -1,0 +1,36 @@
+# Which limits of a rollback are necessary
+
+Each argument gives two histories in which a party has the same bytes and receives the same messages, but should act differently.
+
+## Old coordinator disks
+
+**A revoked token reads while every site that knows of the revocation is absent.** In history A the power fails at time t, and the
+coordinator returns before its sites. In B the disks are copied at t, a token is revoked, and the copies boot before the sites. A saved
+release needs no site, so A must answer that token. B has the same bytes, so it answers too. Refusing both would make every power failure with
+one site down an outage of all reads. The token gains only releases that are already published. The same pair shows that a repeat can return
+the saved release of an earlier snapshot.
+
+**An administrator's change waits for every member's report, or for `confirm-sites`.** A revocation must work while any sites are down, so any
+one site S can be the only one that has logged it. Take A and B above, with an administrator's token and only S absent. A change that B
+accepts, such as a new token, outlives the report of S. So A must wait too. A site that has never started is no exception, because disks from before
+its first start are the same bytes. Only the operator knows which history it is.
+
+We considered accepting the changes, and undoing them if S reports a revocation. That needs an inverse of every command, and a raised quota
+may be spent by then. We also considered confirming a revocation only once a majority of sites has it, so that a majority's reports would suffice. A
+leaked token would then stay valid during an outage of half the sites.
+
+**A drop of an absent site waits for `confirm-sites`.** In B the other sites are on old disks too, and S holds the only trace of their charges.
+A drop would let them spend those again, which [happened](bug-drop-ends-cold-start.md). The drop still needs nothing from S.
+
+## Information that no party holds
+
+| Limit | The two histories |
+|---|---|
+| A coordinator conceals a site's rollback, or it and every site of a release are on old disks. | A network that was switched off at the time of the copies, and one that ran on. A site hears only the coordinator, and must serve in the first. |
+| A saved release is refused after its lost rows are retired. | None: its values are a function of rows that no longer exist. The charges stay, because the site cannot tell whether it had sent its sealed reply. |
+| A steward's unconfirmed change, refusals and actors are missing after a site's rollback. | One in which they happened, and one in which they did not. The coordinator had logged neither. |
+| A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. |
+| A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |
+| A former coordinator leader's delayed call charges a rolled-back site. | The site rebooted and receives the messages that were sent then, or it was rolled back and receives the same ones late. The restore records the charge. |
+| Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Sites never receive them, so every surviving byte is the same without them. |
+| A release is gone if a member never returns, or has lost its draws and its rows. | The document needs that member's values and signature, which no other site receives. |
