@@ -263,15 +263,16 @@ def test_auto_repeat_of_enter_neither_closes_the_confirmation_nor_submits(page, 
     assert page.locator("dialog[open]").count() == 1
 
 
-def test_exactly_a_tenth_of_the_budget_needs_a_confirmation(page, network):
+@pytest.mark.parametrize("totals", [["0.1"], ["0", "0.1"]])
+def test_exactly_a_tenth_of_the_budget_needs_a_confirmation(page, network, totals):
     page.goto(network.url)
-    script = """async () => {
+    script = """async (totals) => {
       const { listConcerns } = await import("/console/request/estimate.js");
-      const sites = [{ budget: { total: "0.1", charged: "0", reserved: "0" } }];
+      const sites = totals.map((total) => ({ budget: { total, charged: "0", reserved: "0" } }));
       const estimate = { cost: "0.01", statistics: [], warnings: [] };
       return listConcerns(estimate, estimate, { dataset: { sites }, caller: { quota: {} } });
     }"""
-    (concern,) = page.evaluate(script)
+    (concern,) = page.evaluate(script, totals)
     assert "10% of the smallest remaining site budget" in concern
 
 

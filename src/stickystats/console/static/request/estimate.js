@@ -16,11 +16,13 @@ const CONFIRMED_SHARE = 0.1;
 /** Returns the cost's share of each account that limits it, as {share, text}. */
 function getShares({ cost }, { dataset, caller }) {
   const quota = caller.quota[dataset.name];
-  const budget = Math.min(...dataset.sites.map((site) => getRemaining(site.budget)));
+  // A site with nothing left may have paid already, and must not hide the others' shares.
+  const budgets = dataset.sites.map((site) => getRemaining(site.budget));
+  const budget = Math.min(...budgets.filter((remaining) => remaining > 0));
   const limits = [[budget, "the smallest remaining site budget"]];
   if (quota?.total) limits.push([getRemaining(quota), "your remaining quota"]);
   return limits
-    .filter(([remaining]) => cost > 0 && remaining > 0)
+    .filter(([remaining]) => cost > 0 && remaining > 0 && Number.isFinite(remaining))
     .map(([remaining, noun]) => ({
       share: Number((cost / remaining).toPrecision(12)), // 0.01 / 0.1 is below 0.1.
       text: `${formatRounded((100 * cost) / remaining)}% of ${noun}`,
