@@ -140,6 +140,10 @@ class SiteModel:
             self.rollback_ms, start_ms
         )
 
+    def get_final_draws(self):
+        """Return the draws that stay charged. A restore can refund one that stayed sealed."""
+        return self.sent_draws & self.recorded_draws if self.is_rolled_back else self.sent_draws
+
     def record_unpublished_charges(self, draws):
         self.deferred_draws |= draws - self.recorded_draws
         self.recorded_draws |= draws
@@ -419,9 +423,12 @@ class Model:
         # A site forgets a closed attempt, and then acknowledges any late abort of it.
         number = attempt.call.attempt
         is_forgotten = number in self.closed_numbers or number in self.superseded_numbers
-        is_forgotten |= bool(self.rollback_count or self._get_dropped_sites(attempt.roster))
+        is_forgotten |= bool(self._get_dropped_sites(attempt.roster))
+        is_forgotten |= number in self.lost_closed_numbers or (
+            self.backup_ms <= attempt.started_ms <= self.rollback_ms
+        )
         require(
-            is_final or is_forgotten or self.sites[site].is_rolled_back,
+            is_final or is_forgotten or not self.sites[site].is_complete(attempt.started_ms),
             f"P4: {site} both committed and aborted attempt {attempt.call.attempt}",
         )
 
@@ -432,10 +439,19 @@ class Model:
             self._sent_releases.add(sent_release)
             self._counters["draw shared"] += not draws.isdisjoint(site.sent_draws)
         site.sent_draws |= draws
-        if not site.is_rolled_back:
-            total = max(site.total.get_possible_values(self._scheduler.now_ms))
-            cost = site.get_cost(site.sent_draws)
-            require(cost <= total, f"P4: values of cost {cost} left {name}, whose total is {total}")
+        totals = site.total.get_possible_values(self._scheduler.now_ms)
+        if site.is_rolled_back:
+            # Restored charges can exceed the total, so only a draw that is new since must fit.
+            earlier_draws = (
+                item.get_draws(name)
+                for item in self.attempts.values()
+                if name in item.snapshots and not site.is_complete(item.started_ms)
+            )
+            if not draws.difference(*earlier_draws):
+                return
+            totals += site.list_merged_values(site.total, attempt.started_ms)
+        cost, total = site.get_cost(site.get_final_draws() | draws), max(totals)
+        require(cost <= total, f"P4: values of cost {cost} left {name}, whose total is {total}")
 
     def check_sealed_reply(self, site, commit, sealed):
         """Try to open every reply to this batch that any coordinator can have received."""

@@ -149,9 +149,9 @@ class Steward:
     def set_budget(self, total):
         model = self._model
         command = commands.SetBudget(self._dataset, model.unit, f"{total:f}")
-        spent = model.get_cost(model.sent_draws)
+        spent, start_ms = model.get_cost(model.get_final_draws()), self._scheduler.now_ms
         is_accepted = yield from self.submit_command(command, (model.total, total))
-        is_safe = not is_accepted or total >= spent or model.is_rolled_back
+        is_safe = not is_accepted or total >= spent or not model.is_complete(start_ms)
         require(is_safe, f"P4: {self._group.name} accepted total={total} with {spent} charged")
         self._world.counters["total refused"] += not is_accepted
         return is_accepted
