@@ -9,7 +9,7 @@ charges, and defers the quota until the release is recovered.
 2. If the request was admitted again and published, the deferred charge remained. The recovery of another analyst's
    free repeat then paid it.
 
-**Fix.** Every charged refusal or settlement defers the quota, since a rollback can go undetected. A release that is
+**Fix.** Every charge that costs no quota defers it, since a rollback can go undetected. A release that is
 published again pays its own deferred charge.
 
 **Test.** `test_recovered_release_costs_quota_once_although_its_attempt_has_ended` and

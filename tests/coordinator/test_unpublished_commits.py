@@ -43,8 +43,16 @@ def refuse_attempt(log, request):
     log.apply_entry(commands.Refuse(request.release_id, request.attempt, {}, refusal, SITES))
 
 
+def report_attempt(log, request):
+    log.refuse_release(request.release_id, Refusal("site_policy", ""))
+    network = log.machine.archive.get_network(request.network_snapshot_id)
+    for site, snapshot in network.snapshots_by_site.items():
+        fields = (request.dataset, snapshot, request.definitions, ("1",), POSITION)
+        log.submit_command(commands.RecordSiteCharges(site, *fields))
+
+
 @pytest.mark.parametrize("output", ["pooled", "sites"])
-@pytest.mark.parametrize("end_attempt", [settle_attempt, refuse_attempt])
+@pytest.mark.parametrize("end_attempt", [settle_attempt, refuse_attempt, report_attempt])
 @pytest.mark.parametrize("is_restore", [False, True])
 def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(
     end_attempt, output, is_restore

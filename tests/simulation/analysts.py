@@ -369,7 +369,7 @@ class Analysts:
                 has_cause = self._may_lack_columns(submission)
             case "idempotency_conflict":
                 has_cause = any(
-                    other.command != command
+                    (other.command, other.queries) != (command, submission.queries)
                     and other.command.analyst == command.analyst
                     and other.command.idempotency_key == command.idempotency_key
                     for other in self._submissions

@@ -154,7 +154,14 @@ class DatasetRun:
             needs_operator = len(attempt.snapshots) == 1 or isinstance(release, Redirect)
             if needs_operator and machine.state.rollback is None:
                 continue
-            require(isinstance(release, Saved), f"P2: a lost release is {release} after the repair")
+            # A cheating coordinator has told a site that this commit has no release.
+            is_withheld = attempt.call.attempt in self.model.conflicted_numbers
+            if is_withheld and not isinstance(release, Saved):
+                continue
+            require(
+                isinstance(release, Saved),
+                f"P2: the lost release of attempt {attempt.call.attempt} stays {release}",
+            )
             is_equal = expand_document(machine.archive.get_document(release)) == expand_document(
                 document
             )

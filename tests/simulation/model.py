@@ -95,7 +95,6 @@ class SiteModel:
         self.lost_quota_draws = set()  # Only the entries that its rollback lost did so.
         # A refusal or a settlement has charged them. They cost quota only once they are recovered.
         self.deferred_draws = set()
-        self.conflicted_draws = set()  # A cheating coordinator sent their commit and their abort.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
         self.opened_draws = set()  # Of settled attempts that every site had committed.
@@ -311,7 +310,7 @@ class Model:
 
     def record_conflict(self, site, number):
         self.record_commit_call(site, attempt := self.attempts[number])
-        self.sites[site].conflicted_draws |= attempt.get_draws(site)
+        self.sites[site].unpublished_draws |= attempt.get_draws(site)
         self._counters["conflicting calls"] += 1
         self.conflicted_numbers.add(number)
 
@@ -529,8 +528,7 @@ class Model:
                 self._charge_quota(payer, name, {draw})
                 site.recorded_draws.add(draw)
             unpaid = attempt.get_draws(name) & site.lost_quota_draws - site.quota_draws
-            is_paid = unpaid <= site.conflicted_draws
-            require(is_paid, f"P4: a recovered release has lost its quota charge at {name}")
+            require(not unpaid, f"P4: a recovered release has lost its quota charge at {name}")
         self._record_release(attempt, stored_document, analyst)
         if commit_sites == attempt.snapshots.keys():
             self.recovered_ids.add(release_id)
@@ -556,21 +554,22 @@ class Model:
         """A repair adds only draws that the site was told to commit, each with who caused that.
 
         A restored site's report names no `analyst`, since its requests were refused. Nor does
-        that of an attempt which the coordinator aborted after the commit, unless a lost entry
-        had charged a quota for the draw. Quotas do not hold under a cheating coordinator.
+        that of an attempt which the coordinator aborted after the commit. If a lost release has
+        that draw too, `check_recovery` requires its quota charge.
         """
         site = self.sites[name]
         draws = {get_draw(snapshot, item) for item in definitions} - site.recorded_draws
         for draw in sorted(draws):
             payers = site.possible_payers[draw]
             require(payers, f"P4: {name} reports a draw that it was never told to commit")
-            is_unpublished = draw in site.unpublished_draws - site.lost_quota_draws
-            may_be_free = site.is_rolled_back or is_unpublished or draw in site.conflicted_draws
+            may_be_free = site.is_rolled_back or draw in site.unpublished_draws
             is_payer = analyst in payers or (may_be_free and not analyst)
             require(is_payer, f"P4: {name} charges {analyst!r} for a draw of {sorted(payers)}")
         if analyst:
             self._charge_quota(analyst, name, draws)
-        site.recorded_draws |= draws
+            site.recorded_draws |= draws
+        else:
+            site.record_unpublished_charges(draws)
 
     def _charge_quota(self, analyst, site, draws):
         self._counters["deferred quota charged"] += bool(draws & self.sites[site].deferred_draws)

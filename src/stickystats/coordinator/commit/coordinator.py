@@ -34,6 +34,7 @@ from stickystats.coordinator.state.cold_start import get_cold_start_id, is_site_
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
+from stickystats.coordinator.state.rollback import is_override_unrecorded
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
@@ -216,7 +217,7 @@ class Coordinator:
                 self._origin + term.to_bytes(8),
                 followers,
                 self._get_position,
-                self._is_site_unchecked,
+                self._are_calls_suspended,
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
@@ -366,9 +367,13 @@ class Coordinator:
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
 
-    def _is_site_unchecked(self, site: str) -> bool:
-        """Such a site gets no call or sparse floor, whose numbers would hide lost attempts."""
-        return is_site_unchecked(self.machine.state, site)
+    def _are_calls_suspended(self, site: str) -> bool:
+        """Return whether a call could act on a rollback that the state does not show yet.
+
+        Its numbers would hide those of lost attempts, and its abort would deny a lost publication.
+        """
+        state = self.machine.state
+        return is_site_unchecked(state, site) or is_override_unrecorded(state, self._group.term)
 
     def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> bool:
         """Return whether the site's events may be logged: before its check, one can hide a loss."""
@@ -435,7 +440,7 @@ class Coordinator:
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
-                is_checked = not self._is_site_unchecked(link.name)
+                is_checked = not is_site_unchecked(state, link.name)
                 has_offers &= is_checked
                 has_sparse_floor = link.needs_sparse_floor and is_checked
                 schema_range, link.schema_range = link.schema_range, None

@@ -120,7 +120,7 @@ class CoordinatorMachine:
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
                 for charges in settle_attempts(self.state, self.archive, entry):
-                    self.admission.record_site_charges(charges, is_settlement=True)
+                    self.admission.record_site_charges(charges)
                 for name in self.state.datasets:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
@@ -130,6 +130,7 @@ class CoordinatorMachine:
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.RecordColdStart():
                 cold_start.record_cold_start(self.state, entry)
+                self.state.last_cold_start_attempt = self.state.last_attempt
             case commands.CheckSite():
                 if entry.lost_revocation_ids:
                     self.registry.apply(commands.RecordLostRevocations(entry.lost_revocation_ids))

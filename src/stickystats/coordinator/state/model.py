@@ -339,6 +339,8 @@ class CoordinatorState(msgspec.Struct):
     outdated_sites: list[
         str
     ] = []  # Their logged views may predate the rollback; see `ConfirmView`.
+    # The `last_attempt` at the latest cold start. Old disks can lack the outcome of one up to this.
+    last_cold_start_attempt: int = 0
 
     def predates_rollback(self, request: Request) -> bool:
         """Return whether entries that a rollback lost can have ended `request`."""

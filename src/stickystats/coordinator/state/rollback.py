@@ -107,7 +107,8 @@ def confirm_view(state: CoordinatorState, entry: ConfirmView) -> None:
 def get_last_uncertain_attempt(state: CoordinatorState) -> int:
     """Return the value for `Abort.last_uncertain_attempt`."""
     is_unchecked = state.cold_start or (state.rollback and state.rollback.needs_id)
-    return state.last_attempt if is_unchecked else state.last_unrecorded_attempt
+    last_number = max(state.last_unrecorded_attempt, state.last_cold_start_attempt)
+    return state.last_attempt if is_unchecked else last_number
 
 
 def may_report_history(state: CoordinatorState, site: str) -> bool:
