@@ -63,6 +63,15 @@ def test_repeat_needs_no_site_after_a_restore(coordinator):
     assert coordinator.submit(REQUEST).release_id == release_id
 
 
+def test_reboot_after_a_restore_records_no_second_rollback(coordinator):
+    with coordinator.roll_back_on_exit(silent_site=SITE):
+        rotate_twice(coordinator)
+    rollback_id = coordinator.machine.state.rollback_id
+    apply_entry(coordinator, commands.RecordColdStart(b"id"))
+    coordinator.settle_messages()
+    assert coordinator.machine.state.rollback_id == rollback_id
+
+
 def test_unconfirmed_rotation_is_no_sign_of_a_rollback(coordinator):
     coordinator.publish_snapshot(SITE, "older")
     coordinator.sites[SITE].submit(

@@ -196,9 +196,11 @@ def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
     statistic = ages.create_new_count()
     document = network.request_release([statistic]).body
     budgets = ages.get_settled_budgets(network)
-    network.kill_node(*network.get_names("site-02"))
     roll_back_group(network, disks)
-    run_command("network", "confirm-sites", network.directory / "coordinator")
+    # An administrator's change shows that the cold start has ended.
+    wait_until(lambda: network.call_api("POST", "/v1/analysts", {"name": "ada"}).status != 503)
+    wait_until(lambda: network.call_api("GET", "/v1/datasets/people").json().get("snapshot"))
+    network.kill_node(*network.get_names("site-02"))
     release_id = wait_until(lambda: network.request_release([statistic], 0).json().get("id"))
     site_directory = network.directory / "site-01"
     result = run_command("cluster", "reconcile", site_directory, "--repair", check=False)

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import socket
 import ssl
 import struct
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -264,6 +266,30 @@ async def test_revocation_under_an_unannounced_authority_applies_at_its_announce
     files = config.certificate_file, config.key_file, config.coordinator_authority_file
     with pytest.raises(HandshakeError, match="is revoked"):
         await dial(deployment.site_address, create_tls_context(*files, is_server=False), "peer")
+
+
+@run_in_loop
+async def test_revocation_applies_on_a_full_disk_and_is_saved_later(deployment, monkeypatch):
+    config = deployment.load_config("site-01-r2")
+    revocations = Revocations(frozenset([get_serial(config.certificate_file.read_bytes())]))
+    pem = create_revocation_list(
+        *groups.read_authority(config.authority_file.parent), 1, revocations
+    )
+    config.authority_file.with_name("site-01.crl").write_bytes(pem)
+    files = config.certificate_file, config.key_file, config.coordinator_authority_file
+    with monkeypatch.context() as context:
+        write_file = Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+        context.setattr("stickystats.runtime.net.revocations.write_private_file", write_file)
+        await deployment.start_node(SITE.replica)
+        coordinator, _ = await deployment.start_coordinator()
+        while not write_file.called:
+            await asyncio.sleep(0.01)
+        with pytest.raises(HandshakeError, match="is revoked"):
+            await dial(deployment.site_address, create_tls_context(*files, is_server=False), "peer")
+    while coordinator.trust.revocations.unsaved_groups:
+        await asyncio.sleep(0.01)
+    key_file = deployment.load_config(COORDINATOR.replica).key_file
+    assert key_file.with_name("site-01.crl").read_bytes().endswith(pem)
 
 
 @pytest.mark.parametrize("clock_offset_s", [3600, 2 * 86_400])

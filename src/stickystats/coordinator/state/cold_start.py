@@ -109,7 +109,9 @@ def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     has_lost_attempt = any(
         low < entry.last_attempt < high for low, high in cold_start.skipped_ranges
     )
-    if has_lost_attempt or entry.confirmed_event_number > state.sites[entry.site].event_number:
+    has_lost_event = entry.confirmed_event_number > state.sites[entry.site].event_number
+    # An outdated view shows only the rollback that is already recorded.
+    if has_lost_attempt or (has_lost_event and entry.site not in state.outdated_sites):
         record_lost_attempt(state, entry.cold_start_id)
 
 

@@ -46,6 +46,13 @@ class RevocationRecovery:
                 await asyncio.sleep(RETRY_INTERVAL_S)
         logger.info("recovered a revocation list", extra={"group": group})
 
+    async def save_lists(self) -> None:
+        """Repeat a failed write, as on a full disk, until it succeeds."""
+        while self._trust.revocations.unsaved_groups:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            with suppress(OSError):
+                self._trust.revocations.save_lists()
+
     async def _fetch_lists(self, replica: str, group: str) -> bytes | None:
         try:
             return await self._client.call(

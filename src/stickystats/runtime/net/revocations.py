@@ -123,10 +123,13 @@ class RevocationStore:
         self.lists: dict[str, list[RevocationList]] = {}
         self._revocations: dict[str, Revocations] = {}
         self.problems: dict[str, str] = {}  # By group that has a damaged or unreadable file.
+        self.unsaved_groups: set[str] = set()
 
     def load_lists(self, group: str, authority: bytes) -> None:
         """Read the stored lists of `group`, except those of an authority that it has dropped."""
         lists, problem = [], None
+        if group in self.unsaved_groups:
+            lists += _parse_lists(self.get_pem(group), authority)[0]
         for directory in self._directories:
             path = directory / f"{group}{LIST_SUFFIX}"
             try:
@@ -178,7 +181,10 @@ class RevocationStore:
         return b"".join(item.pem for item in self.lists.get(group, ()))
 
     def update_list(self, group: str, pem: bytes, authority: bytes) -> bool:
-        """Verify and save the lists in `pem`; return whether that changed those of `group`."""
+        """Verify and save the lists in `pem`; return whether that changed those of `group`.
+
+        After an `OSError` they are in effect, and `save_lists` repeats the write.
+        """
         if pem in (b"", self.get_pem(group)):
             return False
         verified, error = _parse_lists(pem, authority)
@@ -195,9 +201,15 @@ class RevocationStore:
         if (merged := b"".join(item.pem for item in lists)) == self.get_pem(group):
             return False
         _split_lists(merged)
-        self._write_file(group, merged)
         self._set_lists(group, lists)
+        self.unsaved_groups.add(group)
+        self.save_lists()
         return True
+
+    def save_lists(self) -> None:
+        for group in sorted(self.unsaved_groups):
+            self._write_file(group, self.get_pem(group))
+            self.unsaved_groups.remove(group)
 
     def _write_file(self, group: str, pem: bytes) -> None:
         write_private_file(self._directories[0] / f"{group}{LIST_SUFFIX}", _add_checksum(pem))

@@ -253,7 +253,7 @@ class GroupClient(RpcClient):
         revocations = RevocationStore(config.authority_file.parent)
         revocations.load_lists(config.group, config.authority_file.read_bytes())
         if problem := revocations.problems.get(config.group):
-            raise ConfigError(problem)
+            raise OSError(problem)
         self.is_revoked = revocations.is_revoked
 
     async def __aenter__(self) -> Self:

@@ -245,6 +245,7 @@ class Transport:
     async def _exchange_revocations(self, pem: bytes) -> bytes:
         try:
             self._update_revocations(self._config.group, pem)
+            self.trust.revocations.save_lists()  # A reply confirms that they are durable.
         except (ValueError, OSError) as error:
             raise RpcError(str(error)) from error
         return self.trust.revocations.get_pem(self._config.group)
@@ -258,11 +259,18 @@ class Transport:
             logger.warning("ignored a revocation list", extra={"peer": peer, "reason": error})
 
     def _update_revocations(self, group: str, pem: bytes) -> None:
-        if self.trust.update_revocations(group, pem):
-            logger.info("updated a revocation list", extra={"group": group})
-            self._disconnect_revoked_peers()
-            for peer in list(self._links):
-                self._send_revocations(peer, {group})
+        is_retrying = bool(self.trust.revocations.unsaved_groups)
+        previous_pem = self.trust.revocations.get_pem(group)
+        try:
+            self.trust.update_revocations(group, pem)
+        finally:
+            if self.trust.revocations.unsaved_groups and not is_retrying:
+                self._tasks.start_task(self._list_recovery.save_lists())
+            if self.trust.revocations.get_pem(group) != previous_pem:
+                logger.info("updated a revocation list", extra={"group": group})
+                self._disconnect_revoked_peers()
+                for peer in list(self._links):
+                    self._send_revocations(peer, {group})
 
     def _send_revocations(self, peer: Peer, groups: Collection[str]) -> None:
         for frame in self.trust.create_revocation_frames(peer.group, groups):
