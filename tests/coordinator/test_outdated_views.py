@@ -118,3 +118,13 @@ def test_site_asks_for_one_account_per_rollback(coordinator, cause):
         site.application.receive(COORDINATOR_PEER, encode(acknowledgement))
     coordinator.settle_messages()
     assert not site.dataset.has_unaccounted_time
+
+
+def test_reboot_after_a_restore_does_not_count_its_lost_event_again(coordinator):
+    with coordinator.roll_back_on_exit(silent_site=SITE):
+        rotate_twice(coordinator)
+    rollback_id = coordinator.machine.state.rollback_id
+    apply_entry(coordinator, commands.RecordColdStart(b"id"))
+    coordinator.settle_messages()
+    assert coordinator.machine.state.cold_start is None
+    assert coordinator.machine.state.rollback_id == rollback_id

@@ -385,7 +385,9 @@ class Coordinator:
             return False
         reported_ids = status.lost_revocation_ids
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
-        report = (status.last_attempt, lost_ids, status.confirmed_event_number)
+        # A rollback that is already recorded explains the events that an outdated view lacks.
+        event_number = 0 if link.name in state.outdated_sites else status.confirmed_event_number
+        report = (status.last_attempt, lost_ids, event_number)
         self._propose(commands.CheckSite(status.cold_start_id, link.name, *report))
         return True
 
