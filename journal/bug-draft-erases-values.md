@@ -38,3 +38,7 @@ each such code above 1.5 times the largest other value. A code within the real t
 
 Another tester (a model) then got that warning for each temperature from 97.0 to 99.4, and a maximum of 25 million for a
 score with a frequent 999. A code must now exceed 1.5 times the codes that count as real too, and no tail continues from nines.
+
+**Thousands separators.** An independent tester (a model) got bounds of 0 to 6 for weights such as `3.400`, beside a BMI of
+`27,5`, and then `--null` options for every row. The draft inferred the separator per column, and the load per file.
+A column without its own proof now takes the others' in a draft too.

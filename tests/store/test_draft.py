@@ -234,3 +234,11 @@ def test_draft_that_ignores_an_outlier_refuses_it_until_the_steward_decides(tmp_
         assert f"--null '{token}'" in draft.warnings[0]
         assert validate_sources(schema, paths, LoadOptions(null_tokens=(token,))).row_count == 100
     assert len(texts) == 1
+
+
+def test_other_column_proves_the_decimal_separator(tmp_path):
+    rows = "".join(f"{key};2{key % 9},5;3.{key % 7}00;1,0{key % 4}5\n" for key in range(100))
+    draft = draft_schema([write_csv(tmp_path, "id;bmi;weight;density\n" + rows)])
+    _, weight, density = parse_schema(draft.text).columns
+    assert (weight.type, density.scale, draft.warnings) == ("integer", 3, [])
+    assert weight.maximum >= 3600

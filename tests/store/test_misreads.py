@@ -318,6 +318,16 @@ def test_line_that_fits_the_columns_is_a_title_only_above_a_wider_header(tmp_pat
     assert load_rows(write_csv(tmp_path, f"{line}\nid,x,sex\n7,2,f\n"), DOSE) == [2000]
 
 
+def test_line_with_a_date_among_numbers_is_a_title(tmp_path):
+    text = "Period,2024-01-01,2024-12-31\nid,x,day\n7,2,2024-01-15\n"
+    assert load_rows(write_csv(tmp_path, text), DOSE) == [2000]
+
+
+def test_unused_parquet_columns_can_share_a_name(tmp_path):
+    table = pa.table([[1], [1], ["a"], ["b"]], names=["id", "x", "note", "note"])
+    assert load_rows(write_parquet(tmp_path, table), DOSE) == [1000]
+
+
 def test_subtotal_of_each_key_is_no_patient(tmp_path):
     with pytest.raises(LoadError, match="'1 Total' marks a summary row"):
         validate_csv(tmp_path, "x,id\n1,1\n1,1 Total\n2,2\n2,2 Total\n", create_schema(DOSE))

@@ -173,6 +173,11 @@ def _check_titles(
 
 def _fits_columns(fields: list[str], rows: list[list[str]], key_index: int) -> bool:
     """Return whether `fields` has any text as its key, and another field that fits its column."""
+    for index, field in enumerate(map(str.strip, fields)):
+        values = [row[index].strip() for row in rows]
+        is_date = parse_date(field) and not parse_number(field)
+        if is_date and any(map(parse_number, values)) and not any(map(parse_date, values)):
+            return False  # No row has a date in a column of numbers.
     key = fields[key_index].strip()
     is_similar = _compare_with_rows(fields, rows)
     return bool(key and not key.endswith(":")) and any(

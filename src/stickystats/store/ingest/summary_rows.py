@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from stickystats.query.schema import Schema
 from stickystats.store.ingest.arrays import is_text_type
+from stickystats.store.ingest.parquet_source import ParquetSource
 from stickystats.store.ingest.problems import Problem, quote_value
 from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.spelling import fold_case, fold_name
@@ -36,11 +37,14 @@ IDENTIFIER_PATTERN = r"^\s*(\pL[\pL_-]*\d[\w-]*|\{?\d[\d-]*\pL+[\d-][\w-]{3,}\}?
 
 def list_label_columns(source: Source, options: LoadOptions) -> list[str]:
     """Return the text columns of `source` whose labels `options` do not declare to be values."""
-    exact_names = set(map(fold_name, options.exact_spelling_columns))
+    skipped_names = set(map(fold_name, options.exact_spelling_columns))
+    if isinstance(source, ParquetSource):  # It cannot select one of two columns with one name.
+        counts = Counter(source.column_names)
+        skipped_names.update(fold_name(name) for name, count in counts.items() if count > 1)
     return [
         name
         for name in dict.fromkeys(() if options.rebinding_markers else source.column_names)
-        if fold_name(name) not in exact_names and is_text_type(source.get_column_type(name))
+        if fold_name(name) not in skipped_names and is_text_type(source.get_column_type(name))
     ]
 
 

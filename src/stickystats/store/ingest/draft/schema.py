@@ -109,7 +109,7 @@ def draft_schema(
         load_options = msgspec.structs.replace(
             options, null_tokens=tokens, limits_row_codes=not has_large_rows
         )
-        lines = {name: _declare_column(name, it, load_options) for name, it in profiles.items()}
+        lines = _declare_columns(profiles, load_options)
         for problem in problems:
             name = problem.column_name or ""
             if (lines[name], tokens) != (previous_lines[name], previous_tokens):
@@ -322,6 +322,21 @@ def _find_null_tokens(profiles: dict[str, _Profile]) -> list[str]:
 
 def _is_scalar_text(text: str) -> bool:
     return text.lower() in spelling.BOOLEANS or spelling.is_number_or_date(text)
+
+
+def _declare_columns(profiles: dict[str, _Profile], options: LoadOptions) -> dict[str, str]:
+    """As in a load, a column that proves no decimal separator has that of the other numbers."""
+    separators = {
+        name: spelling.find_decimal_separators(() if it.is_codes or it.exclusion else it.counts)
+        for name, it in profiles.items()
+    }
+    unproven_options = options
+    if options.decimal_separator is None and set().union(*separators.values()) == {","}:
+        unproven_options = msgspec.structs.replace(options, decimal_separator=",")
+    return {
+        name: _declare_column(name, it, options if separators[name] else unproven_options)
+        for name, it in profiles.items()
+    }
 
 
 def _declare_column(name: str, profile: _Profile, options: LoadOptions) -> str:

@@ -136,6 +136,14 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
     return origins if PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
 
 
+def apply_steps(column: InputColumn, text: str) -> frozenset[str]:
+    """Return the texts that the steps of `column` compute from the input value `text`."""
+    texts = frozenset([text])
+    for step in column.steps:
+        texts = frozenset(map(str, _apply_step(texts, step)))
+    return texts
+
+
 @lru_cache(maxsize=1024)
 def _apply_step(constants: frozenset[str], step: str) -> Origins:
     if not constants:

@@ -19,7 +19,7 @@ from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.ingest.summary_rows import IDENTIFIER_PATTERN, LABEL_PATTERN, PHRASE_PATTERN
 from stickystats.store.options import LoadOptions
 
-MAX_SAMPLE_FIELDS = 200_000  # For the comparison of sums. Labels are searched in every row.
+MAX_SAMPLE_FIELDS = 50_000  # For the comparison of sums. Labels are searched in every row.
 
 
 @dataclass
@@ -101,7 +101,7 @@ class SubtotalChecker:
     def _create_sample(self, group_name: str) -> int:
         """Fill `_sample` with the rows of some keys that have 3 or more. Return the row count."""
         key, scan = quote_identifier(group_name), self.view.scan
-        max_row_count = MAX_SAMPLE_FIELDS // len(self.view.types)
+        max_row_count = max(1, MAX_SAMPLE_FIELDS // len(self.view.types))
         ((row_count,),) = self.cursor.execute(f"SELECT count(*) FROM {scan}").fetchall()
         # Each column is read with both decimal separators, and without a currency or a unit.
         numbers = ", ".join(

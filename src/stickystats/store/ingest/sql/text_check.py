@@ -14,6 +14,7 @@ from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
     Origins,
+    apply_steps,
     format_argument,
     get_element_type,
     get_input_columns,
@@ -27,6 +28,7 @@ from stickystats.store.ingest.sql.text_formats import (
     get_date_format,
     get_shape,
     has_dates,
+    is_number_changed,
 )
 from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_order_safe
 from stickystats.store.ingest.sql.text_uses import TextUse
@@ -55,6 +57,7 @@ _ICD_SUBCATEGORY = re.compile(r"([A-Za-z\d]\d\d)(\.?)\d\w{0,3}")
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
+_NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
     Computed.FRACTION: "7.5",
@@ -72,6 +75,9 @@ class TextChecker:
 
     def check_use(self, use: TextUse) -> None:
         """Raise LoadError unless `use` gives the same result as on parsed values."""
+        is_parsed = use.kind in ("integer", "decimal")
+        if is_parsed or _NUMERIC_TYPE.search(get_element_type(use.target_type or {"id": ""})["id"]):
+            self._check_cleaned_numbers(use)
         describe_problem = {
             "order": self._describe_order_problem,
             "equality": self._describe_equality_problem,
@@ -98,10 +104,30 @@ class TextChecker:
                 function = "parse_date"
             arguments = column.name + ", FORMAT" * (function == "strptime")
             advice = f"use {function}({arguments})" if function else "extract and parse its numbers"
+            if use.kind == "pattern" and not self._has_dates(columns):
+                advice = "match that spelling too, or use lower or replace to unify the spellings"
             raise LoadError(
                 f"column {column.name!r} of {column.view} is text, and the query {problem}; "
                 f"{advice}, or as_text({column.name}) to treat it as text"
             )
+
+    def _check_cleaned_numbers(self, use: TextUse) -> None:
+        """Removing a unit must not remove a decimal comma or a sign, as `[^0-9.]` does."""
+        for column in (it for it in get_input_columns(use.origins) if it.steps):
+            is_date = self._has_dates([column])
+            for text in sorted(self._facts.get_examples(column.remove_steps())):
+                results = apply_steps(column, text)
+                if is_date and len(results) == 1 and re.search(r"\d[-/.]", min(results)):
+                    advice = f"use parse_date({column.name})"
+                elif not is_date and is_number_changed(text, results):
+                    advice = "keep its sign and separators, and use parse_number"
+                else:
+                    continue
+                raise LoadError(
+                    f"column {column.name!r} of {column.view} is text, and the query reads "
+                    f"{text!r} as the number {min(results)!r}; {advice}, or as_text({column.name}) "
+                    "to treat it as text"
+                )
 
     def _describe_order_problem(
         self, use: TextUse, columns: list[InputColumn], texts: set[str]

@@ -18,6 +18,7 @@ CALENDAR_TEXT = re.compile(
 )
 
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
+_NUMBER_WITH_UNIT = re.compile(r"[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")
 
 
 def choose_parse_function(texts: Collection[str]) -> str | None:
@@ -62,3 +63,15 @@ def find_two_date_formats(texts: set[str]) -> tuple[str, str] | None:
         {get_date_format(it): it for it in sorted(filter(get_date_format, texts))}.values()
     )
     return (dates[0], dates[1]) if len(dates) > 1 and not all(map(str.isdigit, dates)) else None
+
+
+def is_number_changed(text: str, results: Collection[str]) -> bool:
+    """Return whether `text` is one number, and cleaning it gave only other numbers as `results`."""
+    if not (match := _NUMBER_WITH_UNIT.fullmatch(text)) or match[1].isdigit():
+        return False
+    if "," not in text and any(map(match[1].startswith, results)):
+        return False  # Such as the category 250 of ICD-9's 250.01.
+    if set(results) == set(text.split(",")):
+        return False  # The query splits a list.
+    numbers = {number for it in results for number in spelling.parse_number(it.strip()).values()}
+    return bool(numbers) and numbers.isdisjoint(spelling.parse_number(match[1]).values())

@@ -368,8 +368,10 @@ class PlanTracer:
         function = {"like_escape": "~~", "ilike_escape": "~~*"}.get(function, function)
         patterns = frozenset(it for it in operands[1] if isinstance(it, str))
         patterns = patterns if patterns == operands[1] else frozenset()
-        flags = (it for operand in operands[2:] for it in operand if isinstance(it, str))
-        if function.startswith("regexp") and any("i" in it for it in flags):
+        flags = "".join(it for operand in operands[2:] for it in operand if isinstance(it, str))
+        if function.startswith("regexp") and "l" in flags:
+            patterns = frozenset(map(re.escape, patterns))
+        if function.startswith("regexp") and "i" in flags:
             patterns = frozenset(f"(?i){it}" for it in patterns)
         self._uses.append(TextUse("pattern", operands[0], literals=patterns, function=function))
         if function == "~~" and (exact := [it for it in patterns if not re.search("[%_]", it)]):
