@@ -215,9 +215,22 @@ class Analysts:
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None:
+            # After a rollback, only a repeat of a saved or open release may have an old snapshot.
+            may_be_repeat = (
+                any(
+                    other is not submission
+                    and set(other.command.definitions) == set(command.definitions)
+                    for other in self._submissions
+                )
+                or get_requested_definitions(attempt) != command.definitions
+            )
             for name, snapshot in attempt.snapshots.items():
                 site = model.sites[name]
                 current = model.list_reported_values(site, site.snapshot, submission.started_ms)
+                if not may_be_repeat:
+                    current = site.snapshot.get_possible_values(
+                        submission.started_ms, "acknowledged_ms"
+                    )
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 

@@ -13,6 +13,7 @@ from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.identity import get_release_id, get_statistic_id
 from tests.simulation.scheduler import run_coroutine
 
 INVALID_REQUEST = "invalid_request"
@@ -30,13 +31,15 @@ async def _run_job(analyst, size_bytes, job, **options):
 
 def _apply_cold_start(machine, command):
     """Return `command` as the release handler submits it, or raise `Refused` for its 503."""
-    if (cold_start := machine.state.cold_start) is None:
+    if machine.state.outdated_sites:
+        statistic_ids = list(map(get_statistic_id, command.definitions))
+        release_id = get_release_id(machine.admission.resolve_network(command), statistic_ids)
+        if not machine.admission.is_admitted(release_id):
+            machine.registry.check_views_are_current(command.dataset)
+    if machine.state.cold_start is None:
         return command
-    network = machine.archive.get_network(machine.admission.resolve_network(command))
-    lacks_reports = not set(network.record.sites).isdisjoint(cold_start.unchecked_sites)
     # Simulated analysts send no token. A suspended one cannot be replaced during a cold start.
-    is_suspended = machine.state.analysts[command.analyst].is_token_suspended
-    if is_suspended or (cold_start.has_rollback_id and lacks_reports):
+    if machine.state.analysts[command.analyst].is_token_suspended:
         raise Refused(COLD_START_REFUSAL.code, COLD_START_REFUSAL.detail)
     return replace(command, is_provisional=True)
 

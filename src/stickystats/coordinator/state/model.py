@@ -336,9 +336,7 @@ class CoordinatorState(msgspec.Struct):
     # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
     last_unrecorded_attempt: int = 0
     cold_start: ColdStart | None = None
-    outdated_sites: list[
-        str
-    ] = []  # Their logged views may predate the rollback; see `ConfirmView`.
+    outdated_sites: list[str] = []  # From a new `rollback_id` until their `ConfirmView`.
     # The `last_attempt` at the latest cold start. Old disks can lack the outcome of one up to this.
     last_cold_start_attempt: int = 0
 

@@ -90,7 +90,8 @@ class Participant:
         self.machine: SiteMachine
         self.checks = CheckRunner()
         self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
-        self.backup_chain_hash = b""  # Of the backup that this replica's disk was restored from.
+        # Of the backup that this replica's disk was restored from, or None if it is unreadable.
+        self.backup_chain_hash: bytes | None = b""
         self.has_started_before = False  # This replica has, possibly with another disk.
 
     def restore(self, state: bytes | None) -> None:
@@ -328,6 +329,8 @@ class Participant:
             cause = "a backup was restored"
         elif term - state.restore_term > OVERRIDE_TERM_INCREMENT // 2:
             cause = "the quorum was overridden"
+        elif self.backup_chain_hash is None and state.is_cold_start_unchecked:
+            cause = "a backup may have been restored"  # Every restore begins with a cold start.
         else:
             return
         self._propose(commands.RecordRestore(self._get_time_ms(), cause, term))

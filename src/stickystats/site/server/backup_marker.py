@@ -32,8 +32,11 @@ def mark_replica_started(replica_directory: Path) -> bool:
     return has_started
 
 
-def read_backup_marker(data_directory: Path) -> bytes:
+def read_backup_marker(data_directory: Path) -> bytes | None:
+    """Return None if the marker is unreadable."""
     try:
         return (data_directory / MARKER_NAME).read_bytes()
     except FileNotFoundError:
         return b""
+    except OSError:
+        return None

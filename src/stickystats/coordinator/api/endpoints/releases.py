@@ -197,14 +197,14 @@ class ReleaseHandlers:
         return BindIdempotencyKey(*new_key, machine.admission.resolve_network(command))
 
     async def _wait_for_site_views(self, command: Admit, parsed: ParsedBody, wait_s: float) -> None:
-        """Give a site that is reconnecting after a rollback time, before admission refuses."""
+        """Give a site that is reconnecting after a rollback time, or refuse without an entry."""
         backend = self._backend
         deadline_s = backend.loop.time() + min(wait_s, SITE_VIEW_TIMEOUT_S)
-        while (
-            backend.machine.registry.list_outdated_sites(command.dataset)
-            and backend.loop.time() < deadline_s
-            and not self._is_saved_or_open(command, parsed)
-        ):
+        while backend.machine.registry.list_outdated_sites(
+            command.dataset
+        ) and not self._is_saved_or_open(command, parsed):
+            if backend.loop.time() >= deadline_s:
+                backend.machine.registry.check_views_are_current(command.dataset)
             await asyncio.sleep(SITE_VIEW_POLL_INTERVAL_S)
 
     async def _submit_command(
