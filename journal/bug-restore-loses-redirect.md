@@ -28,6 +28,8 @@ would refuse those anyway. `cluster status` names the remedy.
 **What failed.** With steps 1, 2 and 4 alone, the tester's script passed, but its output showed that a later drop or
 change of t still released the key. The waiting requests also made a recovered replacement ask for a transitional roster
 that the sites had unpinned, so the roster never became active, and a site's return hid its drop. Runs on a real cluster showed both.
+The tester's random histories then showed that a site which had returned, and repaired first, knew no successor. Its repair now
+also reads the other sites' releases from the rosters that lacked it.
 Storing the refused request, and matching it at the repair, was rejected: a
 retry before the repair would already have a new release.
 

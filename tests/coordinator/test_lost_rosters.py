@@ -38,8 +38,8 @@ def read_final_document(coordinator, release_id):
     return coordinator.read_document(release_id)
 
 
-def recover_requests(coordinator):
-    assert coordinator.recover_history() == []
+def recover_requests(coordinator, site=SITES[0]):
+    assert coordinator.recover_history(site) == []
     for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
         coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
     assert not coordinator.machine.state.requests
@@ -70,7 +70,7 @@ def test_repair_gives_the_request_its_lost_outcome(coordinator, output, outcome,
         expected_accounts = coordinator.get_site_accounts()
     request = coordinator.machine.state.requests[old_id]
     assert coordinator.application.get_waiting_sites(request)[:2] == list(SITES[:2])
-    recover_requests(coordinator)
+    recover_requests(coordinator, SITES[2] if change == "return" else SITES[0])
     assert read_final_document(coordinator, old_id) == expected_document
     if expected_document:
         assert coordinator.read_document(admit_count(coordinator, output)) == expected_document

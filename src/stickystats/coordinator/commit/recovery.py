@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import chain
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.dataset_recovery import DatasetRecovery
@@ -13,7 +14,9 @@ from stickystats.coordinator.commit.recovery_run import (
     Task,
 )
 from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
+from stickystats.coordinator.state.archive import NetworkRecord
 from stickystats.coordinator.state.commands import FinishRecovery
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.protocol.messages import RecoveryAnswer
 from stickystats.query.identity import hash_fields
@@ -112,6 +115,43 @@ def _recover_from_site(run: RecoveryRun, site: str) -> Task[None]:
     yield from datasets.recover_datasets()
     yield from datasets.recover_networks()
     yield from ReleaseRecovery(run, site, datasets.network_ids).recover_releases()
+    yield from _recover_successors(run, site)
     yield from datasets.recover_active_rosters()
     if not run.problems and may_report_history(run.machine.state, site):
         yield from run.submit_command(FinishRecovery(site))
+
+
+def _recover_successors(run: RecoveryRun, site: str) -> Task[None]:
+    """Recover from the other sites the releases of the rosters that lacked `site`.
+
+    The recovered roster redirects the requests of `lost_rosters`, so their successors must be saved
+    by then. `site` has none of them if it was dropped and has returned, or has joined later.
+    """
+    state, archive = run.machine.state, run.machine.archive
+    if not any(has_lost_outcome(state, archive, item) for item in state.requests.values()):
+        return
+    for name in [name for name in state.sites if name != site]:
+        if not run.get_link(name).is_up(run.now_ms):
+            continue
+        datasets = DatasetRecovery(run, name)
+        try:
+            yield from datasets.recover_datasets()
+            yield from datasets.recover_networks()
+            network_ids = set(chain(*datasets.network_ids.values())).difference(
+                *map(archive.list_recovered_network_ids, state.datasets)
+            )
+            networks = filter(None, map(archive.find_network, network_ids))
+            if any(_is_lost_without_site(run, network.record, site) for network in networks):
+                yield from ReleaseRecovery(run, name, datasets.network_ids).recover_releases()
+        except RecoveryError as error:
+            run.add_problem(f"the history of {name} is not fully recovered: {error}")
+
+
+def _is_lost_without_site(run: RecoveryRun, record: NetworkRecord, site: str) -> bool:
+    """Return whether the roster of `record` lacks `site`, and can have followed the active one."""
+    active_id, get_roster = (
+        run.machine.state.datasets[record.dataset].roster_id,
+        run.machine.archive.get_roster,
+    )
+    is_later = get_roster(record.roster_id).version >= get_roster(active_id).version
+    return is_later and record.roster_id != active_id and site not in record.sites
