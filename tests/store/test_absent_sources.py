@@ -70,6 +70,15 @@ def test_new_archive_with_the_stem_of_a_deleted_file_is_drift(tmp_path, row, has
     assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
+def test_file_in_place_of_a_published_directory_is_drift(tmp_path):
+    (path := tmp_path / "export.csv").mkdir()
+    monitor = SourceMonitor(describe_sources([write_csv(path, "id,x\n1,true", "a.csv").parent]))
+    shutil.rmtree(path)
+    assert set(monitor.read_report().states) == {SourceState.ABSENT, SourceState.NO_NEW_FILE}
+    path.write_text("id,x\n2,true")
+    assert monitor.check()
+
+
 def test_deleting_a_source_beside_an_older_archive_is_no_drift(tmp_path):
     with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
         archive.writestr("a.csv", "id,x\n10,true")

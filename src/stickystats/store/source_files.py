@@ -3,6 +3,7 @@
 import errno
 import hashlib
 import os
+import stat
 import threading
 import time
 from collections import defaultdict
@@ -160,6 +161,8 @@ class DirectoryMonitor:
                 return False
         self._signatures, signatures = [], self._read_signatures()
         self.new_file = None
+        if self._record.listing != "pattern" and stat.S_ISREG(os.stat(self._record.path).st_mode):
+            return True  # A file has replaced the directory.
         if new_file := find_new_file(self._record, self._known_paths, self._own_sources):
             self.new_file = new_file
             return True
