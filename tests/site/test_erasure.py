@@ -13,7 +13,7 @@ from stickystats.site.server import methods
 from stickystats.steward import operations as steward
 from stickystats.steward.client import StewardClient
 from tests.support import ages
-from tests.support.network import run_command
+from tests.support.network import run_command, wait_until
 from tests.support.recovery import (
     roll_back_group,
     save_group,
@@ -87,6 +87,18 @@ def test_erasure_names_a_build_whose_site_directory_was_moved(network, tmp_path)
     assert run_erasure(network, "--erased-machine", socket.gethostname()).returncode == 0
 
 
+def test_record_of_a_build_outlasts_the_replacement_of_every_disk(network):
+    with StewardClient(network.directory / SITE) as client:
+        client.call_replicas(methods.RecordBuild(methods.Build("laptop", "/site/.publish-c")), 60)
+    for name in network.get_names(SITE):
+        network.kill_node(name)
+        shutil.rmtree(directory := network.get_data_directory(name))
+        directory.mkdir()
+        network.start_all()
+        wait_until(lambda directory=directory: list(directory.glob("build-records/*.v1")))
+    assert "laptop:/site/.publish-c" in run_erasure(network).stdout
+
+
 def test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store(network):
     disks = save_group(network, SITE)
     ages.publish_rows(network, SITE, "s2", 11, retire_previous=True)
@@ -102,3 +114,9 @@ def test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store(netwo
     result = run_erasure(network)
     assert result.returncode == 1 and "site restore" in result.stdout
     assert lost_store.exists()
+
+    shutil.rmtree(lost_store)
+    run_command("site", "restore", network.directory / SITE, "--yes")
+    assert "--erased-machine others" in run_erasure(network).stdout
+    wait_until(lambda: run_erasure(network, "--erased-machine", "others").returncode == 0)
+    assert run_erasure(network).returncode == 0

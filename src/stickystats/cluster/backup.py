@@ -62,7 +62,9 @@ from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
 from stickystats.site.server.backup_marker import write_backup_marker
+from stickystats.site.server.builds import UNKNOWN_BUILDS, BuildRecords
 from stickystats.site.server.keys_file import load_keys
+from stickystats.site.server.methods import RecordBuild
 from stickystats.site.state.administration import OutdatedKeys
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 from stickystats.store.page_cache import evict_cached_pages
@@ -176,6 +178,7 @@ def restore_backup(
                 write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, encoded)
             else:
                 write_backup_marker(work_directory, restored.data_directory)
+                BuildRecords(restored.data_directory).save_record(RecordBuild(UNKNOWN_BUILDS))
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description

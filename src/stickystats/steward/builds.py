@@ -30,16 +30,20 @@ def create_build_directory(client: StewardClient, site_directory: Path) -> Itera
         with suppress(BlockingIOError):
             erase_build(client, build)
     path = site_directory.resolve() / f"{BUILD_DIRECTORY_PREFIX}{secrets.token_hex(8)}"
-    request = RecordBuild(Build(socket.gethostname(), str(path)))
+    build = Build(socket.gethostname(), str(path))
     with _lock_directory(site_directory, fcntl.LOCK_SH):
         path.mkdir(mode=0o700)  # Before its record, which must always name a build or a tombstone.
         try:
-            results = client.call_replicas(request, RECORD_TIMEOUT_S).values()
-            if all(isinstance(result, RpcError) for result in results):
-                client.call_leader(request)
+            record_build(client, build)
             yield path
         finally:
-            _erase_locked_build(client, request.build)
+            _erase_locked_build(client, build)
+
+
+def record_build(client: StewardClient, build: Build) -> None:
+    results = client.call_replicas(RecordBuild(build), RECORD_TIMEOUT_S).values()
+    if all(isinstance(result, RpcError) for result in results):
+        client.call_leader(RecordBuild(build))
 
 
 def erase_build(client: StewardClient, build: Build) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.builds import list_local_builds
+from stickystats.site.server.builds import UNKNOWN_BUILDS, list_local_builds
 from stickystats.site.server.methods import Build, EraseRetiredStores, ListBuilds
 from stickystats.steward.builds import erase_build, forget_build
 from stickystats.steward.client import StewardClient
@@ -47,6 +47,12 @@ def erase_retired_rows(
         is_erased_after_move = build in local_builds and Path(build.path).name in erased_names
         if is_erased_after_move or build.machine in erased_machines:
             forget_build(client, build)
+        elif build == UNKNOWN_BUILDS:
+            failures[location] = (
+                "a restore lost the list of unfinished commands; run `site erasure` in each other "
+                "copy of the site's directory, if there is one, and then pass "
+                f"--erased-machine {build.machine}"
+            )
         else:
             failures[location] = (
                 f"a `site publish` or `site validate` has not finished; run `site erasure` on "

@@ -20,12 +20,14 @@ from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id, list_drawn_ids
 from stickystats.query.schema import decode_schema, is_schema_subset
 from stickystats.site.server.audit_server import GetAuditHead
+from stickystats.site.server.builds import UNKNOWN_BUILDS
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
 from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
 from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.restore import merge_snapshots, sort_views
 from stickystats.steward.audit_report import iterate_events
+from stickystats.steward.builds import record_build
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import Comparison, Difference, Source
 
@@ -182,6 +184,7 @@ class RestorePlan:
         for command in chain(self._approvals, _create_release_commands(self._comparison)):
             event_number = client.submit_command(command)
         if self._position is not None:
+            record_build(client, UNKNOWN_BUILDS)
             resume = commands.Resume(
                 self._position,
                 self._views,

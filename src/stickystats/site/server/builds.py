@@ -12,12 +12,24 @@ from pathlib import Path
 import msgspec
 
 from stickystats.runtime.files import write_private_file
+from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
-from stickystats.site.server.methods import Build, ListBuilds, RecordBuild, register_method
+from stickystats.site.server.methods import (
+    Build,
+    Channel,
+    ListBuilds,
+    RecordBuild,
+    call_method,
+    register_method,
+)
 from stickystats.site.server.stores import list_directory
 from stickystats.store.presence import is_present
 
 BUILD_DIRECTORY_PREFIX = ".publish-"
+# Stands for the records that a restore has lost, until the steward states that they are erased.
+UNKNOWN_BUILDS = Build("others", f"{BUILD_DIRECTORY_PREFIX}*")
+COPY_INTERVAL_S = 1.0
+COPY_TIMEOUT_S = 10.0
 
 
 def list_local_builds(site_directory: Path) -> list[Build]:
@@ -34,15 +46,29 @@ class BuildRecords:
         self._site_directory = data_directory.parent.parent  # In the default layout.
         # One thread, so that a record's deletion cannot overtake its slow write.
         self._writer = ThreadPoolExecutor(1, "build-records")
+        self._erased_builds: set[Build] = set()
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, RecordBuild, self.record_build)
-        register_method(transport, ListBuilds, lambda _: asyncio.to_thread(self._list_builds))
+        register_method(transport, ListBuilds, lambda it: asyncio.to_thread(self._list_builds, it))
 
     async def record_build(self, request: RecordBuild) -> None:
-        await asyncio.wrap_future(self._writer.submit(self._save_record, request))
+        if request.is_erased:
+            self._erased_builds.add(request.build)
+        await asyncio.wrap_future(self._writer.submit(self.save_record, request))
 
-    def _save_record(self, request: RecordBuild) -> None:
+    async def copy_records(self, peer: Channel) -> None:
+        """Copy a peer's records once, so that they outlast the replacement of each disk in turn."""
+        while True:
+            try:
+                for build in await call_method(peer, ListBuilds(False), COPY_TIMEOUT_S):
+                    if build not in self._erased_builds:
+                        await self.record_build(RecordBuild(build))
+                return
+            except (RpcError, OSError):
+                await asyncio.sleep(COPY_INTERVAL_S)
+
+    def save_record(self, request: RecordBuild) -> None:
         content = msgspec.json.encode(request.build)
         path = self._directory / f"{hashlib.sha256(content).hexdigest()[:32]}.v1"
         if request.is_erased:
@@ -51,10 +77,10 @@ class BuildRecords:
             self._directory.mkdir(mode=0o700, exist_ok=True)
             write_private_file(path, content)
 
-    def _list_builds(self) -> list[Build]:
+    def _list_builds(self, request: ListBuilds) -> list[Build]:
         builds = []
         # Versions up to 0.5.0 kept no records.
-        if is_present(self._site_directory / "group.toml"):
+        if request.includes_unrecorded and is_present(self._site_directory / "group.toml"):
             builds += list_local_builds(self._site_directory)
         for path in list_directory(self._directory):
             try:

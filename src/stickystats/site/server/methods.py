@@ -161,6 +161,8 @@ class RecordBuild(Request[None], frozen=True):
 class ListBuilds(Request[list[Build]], frozen=True):
     """Return the builds that the replica does not know to be erased."""
 
+    includes_unrecorded: bool = True  # Those that it finds in its own site directory.
+
 
 class ListStoreFiles(Request[dict[FileName, Offset] | Literal["verifying"] | None], frozen=True):
     """Return the size in bytes of each file; empty if the store is missing or damaged.

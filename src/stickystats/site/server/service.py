@@ -108,7 +108,10 @@ def _start_services(
     cleanup.callback(drift_monitor.close)
     store_sync.register_methods(transport)
     source_checks.register_methods(transport)
-    BuildRecords(config.data_directory).register_methods(transport)
+    build_records = BuildRecords(config.data_directory)
+    build_records.register_methods(transport)
+    for peer in peers.values():
+        task_group.create_task(build_records.copy_records(peer))
     AuditServer(replica).register_methods(transport)
     key_replacement = KeyReplacement(replica, config.name, peers)
     key_replacement.register_methods(transport)
