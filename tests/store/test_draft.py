@@ -242,3 +242,12 @@ def test_other_column_proves_the_decimal_separator(tmp_path):
     _, weight, density = parse_schema(draft.text).columns
     assert (weight.type, density.scale, draft.warnings) == ("integer", 3, [])
     assert weight.maximum >= 3600
+
+
+def test_column_that_is_empty_in_the_sample_is_declared(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickystats.store.ingest.draft.schema.MAX_SAMPLE_ROWS", 50)
+    paths = []
+    for start, value in ((0, ""), (50, "yes")):
+        rows = "".join(f"{key},40,{value}\n" for key in range(start, start + 50))
+        paths.append(write_csv(tmp_path, "id,age,smoker\n" + rows, f"{start}.csv"))
+    assert parse_schema(draft_schema(paths).text).get_column("smoker").type == "boolean"

@@ -251,6 +251,7 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("left(v, 4)::INT = 2024", ["2024-03-15", "2023-03-15"]),
         ("split_part(v, '.', 3)::INT = 2024", ["15.03.2024", "15.03.2023"]),
         ("regexp_matches(v, 'iron (', 'l')", ["iron (oral)", "zinc"]),
+        ("v IN ('2089-1', '13457-7')", ["2089-1", "2093-3"]),
         ("v = 'N'", ["N", "H"]),
         ("v = 'positive'", ["positive", "7.0"]),
         ("v COLLATE nocase = 'FEMALE'", ["Female", "MALE"]),
@@ -789,3 +790,10 @@ def test_empty_parts_and_hive_partitions_can_be_equal(load_query):
     files = {f"t/year={year}/1.parquet": {"id": ["1"]} for year in (2023, 2024)}
     files |= dict.fromkeys(["t/1.csv", "t/2.csv"], "id,year\n")
     assert load_query(COUNT_QUERY.format(""), files) == [20]
+
+
+def test_result_can_be_ordered_after_a_common_table_expression(load_query):
+    sql, files = "WITH u AS (FROM t) FROM u ORDER BY id", {"t.csv": "id,x\n9,1\n10,2\n"}
+    assert load_query(sql, files) == [10, 20]
+    with pytest.raises(LoadError, match="compares or sorts it"):
+        load_query(f"{sql} LIMIT 1", files)

@@ -36,6 +36,7 @@ from stickystats.store.ingest.values import OUT_OF_RANGE
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_SAMPLE_ROWS = 200_000
+MIN_SAMPLE_VALUES = 100  # Per column. Later rows join the sample until a column has these.
 MAX_NAME_LENGTH = 128
 
 # "None" marks a missing number, but beside "Mild" it is a value, and so is "-" beside "+".
@@ -219,21 +220,45 @@ def _read_sample(sources: Sequence[Source]) -> _Sample:
     ]:
         raise LoadError(f"{sources[0].name}: columns {repeated} have one name; rename them")
     sample = []
-    row_count = 0
+    row_count, value_counts = 0, dict.fromkeys(names, 0)
     for source in sources:
         matches = {name: find_headers(source, name) for name in names}
         headers_by_name = {name: it[0] for name, it in matches.items() if len(it) == 1}
         for batch in source.read_batches(list(dict.fromkeys(headers_by_name.values()))):
-            table = batch.table
-            sample.append(
-                {name: table[it].combine_chunks() for name, it in headers_by_name.items()}
-            )
-            row_count += table.num_rows
-            if row_count >= MAX_SAMPLE_ROWS:
+            arrays = {
+                name: batch.table[it].combine_chunks() for name, it in headers_by_name.items()
+            }
+            indexes: set[int] = set()
+            for name in (it for it in arrays if value_counts[it] < MIN_SAMPLE_VALUES):
+                value_indexes = _find_value_indexes(arrays[name])[:MIN_SAMPLE_VALUES].tolist()
+                value_counts[name] += len(value_indexes)
+                indexes.update(value_indexes)
+            if row_count < MAX_SAMPLE_ROWS:
+                sample.append(arrays)
+            elif indexes:
+                sample.append(
+                    {
+                        name: pa.concat_arrays([it[index : index + 1] for index in sorted(indexes)])
+                        for name, it in arrays.items()
+                    }
+                )
+            row_count += batch.table.num_rows
+            if row_count >= MAX_SAMPLE_ROWS and min(value_counts.values()) >= MIN_SAMPLE_VALUES:
                 return sample
     if row_count == 0:
         raise LoadError("the sources have no rows to draft a schema from")
     return sample
+
+
+def _find_value_indexes(array: pa.Array) -> np.ndarray:
+    """Return the indexes of the non-empty fields. Those of an unsupported type all count."""
+    if is_list_type(array.type):
+        return np.flatnonzero(array.value_lengths().fill_null(0))
+    try:
+        texts, indexes = encode_dictionary(array)
+    except ColumnTypeError:
+        return np.arange(len(array))
+    return np.flatnonzero(np.array([bool(text.strip()) for text in texts])[indexes])
 
 
 def _profile_columns(sample: _Sample) -> dict[str, _Profile]:

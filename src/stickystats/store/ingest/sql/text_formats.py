@@ -42,6 +42,8 @@ def has_dates(texts: Collection[str]) -> bool:
 def _may_be_date(text: str) -> bool:
     if text.isdigit():
         return text.startswith(("19", "20")) and bool(spelling.parse_date(text))
+    if re.fullmatch(r"20[5-9]\d-\d", text):  # LOINC's 2093-3 is no month.
+        return False
     is_prose = len(re.findall(r"[^\W\d]+", text)) > 3
     is_calendar = CALENDAR_TEXT.search(text) and not is_prose
     return bool(is_calendar or ISO_TIME.fullmatch(text) or YEAR_AND_PERIOD.fullmatch(text))

@@ -122,8 +122,8 @@ class PlanTracer:
         self._tables = {name: it for name, it in self._tables.items() if isinstance(name, str)}
         # The order of the result's rows has no effect on a load.
         final = plan
-        while final["type"] == "LOGICAL_PROJECTION":
-            final = final["children"][0]
+        while final["type"] in ("LOGICAL_PROJECTION", "LOGICAL_MATERIALIZED_CTE"):
+            final = final["children"][-1]
         final.pop("orders", None)
         self._result = self._trace_operator(plan)
         return self._uses
