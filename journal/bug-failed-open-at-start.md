@@ -10,5 +10,5 @@ No such fault lost data or changed an answer.
 
 **Test.** `tests/recovery/test_start_faults.py`.
 
-**What failed.** Failing every `lstat` took 380 s for the backup and restore alone, on a busy machine, and found nothing.
-Many of those calls resolve a path, so the sweep now omits the `lstat` of a directory.
+**What failed.** Failing every such call took 380 s for the backup and restore alone, on a busy machine, and found nothing.
+So a repeated `stat` or `opendir` of a path now fails only if the variable `FAIL_REPEATED_STATS` is set.

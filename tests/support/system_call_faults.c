@@ -11,6 +11,7 @@
 #include <stdarg.h>
 #include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -30,8 +31,21 @@ void set_fault(const char *path, int call_index, int mode_index, int descriptor)
     target_pid = getpid();
 }
 
+/* A repeated stat or opendir of a path fails only with FAIL_REPEATED_STATS, which takes longer. */
+static int is_skipped_stat(const char *call, const char *path) {
+    static atomic_bool is_seen[1 << 20];
+    if (!(strstr(call, "stat") || strstr(call, "opendir")) || getenv("FAIL_REPEATED_STATS"))
+        return 0;
+    unsigned hash = call[0];
+    while (*path)
+        hash = 31 * hash + *path++;
+    return atomic_exchange(&is_seen[hash % (sizeof is_seen / sizeof *is_seen)], 1);
+}
+
 static int inject_path_fault(const char *call, const char *path) {
     if (getpid() != target_pid || strncmp(path, directory, strlen(directory)) != 0)
+        return 0;
+    if (call_count <= failing_index && is_skipped_stat(call, path))
         return 0;
     int index = call_count++;
     if (index < failing_index || (index > failing_index && mode == ONCE))
@@ -84,15 +98,8 @@ WRAP_CALL(int, rename, inject_path_fault, (const char *file, const char *target)
 WRAP_CALL(int, unlink, inject_path_fault, (const char *file))
 WRAP_CALL(int, mkdir, inject_path_fault, (const char *file, mode_t permissions), permissions)
 WRAP_CALL(int, stat64, inject_path_fault, (const char *file, struct stat64 *status), status)
+WRAP_CALL(int, lstat64, inject_path_fault, (const char *file, struct stat64 *status), status)
 WRAP_CALL(int, fstat64, inject_descriptor_fault, (int file, struct stat64 *status), status)
-
-/* Resolving a path repeats this call for each parent directory, so only other files get faults. */
-int lstat64(const char *file, struct stat64 *status) {
-    int is_directory = GET_ORIGINAL(lstat64)(file, status) == 0 && S_ISDIR(status->st_mode);
-    if (!is_directory && inject_path_fault("lstat64", file))
-        return -1;
-    return GET_ORIGINAL(lstat64)(file, status);
-}
 
 int fstatat64(int parent, const char *file, struct stat64 *status, int flags) {
     if (inject_relative_fault("fstatat64", parent, file))
