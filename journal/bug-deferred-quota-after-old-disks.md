@@ -10,7 +10,7 @@ charges, and defers the quota until the release is recovered.
    free repeat then paid it.
 
 **Fix.** Every charge that costs no quota defers it, since a rollback can go undetected. A release that is
-published again pays its own deferred charge.
+published again after a rollback pays its own deferred charge.
 
 **Test.** `test_recovered_release_costs_quota_once_although_its_attempt_has_ended` and
 `test_recovered_repeat_of_a_republished_release_stays_free`. It was not shown on real processes.
@@ -18,4 +18,5 @@ published again pays its own deferred charge.
 **Cost.** One record per draw that is charged without a release. If a later release uses that draw, and is itself lost and
 recovered, its analyst pays for the draw, although it was free at first.
 
-**What failed.** Deferring only after a detected rollback, which the simulator refuted within 48 seeds.
+**What failed.** Deferring only after a detected rollback, which the simulator refuted within 48 seeds. Charging every
+readmitted request its deferred quota, which overspent a quota with no rollback of the coordinator.

@@ -70,12 +70,25 @@ def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(
         assert account.charged == log.dataset.accounts[SITES[0]].charged
 
 
+def test_readmission_without_a_rollback_costs_only_the_reserved_quota():
+    log = CoordinatorLog()
+    log.create_analyst("ada", "1")
+    old = log.requests[log.admit_count({"rho": 1}, "ada").release_id]
+    fields = (old.release_id, old.attempt, {}, Refusal("site_policy", ""), SITES)
+    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
+    account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
+    reserved = account.reserved
+    log.publish_release(old.release_id)
+    assert account.charged == reserved
+
+
 def test_recovered_repeat_of_a_republished_release_stays_free():
     log = CoordinatorLog()
     for name in ("ada", "ben"):
         log.create_analyst(name, "5")
     old = log.requests[log.admit_count({"rho": 1}, "ada").release_id]
     record_rollback(log.machine.state)  # The lost entries have published `old`, and then a repeat.
+    log.start_incarnation()
     fields = (old.release_id, old.attempt, {}, Refusal("site_policy", ""), SITES[:1])
     log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
     log.publish_release(old.release_id)

@@ -1,7 +1,7 @@
 """Analysts: they use a coordinator replica as the HTTP API does, and check what they get."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 
 from stickystats.coordinator.commit.attempts import combine_refusals
@@ -320,6 +320,8 @@ class Analysts:
             self._world.counters["no vote lost"] += is_no_vote_lost
             has_cause = is_no_vote_lost or any(map(self._count_closed_attempts, lifetimes))
             has_cause |= is_invalidated
+            # A lost drop has moved every open request, so its outcome is lost too.
+            has_cause |= self._model.has_lost_roster and any(x.predates_rollback for x in lifetimes)
         else:
             has_cause = False
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
@@ -338,7 +340,8 @@ class Analysts:
         is_pooled = bool(submission.queries[0].statistic.pooled)
         match refusal.code:
             case "budget_exceeded":
-                has_cause = any(self._is_over_budget(site, equals[0]) for site in sites)
+                first = replace(submission, started_ms=start_ms)
+                has_cause = any(self._is_over_budget(site, first) for site in sites)
             case "quota_exceeded":
                 has_cause = any(map(self._is_over_quota, equals))
             case "data_drift":

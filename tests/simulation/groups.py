@@ -216,7 +216,9 @@ class CoordinatorGroup(Group):
         for item in outcomes:
             if isinstance(item, commands.Publish):
                 parts = [*(self._document_parts[key] for key in item.part_keys), item.document]
-                self._get_model(item).check_publish(item.attempt, b"".join(parts))
+                self._get_model(item).check_publish(
+                    item.attempt, b"".join(parts), machine.state.rollback_id
+                )
             elif isinstance(item, commands.Refuse):
                 if isinstance(item, commands.Readmit):
                     world.counters["request admitted again"] += 1

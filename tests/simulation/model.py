@@ -212,6 +212,7 @@ class Model:
         self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
         self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
         self.lost_roster_version = 0  # Of the roster that was active at its rollback.
+        self.has_lost_roster = False
         self.restored_ids = set()  # Of the releases that it kept.
         self.refused_ids = set()
         self.recovered_ids = set()  # Of the recovered releases whose commit every site was sent.
@@ -221,6 +222,9 @@ class Model:
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self.settled_numbers = set()  # Of the attempts whose abort was sent to a dropped site.
+        self._republished_costs = defaultdict(
+            Decimal
+        )  # By analyst. No quota was reserved for them.
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
         self._replies_by_sizes = defaultdict(dict)  # By release ids and site.
         self._networks = {}  # By digest.
@@ -273,6 +277,7 @@ class Model:
         self.lost_closed_numbers -= attributes["closed_numbers"]
         self.lost_roster_version = self.active_rosters[-1].version
         vars(self).update(attributes)
+        self.has_lost_roster = self.lost_roster_version > self.active_rosters[-1].version
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():
             site.lost_quota_draws = site.quota_draws - draws[name][1]
@@ -496,17 +501,22 @@ class Model:
         self.closed_numbers.add(number)
         return None if was_closed or self._get_dropped_sites(attempt.roster) else attempt
 
-    def check_publish(self, number, stored_document):
+    def check_publish(self, number, stored_document, rollback_id):
         if (attempt := self._close_attempt(number)) is None:
             return
         self._record_release(attempt, stored_document, analyst := attempt.call.analyst)
         charged, quota = self.quota_charges[analyst], self.quotas.get(analyst)
-        is_within_quota = quota is None or charged <= quota
+        is_within_quota = quota is None or charged <= quota + self._republished_costs[analyst]
         require(is_within_quota, f"P4: {analyst} spent {charged} of the quota {quota}")
-        # Such a release is published again, so it pays like a recovered one.
-        for name in attempt.snapshots if attempt.call.requires_charged_draws else ():
+        if not (attempt.call.requires_charged_draws and rollback_id):
+            return
+        # A release that is published again pays like a recovered one, whatever the quota.
+        costs = []
+        for name in attempt.snapshots:
             draws = attempt.get_draws(name) & self.sites[name].deferred_draws
+            costs.append(self.sites[name].get_cost(draws))
             self._charge_quota(analyst, name, draws)
+        self._republished_costs[analyst] += max(costs)
 
     def check_recovery(self, release_id, stored_document, analyst, earlier_payers):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]

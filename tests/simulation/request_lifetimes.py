@@ -18,6 +18,8 @@ class Lifetime:
     dataset: str
     key: tuple
     ended_ms: float = inf
+    first_rollback_id: bytes = b""
+    predates_rollback: bool = False  # The log recorded a rollback while it was open.
     readmitted_numbers: set = field(default_factory=set)  # Sites refused these attempt numbers.
     rollback_ids: set = field(default_factory=set)  # At each of its provisional admissions.
     is_invalidated: bool = False  # The log recorded a rollback after a provisional admission.
@@ -52,6 +54,7 @@ class RequestLifetimes:
     def inspect_entry(self, entry, state, models):
         for lifetime in self.open_lifetimes.values():
             lifetime.is_invalidated |= bool(lifetime.rollback_ids - {state.rollback_id})
+            lifetime.predates_rollback |= lifetime.first_rollback_id != state.rollback_id
         new_ids = self._update_open_lifetimes(state)
         if isinstance(command := getattr(entry, "command", None), commands.Admit):
             outcome = state.sessions[entry.origin].outcomes.get(entry.sequence)
@@ -81,7 +84,8 @@ class RequestLifetimes:
         new_ids = [key for key in state.requests if key not in self.open_lifetimes]
         for release_id in new_ids:
             request = state.requests[release_id]
-            self._lifetimes.append(Lifetime(request.dataset, get_request_key(request.definitions)))
+            fields = (request.dataset, get_request_key(request.definitions))
+            self._lifetimes.append(Lifetime(*fields, first_rollback_id=state.rollback_id))
             self.open_lifetimes[release_id] = self._lifetimes[-1]
         for release_id in ended_ids:
             ended = self.open_lifetimes.pop(release_id)
@@ -90,4 +94,5 @@ class RequestLifetimes:
                 if (successor.dataset, successor.key) == (ended.dataset, ended.key):
                     successor.readmitted_numbers |= ended.readmitted_numbers
                     successor.rollback_ids |= ended.rollback_ids
+                    successor.predates_rollback |= ended.predates_rollback
         return new_ids

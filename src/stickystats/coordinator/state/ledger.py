@@ -195,7 +195,7 @@ class Ledger:
             self.quotas.add_charge(analyst, dataset, network.record.roster_id, amounts)
 
     def publish(self, request: Request) -> None:
-        if request.requires_charged_draws:
+        if request.requires_charged_draws and self._state.rollback_id:
             self.charge_deferred_quota(request)
         amounts = self.charge(request, request.network_snapshot_id)
         account = self.quotas.get_account(request.analyst, request.dataset)
