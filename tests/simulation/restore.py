@@ -110,6 +110,10 @@ class Restore:
             return self._get_answer(self._query_history(request))
         return self._get_answer(self._read_site(lambda site: run_handler(site, request)))
 
+    def call_replicas(self, request, timeout_s):
+        """These replicas have no files, so they acknowledge the record of a build and drop it."""
+        return {"replica": b""}
+
     def read_ledger(self):
         return self._get_answer(self._read_site(list_ledger_entries))
 

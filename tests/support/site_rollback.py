@@ -50,6 +50,10 @@ class DirectStewardClient:
         self._coordinator.exchange_messages(silent_site=self._silent_site)
         return pages[0]
 
+    def call_replicas(self, request, timeout_s):
+        """These replicas have no files, so they acknowledge the record of a build and drop it."""
+        return {"replica": b""}
+
     def read_ledger(self):
         return list_ledger_entries(self._site.application)
 
