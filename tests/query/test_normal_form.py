@@ -136,3 +136,26 @@ def test_mean_omits_a_null_test_that_results_from_merging_two_leaves():
         "(hba1c >= 7 OR hba1c IS NULL AND age < 80) AND (age > 64 OR hba1c IS NOT NULL))"
     )
     assert normalize_where(where, **MEAN) == normalize_where("sex <> 'male'", **MEAN)
+
+
+@pytest.mark.parametrize("kind", ["mean", "count"])
+def test_statistics_share_the_work_on_a_cohort_of_overlapping_code_lists(kind):
+    columns = [f'lab{index} = {{ type = "integer", min = 0, max = 99 }}' for index in range(50)]
+    lines = ['dataset = "d"', 'key = "id"', "[columns]", 'dx = { type = "codes" }', *columns]
+    schema = parse_schema("\n".join(lines))
+    codes = [repr(f"C{number // 10}.{number % 10}") for number in range(100, 990)]
+    slices = [(429, 579), (354, 504), (311, 348), (297, 447), (53, 203), (258, 295)]
+    cohort = "NOT ({0} AND {4} AND {3}) AND ({1} OR ({2} AND {5}))".format(
+        *(f"has_code(dx, {', '.join(codes[start:stop])})" for start, stop in slices)
+    )
+    statistics = [
+        {"kind": kind, "rho": 1, "where": cohort}
+        | ({"column": f"lab{it}"} if kind == "mean" else {"where": f"{cohort} AND lab{it} > 5"})
+        for it in range(50)
+    ]
+
+    def define_last_statistic(items):
+        request = ReleaseRequest(dataset="d", statistics=items)
+        return canonicalize_request(request, schema, Pooling("rho", 1, None, 2))[-1]
+
+    assert define_last_statistic(statistics) == define_last_statistic(statistics[-1:])

@@ -33,6 +33,7 @@ class Normalizer:
         self._form_version = form_version
         self._simplifier = simplifier
         self._results: dict[tuple[Predicate, str | None], Predicate] = {}
+        self._reduced_nodes: dict[Predicate, Predicate] = {}
 
     def normalize_predicate(self, predicate: Predicate, non_null_name: str | None) -> Predicate:
         """`predicate` is simplified. Rows with a null in column `non_null_name` do not matter."""
@@ -47,7 +48,10 @@ class Normalizer:
         result = self._normalize_node(predicate, non_null_name)
         if result == predicate:
             return predicate
-        result = self._simplifier.simplify_predicate(result)
+        step_count = self._simplifier.step_count
+        result = self._simplifier.simplify_predicate(result, self._reduced_nodes)
+        # As in `_add_steps`, this work is not proportional to the text.
+        self._simplifier.raise_step_limit(self._simplifier.step_count - step_count)
         return predicate if _exceeds_filter_limits(result, predicate) else result
 
     def _normalize_node(self, node: Predicate, non_null_name: str | None) -> Predicate:

@@ -42,6 +42,7 @@ from stickystats.query.truth_table import MAX_LEAVES, find_constant
 
 _LEAF_TYPES = frozenset((RangeSet, HasCode))
 _Operator = type[And] | type[Or]
+_Cache = dict[Predicate, Predicate] | None
 # Leaves that are known to be true, by column.
 _Facts = dict[str, list[Leaf]]
 
@@ -78,10 +79,11 @@ class Simplifier:
                 f"{self._step_limit:,} steps; split or simplify the request"
             )
 
-    def simplify_predicate(self, predicate: Predicate) -> Predicate:
+    def simplify_predicate(self, predicate: Predicate, cache: _Cache = None) -> Predicate:
+        """With a `cache`, a subtree that an earlier call had takes no steps in pass 2."""
         if isinstance(predicate, And) and _LEAF_TYPES.issuperset(map(type, predicate.terms)):
             return self._simplify_by_column(predicate)
-        return self._reduce_tree(self._merge_tree(predicate))
+        return self._reduce_tree(self._merge_tree(predicate), cache)
 
     def assume_not_null(self, predicate: Predicate, column: Column) -> Predicate:
         """Simplify a canonical predicate further, for the rows in which `column` is not null."""
@@ -156,13 +158,18 @@ class Simplifier:
             return self._merge_terms(type(node), list(map(self._merge_tree, node.terms)))
         return self._fold_leaf(node)
 
-    def _reduce_tree(self, node: Predicate) -> Predicate:
+    def _reduce_tree(self, node: Predicate, cache: _Cache) -> Predicate:
         if not isinstance(node, Compound):
             return node
-        terms = tuple(map(self._reduce_tree, node.terms))
-        return self._reduce_node(
+        if cache and (cached := cache.get(node)) is not None:
+            return cached
+        terms = tuple([self._reduce_tree(term, cache) for term in node.terms])
+        result = self._reduce_node(
             node if terms == node.terms else self._merge_terms(type(node), terms)
         )
+        if cache is not None:
+            cache[node] = result
+        return result
 
     def _fold_leaf(self, node: Predicate) -> Predicate:
         if not isinstance(node, RangeSet):
