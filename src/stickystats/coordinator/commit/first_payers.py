@@ -80,10 +80,21 @@ class FirstPayers:
                 }
                 requests = yield from read_votes(self._run, site, tuple(commits))
                 for commit, request in zip(commits.values(), requests, strict=True):
-                    draws = self._commits[site, request.dataset, request.snapshot]
-                    for drawn_id in list_drawn_ids(request.definitions, commit.restricted_ids):
-                        draws.setdefault(drawn_id, (commit.sequence, request.analyst))
+                    source = (site, request.dataset, request.snapshot)
+                    self.add_commit(source, commit, request.definitions, request.analyst)
                 cursors[site] = max(page.next_sequence or ends[site], cursors[site] + 1)
+
+    def add_commit(
+        self,
+        source: tuple[str, str, str],
+        commit: recovery.AttemptEvent,
+        definitions: Sequence[bytes],
+        analyst: str,
+    ) -> None:
+        """Call for a commit of `skipped_ids` whose release is not recovered after all."""
+        draws, item = self._commits[source], (commit.sequence, analyst)
+        for drawn_id in list_drawn_ids(definitions, commit.restricted_ids):
+            draws[drawn_id] = min(item, draws.get(drawn_id, item))
 
     def find_analyst(self, source: tuple[str, str, str], drawn_id: bytes, sequence: int) -> str:
         """Return who committed the draw before `sequence` at (site, dataset, snapshot), or ""."""

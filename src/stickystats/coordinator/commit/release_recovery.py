@@ -7,7 +7,7 @@ that a site whose own rollback lost the values computes them again, and votes.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import product
 
@@ -212,6 +212,7 @@ class ReleaseRecovery:
             groups[lost.network.record.roster_id][lost.release.release_id] = lost
         for roster_id, releases in groups.items():
             sites = self._machine.archive.get_roster(roster_id).site_names
+            published = []
             try:
                 self._check_roster(roster_id)
                 yield from self._find_commits(releases, sites)
@@ -226,6 +227,19 @@ class ReleaseRecovery:
                     yield from self._recover_batch(batch, sites)
             except RecoveryError as error:
                 self._failure_counts[str(error)] += sum(map(self._is_lost, releases))
+            self._add_unsaved_commits(published)
+
+    def _add_unsaved_commits(self, releases: Iterable[_LostRelease]) -> None:
+        for lost in releases:
+            if not isinstance(self._machine.get_release(lost.release.release_id), Saved):
+                dataset, snapshots = lost.network.record.dataset, lost.network.snapshots_by_site
+                for site, commit in lost.commits.items():
+                    self._first_payers.add_commit(
+                        (site, dataset, snapshots[site]),
+                        commit,
+                        lost.release.definitions,
+                        lost.analyst,
+                    )
 
     def _check_roster(self, roster_id: bytes) -> None:
         """Alone in a roster of its own invention, a site could forge a whole release."""
@@ -274,6 +288,7 @@ class ReleaseRecovery:
     def _recover_batch(self, batch: list[_LostRelease], sites: list[str]) -> Task[None]:
         for site in sites:
             yield from self._repeat_restored_releases(batch, site)
+        all_releases = set(batch)
         while batch := [lost for lost in batch if self._is_lost(lost.release.release_id)]:
             queries = {
                 site: recovery.SealReleases(_list_committed_releases(batch, site)) for site in sites
@@ -286,6 +301,7 @@ class ReleaseRecovery:
                 if index < len(batch)
             }
             if not failed_sites:
+                self._add_unsaved_commits(all_releases.difference(batch))
                 return (
                     yield from self._save_batch(batch, [answers[site].sealed for site in sites])
                 )
@@ -296,6 +312,7 @@ class ReleaseRecovery:
                 )
                 self._failure_counts[cause] += 1
             batch = [lost for index, lost in enumerate(batch) if index not in failed_sites]
+        self._add_unsaved_commits(all_releases)
 
     def _list_possible_contexts(self, lost: _LostRelease) -> tuple[tuple[int, int], ...]:
         """Return the contexts in which the release may have been canonicalized, its own first.
