@@ -6,6 +6,7 @@ from stickystats.coordinator.commit import scheduler as limits
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.scheduler import Scheduler
 from stickystats.coordinator.state.model import Request, Requester
+from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES
 from stickystats.query.weight import MAX_LIGHT_VALUES
 
 HEAVY = 20_000
@@ -45,6 +46,16 @@ def test_analysts_alternate_within_the_window():
     started = queue.start_all()
     assert started[:5] == [first[0], second[0], first[1], second[1], first[2]]
     assert len(started) == limits.MAX_ACTIVE_ATTEMPTS
+
+
+@pytest.mark.parametrize("site_count", [262, 1000])
+def test_window_bounds_the_vote_signatures_that_a_new_leader_sends(site_count):
+    queue, signatures = Queue(site_count), bytes(site_count * VOTE_SIGNATURE_BYTES)
+    for _ in range(limits.MAX_ACTIVE_ATTEMPTS):
+        request = queue.add("ana")
+        request.vote_signatures[request.attempt] = signatures
+    sent_bytes = len(queue.start_all()[1:]) * site_count * len(signatures)
+    assert 0 < sent_bytes <= limits.MAX_ACTIVE_BYTES
 
 
 def test_flood_of_heavy_attempts_runs_one_at_a_time_beside_another_analyst():

@@ -103,9 +103,11 @@ class Scheduler:
         self._queues.move_to_end(self._queued[request.attempt][1])
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
+        # A repeated prepare sends every site's vote signature to every site.
+        size_bytes = site_count * sum(map(len, request.vote_signatures.values()))
         if not is_heavy(request):
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
-        size_bytes = site_count * (request.size_bytes + reply_bytes)
+        size_bytes += site_count * (request.size_bytes + reply_bytes)
         self._active_bytes[request.attempt] = size_bytes
         self._update_usage(request, 1, size_bytes)
 
