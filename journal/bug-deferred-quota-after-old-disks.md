@@ -20,3 +20,5 @@ recovered, its analyst pays for the draw, although it was free at first.
 
 **What failed.** Deferring only after a detected rollback, which the simulator refuted within 48 seeds. Charging every
 readmitted request its deferred quota, which overspent a quota with no rollback of the coordinator.
+
+A readmission now charges the quota itself: see `bug-readmitted-request-skips-quota.md`.

@@ -14,8 +14,8 @@ A draw that one of those had committed is charged to that analyst, site by site.
 **Rejected.** A commit's own cost does not say which of its draws were free. The vote that first computed a draw does
 not name the payer either, since it may have been refunded.
 
-**What failed.** At first that reading skipped every release that the run was about to recover. The simulator found one that
-was then not saved, so a later analyst paid. Such a release now counts too.
+**What failed.** At first that reading skipped every release that the run was about to recover. If a site then could not seal one,
+a later analyst paid. Such a release now counts too.
 
 **Test.** `tests/coordinator/test_first_payers.py`.
 

@@ -75,9 +75,10 @@ def test_readmission_without_a_rollback_costs_only_the_reserved_quota():
     log.create_analyst("ada", "1")
     old = log.requests[log.admit_count({"rho": 1}, "ada").release_id]
     fields = (old.release_id, old.attempt, {}, Refusal("site_policy", ""), SITES)
-    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
     account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
     reserved = account.reserved
+    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
+    assert account.charged + account.reserved == reserved
     log.publish_release(old.release_id)
     assert account.charged == reserved
 
@@ -97,3 +98,16 @@ def test_recovered_repeat_of_a_republished_release_stays_free():
     quotas = log.machine.admission.ledger.quotas
     charges = [quotas.get_account(name, old.dataset).charged for name in ("ada", "ben")]
     assert charges == [log.dataset.accounts[SITES[0]].charged, 0]
+
+
+def test_readmitted_request_pays_for_the_charges_of_its_earlier_attempt():
+    log = CoordinatorLog()
+    log.create_analyst("ada", "5")
+    old = log.requests[log.admit_count({"rho": 1}, "ada").release_id]
+    log.apply_entry(
+        commands.Readmit(old.release_id, old.attempt, {}, Refusal("site_policy", ""), SITES)
+    )
+    log.finish_sweeps()
+    log.publish_release(old.release_id)
+    account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
+    assert account.charged == log.dataset.accounts[SITES[0]].charged

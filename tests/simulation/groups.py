@@ -220,10 +220,10 @@ class CoordinatorGroup(Group):
                     item.attempt, b"".join(parts), machine.state.rollback_id
                 )
             elif isinstance(item, commands.Refuse):
-                if isinstance(item, commands.Readmit):
+                if is_readmitted := isinstance(item, commands.Readmit):
                     world.counters["request admitted again"] += 1
                     self.lifetimes.record_readmission(item)
-                self._get_model(item).check_refuse(item.attempt, item.charged_sites)
+                self._get_model(item).check_refuse(item.attempt, item.charged_sites, is_readmitted)
         self.lifetimes.inspect_entry(entry, machine.state, world.models)
         for name, dataset in machine.state.datasets.items():
             world.models[name].schema_version = len(dataset.schemas)

@@ -619,7 +619,7 @@ class Model:
             is_exact = "sites" not in result and np.array_equal(get_totals(result).flat, expected)
             require(is_exact, "P3: the totals are not the true values plus every site's noise")
 
-    def check_refuse(self, number, charged_sites):
+    def check_refuse(self, number, charged_sites, is_readmitted=False):
         if (attempt := self._close_attempt(number)) is None:
             return
         self._counters["attempt aborted"] += 1
@@ -634,7 +634,10 @@ class Model:
             self._check_refusal_charges(attempt, charged_sites)
         self._counters["charge kept after a refusal"] += bool(charged_sites)
         for site in charged_sites:
-            self.sites[site].record_unpublished_charges(attempt.get_draws(site))
+            new_draws = attempt.get_draws(site) - self.sites[site].recorded_draws
+            self.sites[site].record_unpublished_charges(new_draws)
+            if is_readmitted:  # The request stays open, so it pays now.
+                self._charge_quota(attempt.call.analyst, site, new_draws)
 
     def _check_charged_sites(self, attempt, charged_sites):
         """A site pays only if it was sent a commit, or has lost its record of the attempt."""

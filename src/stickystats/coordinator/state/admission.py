@@ -213,7 +213,8 @@ class Admission:
             self.queue.remove_request(request)
         elif isinstance(entry, Refuse):
             if entry.charged_sites:
-                self._charge_sites(request, entry.charged_sites)
+                costs_quota = isinstance(entry, Readmit) and bool(self._state.rules_version)
+                self._charge_sites(request, entry.charged_sites, costs_quota)
             self.ledger.refund(request)
             if isinstance(entry, Readmit):
                 request.requires_charged_draws |= entry.requires_charged_draws
@@ -531,11 +532,14 @@ class Admission:
             record = self._archive.get_network(request.network_snapshot_id).record
             self._archive.add_inherited_contexts(request.release_id, [record.context])
 
-    def _charge_sites(self, request: Request, sites: tuple[str, ...]) -> None:
+    def _charge_sites(self, request: Request, sites: tuple[str, ...], costs_quota: bool) -> None:
         """Record charges that only `sites` made, under a network snapshot of those sites alone."""
         partial_id = self._archive.put_partial_network(request.network_snapshot_id, sites)
-        self.ledger.defer_quota(request, partial_id)
-        self.ledger.charge(request, partial_id)
+        if costs_quota:  # While it is reserved: the next attempt reserves none for charged draws.
+            self.ledger.charge_with_quota(request, partial_id)
+        else:
+            self.ledger.defer_quota(request, partial_id)
+            self.ledger.charge(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)
 
     def _add_to_catalogue(

@@ -124,6 +124,12 @@ class Ledger:
         self.budgets.add_amounts(request.dataset, amounts, charged_sign=1, reserved_sign=-1)
         return _get_quota_amounts(request, amounts, uncharged)
 
+    def charge_with_quota(self, request: Request, partial_network_id: bytes) -> None:
+        """As `charge`, and charge the payer's quota at the sites of `partial_network_id`."""
+        amounts = self.charge(request, partial_network_id)
+        costs = {site: amounts.get_amount(site) for site in amounts.sites}
+        self._charge_quota(request, SiteAmounts(amounts.sites, 0, costs))
+
     def charge_site(self, dataset: str, statistic_id: bytes, network_id: bytes, cost: int) -> bool:
         """Charge one draw outside any request; return whether it was uncharged.
 
