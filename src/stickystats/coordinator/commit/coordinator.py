@@ -84,6 +84,8 @@ class Coordinator:
         self._closed_ids: list[bytes] = []
         self._links: dict[str, Link] = {}
         self._unacknowledged: dict[Link, int] = {}  # With the offer version that the site has.
+        # By site with a proposed event that is not yet applied: the history queries that await it.
+        self._event_waiters: dict[str, list[Callable[[], None]]] = {}
         self._proposed_events: dict[str, int] = {}
         self._site_offer_versions: dict[str, int] = {}
         self._history_query_counts: Counter[str] = Counter()
@@ -178,6 +180,8 @@ class Coordinator:
         if isinstance(entry, commands.RecordSiteEvent) and self.driver is not None:
             link = self.get_link(entry.site)
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
+            if entry.event.number >= self._proposed_events.get(entry.site, 0):
+                self._notify_event_waiters(entry.site)
         elif isinstance(entry, commands.CheckSite) and self.driver is not None:
             self.driver.on_link_up(self.get_link(entry.site))
         elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
@@ -194,6 +198,8 @@ class Coordinator:
         self.driver = self.recoveries = None
         self._unacknowledged.clear()
         self._proposed_events.clear()
+        for site in list(self._event_waiters):
+            self._notify_event_waiters(site)
         if not is_leader:
             return
         machine = self.machine
@@ -353,6 +359,7 @@ class Coordinator:
             # If the site is rolled back before this entry applies, its next call must show that.
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
+            self._event_waiters.setdefault(link.name, [])
             self._propose(commands.RecordSiteEvent(link.name, event, drained_ids))
 
     def _has_incarnation(self) -> bool:
@@ -418,6 +425,8 @@ class Coordinator:
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:
+            if link.name in self._event_waiters:  # The page's position would cover that event.
+                return self._event_waiters[link.name].append(answer_query)
             self._history_query_counts[link.name] -= 1
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
@@ -478,6 +487,10 @@ class Coordinator:
         if link.position is None or (logged and logged.sequence >= link.position.sequence):
             return logged
         return link.position
+
+    def _notify_event_waiters(self, site: str) -> None:
+        for callback in self._event_waiters.pop(site, ()):
+            callback()
 
     def _notify_watchers(self) -> None:
         closed_ids, self._closed_ids = self._closed_ids, []
