@@ -7,7 +7,7 @@
 **Cause.** `glob` reports a directory that it cannot list as empty.
 
 **Fix.** `cluster/discovery.py` raises the error. It still skips an unreadable `lost+found`, and an unreadable subdirectory
-of a group that is not named like a replica, such as a steward's exports.
+of a group in which another replica is readable. The first version raised there too, so one failed disk blocked `cluster status`.
 
 **Test.** `tests/cluster/test_unreadable_directories.py`.
 

@@ -11,7 +11,7 @@ from tests.cluster.test_interrupted_commands import create_cluster
 
 
 def deny_access(monkeypatch, directory):
-    """As mode 000 does for a user other than root."""
+    """As mode 000 does for a user other than root. `directory` is a path prefix."""
 
     def wrap_function(function):
         def call_function(path, *arguments, **options):
@@ -27,7 +27,7 @@ def deny_access(monkeypatch, directory):
 
 @pytest.mark.parametrize(
     ("command", "name"),
-    [(list_nodes, "site-01"), (list_nodes, "site-01/site-01-r1"), (reconcile_ledgers, "site-01")],
+    [(list_nodes, "site-01"), (list_nodes, "site-01/site-01-r"), (reconcile_ledgers, "site-01")],
 )
 def test_unreadable_directory_is_an_error(tmp_path, command, name):
     create_cluster(tmp_path)
