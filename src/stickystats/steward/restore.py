@@ -147,7 +147,13 @@ class RestorePlan:
         self._lost_events = lost_events
         self._approvals: list[commands.StewardCommand] = []
         self._position = comparison.local.missing_position
-        self._views = {name: comparison.remote.views[name] for name in comparison.remote.offers}
+        used_names = {*comparison.local.views, *comparison.sum_differences("coordinator")}
+        # Without a roster or a charge, only an approval is lost, and its offer is gone too.
+        self._views = {
+            name: comparison.remote.views[name]
+            for name, offer in comparison.remote.offers.items()
+            if offer.rosters or name in used_names
+        }
         self._unconfirmed_views: list[tuple[str, DatasetView]] = []
         self._local_views = dict(comparison.local.views)
         self.changes: list[str] = []

@@ -1,11 +1,13 @@
 """Recovers the datasets, schemas, rosters and network snapshots that one site still holds."""
 
 from collections import defaultdict
+from contextlib import suppress
 
 from stickystats.coordinator.commit.recovery_run import RecoveryError, RecoveryRun, Task
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.coordinator.state.schemas import get_schema_versions
+from stickystats.coordinator.state.sites import is_removed
 from stickystats.protocol import recovery
 from stickystats.protocol.messages import Name, SchemaPart, UsedNetwork
 from stickystats.protocol.recovery import JoinedDataset
@@ -58,6 +60,33 @@ class DatasetRecovery:
         for name, joined in self._datasets.items() if self._is_site_trusted() else ():
             if (roster_id := self._find_active_roster(name, joined.roster_versions)) is not None:
                 yield from self._recover_roster(name, roster_id, was_active=True)
+                self._report_absent_members(name, roster_id)
+            yield from self._recover_unused_rosters(name, joined)
+
+    def _report_absent_members(self, name: str, roster_id: bytes) -> None:
+        """A recovered roster is proposed only if each member's view shows its approval."""
+        dataset, rollback = self._state.datasets[name], self._state.rollback
+        is_recovered = roster_id in (dataset.roster_id, dataset.proposed_roster_id)
+        roster = self._archive.find_roster(roster_id)
+        if is_recovered or roster is None or rollback is None or name in rollback.changed_rosters:
+            return
+        for site in roster.site_names:
+            record = self._state.sites[site]
+            if not is_removed(record) and (
+                site in self._state.outdated_sites or not record.datasets
+            ):
+                self._run.add_problem(
+                    f"the roster of {name!r} is not recovered: {site} must be connected and serving"
+                )
+
+    def _recover_unused_rosters(self, name: str, joined: JoinedDataset) -> Task[None]:
+        """The site's own restore needs those that it approved, and its pooled policy names one."""
+        view = self._run.machine.registry.get_view(self._site, name)
+        policy_roster_id = view.policy.pooled_roster_id if view else None
+        for roster_id in filter(None, [*joined.roster_versions, policy_roster_id]):
+            if self._archive.find_roster(roster_id) is None:
+                with suppress(RecoveryError):  # No release needs it, so its sites need not return.
+                    yield from self._fetch_roster(roster_id, was_active=False)
 
     def _is_site_trusted(self) -> bool:
         return may_report_history(self._state, self._site)
@@ -119,14 +148,16 @@ class DatasetRecovery:
         return self._run.machine.registry.can_record_network(used)
 
     def _recover_roster(self, name: str, roster_id: bytes, was_active: bool) -> Task[None]:
-        roster = yield from self._run.query_site(self._site, recovery.ReadRoster(roster_id), Roster)
         try:
-            if get_roster_id(roster) != roster_id or self._site not in roster.site_names:
-                raise RecoveryError(f"{self._site} sent another roster than {roster_id.hex()}")
-            command = commands.RecoverRoster(roster, was_active)
-            yield from self._run.submit_command(command, self._site)
+            yield from self._fetch_roster(roster_id, was_active)
         except RecoveryError as error:
             self._run.add_problem(f"a roster of {name!r} is not recovered: {error}")
+
+    def _fetch_roster(self, roster_id: bytes, was_active: bool) -> Task[None]:
+        roster = yield from self._run.query_site(self._site, recovery.ReadRoster(roster_id), Roster)
+        if get_roster_id(roster) != roster_id or self._site not in roster.site_names:
+            raise RecoveryError(f"{self._site} sent another roster than {roster_id.hex()}")
+        yield from self._run.submit_command(commands.RecoverRoster(roster, was_active), self._site)
 
     def _find_active_roster(self, name: str, pinned: dict[bytes, int]) -> bytes | None:
         """Return the newest roster that was active in the lost entries.

@@ -403,7 +403,7 @@ class Registry:
             self._check_sites_are_joined(proposal.sites)
         update_site(self._state, command)
         for proposal in proposals:
-            self._propose_roster(proposal)
+            self._propose_roster(proposal, changes_only_keys=True)
 
     def _redeem_invitation(self, command: commands.RedeemInvitation) -> None:
         """A site that was removed by force can still be in a roster, with keys that it replaced."""
@@ -413,7 +413,7 @@ class Registry:
         ):
             # Otherwise the change that drops the removed site proposes the new keys too.
             if not any(is_removed(self._state.sites[site]) for site in proposal.sites):
-                self._propose_roster(proposal)
+                self._propose_roster(proposal, changes_only_keys=True)
 
     def _list_key_proposals(self, member: Member) -> list[commands.ProposeRoster]:
         """Return a proposal for each roster that lists the site with other keys than `member`."""
@@ -431,7 +431,9 @@ class Registry:
         sites = sites.union(command.added_sites).difference(command.dropped_sites)
         self._propose_roster(commands.ProposeRoster(command.dataset, tuple(sorted(sites))))
 
-    def _propose_roster(self, command: commands.ProposeRoster) -> None:
+    def _propose_roster(
+        self, command: commands.ProposeRoster, changes_only_keys: bool = False
+    ) -> None:
         """Proposing the active roster's sites withdraws a proposal, unless one has new keys."""
         dataset = self.get_dataset(command.dataset)
         active = self._archive.get_roster(dataset.roster_id)
@@ -444,7 +446,8 @@ class Registry:
             )
         )
         dataset.transitional_roster_ids = self._create_transitional_rosters(active, command.sites)
-        if (rollback := self._state.rollback) and command.dataset not in rollback.changed_rosters:
+        rollback = self._state.rollback
+        if rollback and not changes_only_keys and command.dataset not in rollback.changed_rosters:
             rollback.changed_rosters.append(command.dataset)
 
     def _recover_roster(self, command: commands.RecoverRoster) -> None:

@@ -32,10 +32,16 @@ class KeyReplacement:
 
     async def find_new_member(self, command: commands.StewardCommand) -> Member | None:
         """Return the keys to log before `command`; raise ValueError if a replica lacks them."""
-        if not isinstance(command, commands.PinRoster | commands.CreateDataset):
+        if isinstance(command, commands.PinRoster | commands.CreateDataset):
+            members = list(command.roster.members)
+        elif isinstance(command, commands.RestoreReleases) and command.rosters:
+            # A replaced roster with lost keys must not block the restore of its charges.
+            loaded = self._replica.machine.administration.loaded_members
+            members = [it for roster in command.rosters for it in roster.members if it in loaded]
+        else:
             return None
         machine = await self._replica.read_machine()
-        member = next((item for item in command.roster.members if item.name == machine.name), None)
+        member = next((item for item in members if item.name == machine.name), None)
         if member is None or member in machine.administration.list_accepted_members():
             return None
 
