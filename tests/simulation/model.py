@@ -282,6 +282,10 @@ class Model:
         for name, site in self.sites.items():
             site.lost_quota_draws = site.quota_draws - draws[name][1]
             site.recorded_draws, site.quota_draws, site.deferred_draws = draws[name]
+        for attempt in self.attempts.values():
+            # A site's own abort of a closed attempt can follow a commit that was still in transit.
+            for name in attempt.commit_sites - attempt.outcomes.keys():
+                self.sites[name].unpublished_draws |= attempt.get_draws(name)
         self.rollback_count += 1
         self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
 

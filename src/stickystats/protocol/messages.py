@@ -399,6 +399,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
     rollback_id: CallId = b""  # As in `Acknowledgement`.
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
+    superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

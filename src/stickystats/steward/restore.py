@@ -198,6 +198,7 @@ class RestorePlan:
                 self._sum_charges(),
                 self._comparison.remote.closed_ranges,
                 unconfirmed_views=tuple(self._unconfirmed_views),
+                superseded_attempts=self._comparison.remote.superseded_attempts,
             )
             event_number = client.submit_command(resume)
         elif self._lost_events:

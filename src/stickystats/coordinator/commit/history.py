@@ -56,6 +56,9 @@ def read_history(
             views=views,
             offers=offers,
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
+            superseded_attempts=tuple(
+                number for item in machine.state.requests.values() for number in item.supersedes
+            ),
         )
     entries = (
         _iterate_catalogue(machine, site, query.cursor)

@@ -140,6 +140,8 @@ class Resume(Message, frozen=True, tag=9):
     closed_ranges: dict[str, NumberRanges] = msgspec.field(default_factory=dict)  # By dataset.
     # Views that the coordinator may not have logged, oldest first. See `sort_views`.
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
+    # These keep their votes, and other closed attempts are refunded. With `None`, all keep them.
+    superseded_attempts: tuple[int, ...] | None = None
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):

@@ -289,18 +289,12 @@ class Ledger:
         for number, attempt in attempts.items():
             self._add_doubt(number, attempt)
 
-    def refund_closed_attempts(self, dataset_name: str) -> None:
-        """Abort the prepared attempts that a restore has closed, since no call will end them.
-
-        One whose draws are in doubt may be superseded, and its successor must inherit the vote.
-        """
+    def refund_closed_attempts(self, dataset_name: str, superseded_numbers: Iterable[int]) -> None:
+        """Abort the prepared attempts that a restore has closed, since no call will end them."""
         dataset = self._state.datasets[dataset_name]
-        kept_draws = set(map(frozenset, dataset.in_doubt_draws.values()))
-        for number, attempt in dataset.attempts.items() if self._state.rules_version else ():
-            if (
-                dataset.is_closed_by_restore(number)
-                and frozenset(attempt.draw_ids) not in kept_draws
-            ):
+        kept_numbers = {*superseded_numbers, *dataset.in_doubt_draws}
+        for number in dataset.attempts:
+            if dataset.is_closed_by_restore(number) and number not in kept_numbers:
                 self._abort(dataset_name, number, "closed by the coordinator")
 
     def _add_doubt(self, number: int, attempt: RestoreCharges) -> None:

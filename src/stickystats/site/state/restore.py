@@ -185,7 +185,8 @@ class Restoration:
         self._ledger.restore_open_attempts(command.open_attempts)
         for name, dataset in state.datasets.items():
             dataset.closed_ranges = command.closed_ranges.get(name, ())
-            self._ledger.refund_closed_attempts(name)
+            if command.superseded_attempts is not None:
+                self._ledger.refund_closed_attempts(name, command.superseded_attempts)
         # Sequences jump ahead, so that the next position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)
