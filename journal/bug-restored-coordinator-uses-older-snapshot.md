@@ -13,6 +13,9 @@ has passed its own rollback check, once its latest event is logged. Until then n
 has no `snapshot` to pin. A site also logs which event the coordinator has acknowledged, before it tells the steward. After a cold start, a
 number above the coordinator's proves a rollback, so the provisional requests make no draw. No event is logged before that check.
 
+The simulator's check then became stricter, and failed in 3 of 1,000 seeds. In two, a replica that had not applied the cold start submitted a
+request that was not provisional, so `apply` now decides that. The third made no new draw, which the check accepts like a repeat.
+
 **Rejected.** The first version also refused unpinned repeats, but [a repeat needs no site](rollback-limits.md). Taking any unlogged event as a
 sign of a rollback: a rotation during a power failure would then make rebooted sites ask for an account.
 

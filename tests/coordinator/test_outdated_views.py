@@ -1,7 +1,6 @@
 """A rolled-back coordinator's views of its sites, and messages from before its rollback."""
 
 import pytest
-from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import encode
@@ -49,7 +48,7 @@ def test_new_release_never_uses_an_older_snapshot(coordinator, is_restore, has_d
         apply_entry(coordinator, commands.RecordColdStart(b"id"))
     if has_delayed_status:
         coordinator.receive(SITE, status)
-    outcome = coordinator.submit(replace(REQUEST, is_provisional=not is_restore))
+    outcome = coordinator.submit(REQUEST)
     assert (outcome.refusal and outcome.refusal.code) == ("unavailable" if is_restore else None)
     coordinator.settle_messages()
     assert coordinator.read_document(coordinator.apply_command(REQUEST).release_id)

@@ -227,7 +227,7 @@ class Analysts:
             for name, snapshot in attempt.snapshots.items():
                 site = model.sites[name]
                 current = model.list_reported_values(site, site.snapshot, submission.started_ms)
-                if not may_be_repeat:
+                if not (may_be_repeat or attempt.call.requires_charged_draws):
                     current = site.snapshot.get_possible_values(
                         submission.started_ms, "acknowledged_ms"
                     )

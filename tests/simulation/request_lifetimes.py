@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from math import inf
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state import commands
 from tests.simulation.fixtures import QUERIES
 from tests.simulation.scheduler import require
@@ -57,6 +59,8 @@ class RequestLifetimes:
             lifetime.predates_rollback |= lifetime.first_rollback_id != state.rollback_id
         new_ids = self._update_open_lifetimes(state)
         if isinstance(command := getattr(entry, "command", None), commands.Admit):
+            if state.cold_start is not None:
+                command = replace(command, is_provisional=True)
             outcome = state.sessions[entry.origin].outcomes.get(entry.sequence)
             lifetime = outcome and self.open_lifetimes.get(outcome.release_id)
             if command.is_provisional and state.analysts[command.analyst].is_token_suspended:

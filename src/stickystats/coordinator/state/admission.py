@@ -142,7 +142,9 @@ class Admission:
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
         source_digest = get_source_digest(command.source)
-        rollback_id = self._state.rollback_id if command.is_provisional else None
+        # The replica that submitted `command` may not have applied the cold start yet.
+        is_provisional = command.is_provisional or self._state.cold_start is not None
+        rollback_id = self._state.rollback_id if is_provisional else None
         network = self._archive.get_network(network_snapshot_id)
         return Request(
             follow_source(
