@@ -39,3 +39,36 @@ The old guess for the stalls of 3.3 s was the client's choice of replica after a
 repeated a release while a coordinator replica was paused for 8 s and then rebooted, twice as leader and twice as
 follower. The slowest of 4,356 calls took 0.74 s, at the start of a pause. So that stall did not recur either, and its
 cause stays unknown.
+
+## Repeat after the changes to drops and restores
+
+One cluster on 8 cores ran the three outages in turn, at a load average of 120 to 150. A third of the requests were pooled.
+
+| End of the outage | Drain | Longest time without a read | Slowest single read | New coordinator terms | Charged |
+|---|---|---|---|---|---|
+| The site returns | 37 s | 1.9 s | 3.5 s | 0 | 4,000 |
+| It returns after another site's retirement | 9 s | 0.9 s | 1.5 s | 0 | 0 |
+| It is dropped | 66 s | 2.7 s | 6.3 s | 0 | 4,000 |
+
+No quota was exceeded, and the ledger of the site with the tight budget agreed with the coordinator's.
+
+**Elections in a row recur at 262 sites** of one replica, whose 265 replicas shared those 8 cores. In two runs the term rose
+by 7 and by 5, the second with one killed leader, and no read succeeded for up to 21 s. Both drained in about 4 minutes, with
+exactly 4,000 charged. In the second, the event loop of a slow read waited for a core 87% of the time, and ran for 7%. So
+these are the elections of a leader without CPU time. The runs cannot show whether a coordinator with its own cores has
+any. The first also found [a fault that took 6.6 GB](bug-vote-signatures-exhaust-memory.md).
+
+**Memory.** 40 sites of one replica served 512 concurrent requests for five minutes, until the run's disk space was used up.
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Releases | 14,868 | 30,318 | 51,047 | 70,828 | 90,968 |
+| Largest coordinator replica, MB | 170 | 177 | 179 | 180 | 181 |
+| Median site replica, MB | 104 | 111 | 119 | 121 | 123 |
+
+The growth of 25 MB a minute did not recur. It fell to 1 MB a minute at the coordinator and 2 at a site, which still does
+not prove a plateau.
+
+**The stall of 3.3 s** is reproduced by the old guess. With the client's replica paused, a call took 0.3 to 0.4 s. If the
+other replicas also answered nothing for its first second, it took 2.6 to 3.0 s, in three trials each. The client allows
+its own replica twice the time of that probe before it hedges. That is the intended rule, so it stays.
