@@ -29,11 +29,14 @@ from stickystats.runtime.config import (
     parse_address,
     write_config,
 )
+from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.joining import call_join
+from stickystats.store.presence import is_present
 
 DEFAULT_REPLICA_COUNT = 3
+USED_INVITATION_NAME = "used-invitation"  # The certificate of the latest one, without its key.
 DEFAULT_TIMEOUT_S = 15.0
 RETRY_INTERVAL_S = 0.25
 MAX_PREVIOUS_MEMBERS = 50  # They fit `MAX_JOIN_FRAME_BYTES`.
@@ -71,7 +74,7 @@ def init_site(
     directory = Path(directory).absolute()
     check_proxy(proxy)
     discard_incomplete_files(directory)
-    if (directory / GROUP_CONFIG_NAME).exists():
+    if is_present(directory / GROUP_CONFIG_NAME):
         _check_existing_site(list_nodes(directory), invitation, replica_count, base_port, hosts)
     else:
         replica_count = DEFAULT_REPLICA_COUNT if replica_count is None else replica_count
@@ -91,10 +94,15 @@ def init_site(
     request = JoinRequest(member, (directory / AUTHORITY_NAME).read_bytes(), previous_members)
     context = _create_context(directory, invitation)
     uvloop.run(_redeem_invitation(invitation, context, proxy, encode(request), timeout_s))
+    # After a repeat, `cluster replace` may have set newer addresses than the invitation's.
+    used_path = directory / USED_INVITATION_NAME
+    is_repeat = is_present(used_path) and used_path.read_bytes() == invitation.certificate.encode()
     for path, config in nodes:
-        updated = msgspec.structs.replace(config, proxy=proxy, coordinators=invitation.coordinators)
+        coordinators = config.coordinators if is_repeat else invitation.coordinators
+        updated = msgspec.structs.replace(config, proxy=proxy, coordinators=coordinators)
         if updated != config:
             write_config(path, updated)
+    write_private_file(used_path, invitation.certificate.encode())
     return member
 
 

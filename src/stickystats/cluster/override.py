@@ -29,5 +29,7 @@ def resume_coordinator(
         else:
             client.submit_command(ConfirmOperatorToken(token_hash))
     except (RpcError, ValueError) as error:
-        yield f"{error}. Once the coordinator has a leader, run `stickystats network confirm-sites`"
-        yield f"if your token is suspended, {RESET_ADVICE}"
+        raise ValueError(
+            f"the quorum is overridden, but: {error}. Once the coordinator has a leader, run "
+            f"`stickystats network confirm-sites`; if your token is suspended, {RESET_ADVICE}"
+        ) from error
