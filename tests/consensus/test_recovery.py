@@ -147,6 +147,24 @@ def test_read_waits_while_the_applied_entries_are_of_a_term_before_an_override()
     assert calls
 
 
+def test_second_override_from_older_disks_has_a_higher_term():
+    cluster = rejoin_after_override(1, 1)
+    previous_term = cluster.nodes["a"].replica.term
+    cluster.partition("a", "bc")
+    for name in "bc":
+        cluster.crash(name)
+    cluster.history.clear()
+    for name in "bc":
+        cluster.nodes[name].disk.restore(Files())
+        cluster.start(name, overrides_quorum=True)
+    cluster.commit(b"confirmed")
+    assert cluster.nodes["b"].replica.term > previous_term
+    cluster.heal()
+    cluster.run_for(2000)
+    cluster.settle()
+    assert cluster.nodes["a"].replica.application.get_commands() == [b"confirmed"]
+
+
 def rejoin_after_override(lost_count, new_count):
     """Return a group whose replica "a" had entries that an override discarded."""
     cluster = start_loaded_group()

@@ -176,6 +176,7 @@ class RaftCluster:
                 random=Random(self.random.random()),
                 now_ms=self.now_ms,
                 overrides_quorum=overrides_quorum,
+                unix_time_us=10**15 + int(self.now_ms * 1000),
                 read_sensors=lambda: Readings(
                     node.cpu_load,
                     node.usual_cpu_load,

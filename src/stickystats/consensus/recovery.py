@@ -25,7 +25,12 @@ class Recovery:
     """
 
     def __init__(
-        self, disk: Disk, settings: Settings, has_peers: bool, overrides_quorum: bool
+        self,
+        disk: Disk,
+        settings: Settings,
+        has_peers: bool,
+        overrides_quorum: bool,
+        unix_time_us: int = 0,
     ) -> None:
         self._disk = disk
         self.log = Log()
@@ -73,7 +78,8 @@ class Recovery:
         if overrides_quorum and not self.is_trusted:
             logger.warning("quorum override: trusting a disk that may lack committed entries")
             self.is_trusted = True
-            self.term += OVERRIDE_TERM_INCREMENT
+            # The disk may predate an earlier override, which only the clock then accounts for.
+            self.term = max(self.term + OVERRIDE_TERM_INCREMENT, unix_time_us)
             self.vote = None
         if self.is_trusted:
             self.required_index = 0

@@ -70,14 +70,16 @@ class Replica(Generic[A]):
         random: Random,
         now_ms: float,
         overrides_quorum: bool = False,
+        unix_time_us: int = 0,
         read_sensors: Callable[[], Readings] = Readings,
     ) -> None:
         """Boot from `disk`, blocking. `random` yields the boot nonce, so it must never repeat.
 
         `overrides_quorum` trusts the disk whatever its age, which can lose committed entries.
+        Its new term is at least `unix_time_us`.
         """
         peer_names = sorted(set(replica_names) - {name})
-        recovery = Recovery(disk, settings, bool(peer_names), overrides_quorum)
+        recovery = Recovery(disk, settings, bool(peer_names), overrides_quorum, unix_time_us)
         boot = Boot(name, random.randbytes(NONCE_BYTES))
         self.raft = Raft(boot, peer_names, recovery, settings, random, now_ms)
         self.selection = Selection(self.raft, read_sensors)

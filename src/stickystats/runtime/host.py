@@ -98,6 +98,7 @@ class Host(Generic[A]):
                 random=Random(os.urandom(32)),
                 now_ms=get_monotonic_ms(),
                 overrides_quorum=overrides_quorum,
+                unix_time_us=time.time_ns() // 1000,
                 read_sensors=sensors.read_sensors,
             )
         except BaseException as error:
