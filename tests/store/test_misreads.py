@@ -323,6 +323,11 @@ def test_line_with_a_date_among_numbers_is_a_title(tmp_path):
     assert load_rows(write_csv(tmp_path, text), DOSE) == [2000]
 
 
+def test_padded_title_can_have_a_date_above_a_column_of_dates(tmp_path):
+    text = "Exported on,2024-01-31,,\nid,birth,x,sex\n7,1980-01-01,2,f\n"
+    assert load_rows(write_csv(tmp_path, text), DOSE) == [2000]
+
+
 def test_unused_parquet_columns_can_share_a_name(tmp_path):
     table = pa.table([[1], [1], ["a"], ["b"]], names=["id", "x", "note", "note"])
     assert load_rows(write_parquet(tmp_path, table), DOSE) == [1000]

@@ -200,6 +200,9 @@ def test_token_does_not_erase_a_renamed_category_value(load_query):
         ("regexp_extract(v, '[0-9.]+')::DOUBLE > 6", ["1,250.5"], "as the number '1'"),
         ("regexp_extract(v, '[0-9.]+')::DOUBLE > 0", ["-2.5 SD"], "as the number '2.5'"),
         ("try_cast(left(v, 4) AS INT) >= 2024", ["03/15/2024"], "parse_date"),
+        ("regexp_replace(v, '[^0-9.]', '', 'g')::DOUBLE > 6", ["EUR 5,40"], "as the number '540'"),
+        ("v LIKE 'S72____A'", ["S72001A"], "only because of its spelling"),
+        ("regexp_matches(v, '^E11.9')", ["E119", "E1129"], "only because of its spelling"),
         ("v > '10'", pa.array([b"9.5"]), "parse_number"),
         ("v > '10'", ["9.5", "growth", "no growth", "pending"], "parse_number"),
         ("split_part(v, ' ', 2) > '10'", ["dose 9.5"], "parse_number"),
@@ -252,6 +255,18 @@ def test_unsafe_use_of_text_is_refused(load_query, condition, values, message):
         ("split_part(v, '.', 3)::INT = 2024", ["15.03.2024", "15.03.2023"]),
         ("regexp_matches(v, 'iron (', 'l')", ["iron (oral)", "zinc"]),
         ("v IN ('2089-1', '13457-7')", ["2089-1", "2093-3"]),
+        ("v LIKE '250_1'", ["25001", "2501"]),
+        ("v LIKE 'T40__1%'", ["T401X1A", "T40415A"]),
+        ("v LIKE '%37.5 mg%'", ["Venlafaxine 37.5 mg", "Naproxen 375 mg"]),
+        ("v LIKE '%250%'", ["250.00", "I25.0"]),
+        (r"regexp_matches(v, '\b10\b')", ["10 7", "100 7"]),
+        ("left(v, 3) BETWEEN 'M00' AND 'M99'", ["M1A.00", "E11.9"]),
+        ("regexp_extract(v, '(19|20)[0-9]{2}') = '2024'", ["01/02/2024", "01/02/1999"]),
+        ("left(v::VARCHAR, 3) = '250'", pa.array([250.01, 401.9])),
+        ("v::VARCHAR IN ('470', '470.0')", pa.array([470.0, 469.0])),
+        ("try_cast(replace(v, '<', '') AS DOUBLE) IS NOT NULL", ["<5.4", "01/31/2024"]),
+        ("replace(v, '\N{MINUS SIGN}', '-')::DOUBLE < 0", ["\N{MINUS SIGN}1.5", "3.4"]),
+        ("replace(v, '<0.5', '0.25')::DOUBLE < 0.3", ["<0.5", "3.4"]),
         ("v = 'N'", ["N", "H"]),
         ("v = 'positive'", ["positive", "7.0"]),
         ("v COLLATE nocase = 'FEMALE'", ["Female", "MALE"]),
@@ -728,6 +743,9 @@ def test_unread_table_with_equal_columns_can_be_left_out(load_query):
         "v = 'NA'",
         "lower(v) IN ('na', 'k')",
         "'' = trim(v)",
+        "v IN ['NA', 'K']",
+        "v = 'NA' OR (v IS NULL AND id = '7')",
+        "CASE WHEN v = '' THEN NULL ELSE length(coalesce(v, 'a')) END",
         "CASE WHEN v = '' THEN NULL ELSE 1 END",
     ],
 )
@@ -742,6 +760,9 @@ def test_constant_that_was_replaced_with_null_is_refused(load_query, condition):
     [
         "v IS NULL OR trim(v) = ''",
         "coalesce(v, '') = ''",
+        "CASE WHEN v = '' THEN NULL ELSE lower(v) END IS NULL",
+        "CASE WHEN v IS NULL THEN 1 WHEN v = '' THEN 1 ELSE 0 END",
+        "(NOT (v = '' OR v = 'NA')) IS NOT TRUE",
         "nullif(nullif(trim(v), ''), 'NA') IS NULL",
         "(v <> '' AND v NOT IN ('NA', '-')) IS NOT TRUE",
     ],
@@ -786,6 +807,31 @@ def test_copy_of_a_part_is_refused(load_query, name, row):
         load_query(COUNT_QUERY.format(""), files)
 
 
+def test_value_that_differs_from_a_token_in_case_can_be_matched(load_query):
+    sql, files = "SELECT id, (v = 'Na')::INT AS x FROM t", create_table(["Na", "NA", "K"])
+    assert load_query(sql, files, null_tokens=("NA",)) == [10, None, 0]
+
+
+def test_cleaned_text_of_the_result_must_keep_its_number(load_query):
+    sql = "SELECT id, regexp_replace(v, '[^0-9.]', '', 'g') AS x FROM t"
+    assert load_query(sql, create_table(["2.5 SD"])) == [25]
+    with pytest.raises(LoadError, match="as the number '54'"):
+        load_query(sql, create_table(["5,4 %"]))
+
+
+def test_formatted_year_has_no_decimal_point(load_query):
+    sql = "SELECT id, strftime(parse_date(v), '%Y') AS x FROM t"
+    assert load_query(sql, create_table(["31.01.2024"]), decimal_separator=",") == [20240]
+
+
+@pytest.mark.parametrize("codes", [["I10", "I01.0", "E11.9"], ["I10", "I010", "E119", "J45"]])
+def test_zero_of_a_joined_icd_10_code_is_no_padding(load_query, codes):
+    sql = "SELECT id, 1 AS x FROM t JOIN d USING (v)"
+    assert load_query(sql, create_table(codes) | {"d.csv": "v,weight\nI10,1\n"}) == [10]
+    with pytest.raises(LoadError, match="different formats"):
+        load_query(sql, create_table(["I010", "I011"]))
+
+
 def test_empty_parts_and_hive_partitions_can_be_equal(load_query):
     files = {f"t/year={year}/1.parquet": {"id": ["1"]} for year in (2023, 2024)}
     files |= dict.fromkeys(["t/1.csv", "t/2.csv"], "id,year\n")
@@ -797,3 +843,9 @@ def test_result_can_be_ordered_after_a_common_table_expression(load_query):
     assert load_query(sql, files) == [10, 20]
     with pytest.raises(LoadError, match="compares or sorts it"):
         load_query(f"{sql} LIMIT 1", files)
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the guard does not follow nullif")
+def test_dates_can_be_ordered_after_nullif_removes_the_invalid_one(load_query):
+    sql = "SELECT id, (nullif(v, '0000-00-00') < '2024-01-01')::INT AS x FROM t"
+    assert load_query(sql, create_table(["2023-01-31", "0000-00-00"])) == [10, None]

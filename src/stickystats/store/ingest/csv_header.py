@@ -179,6 +179,9 @@ def _fits_columns(fields: list[str], rows: list[list[str]], key_index: int) -> b
         if is_date and any(map(parse_number, values)) and not any(map(parse_date, values)):
             return False  # No row has a date in a column of numbers.
     key = fields[key_index].strip()
+    is_label = not has_digit(key) and any(has_digit(row[key_index]) for row in rows)
+    if is_label and not _is_filled(fields):
+        return False  # A spreadsheet pads a title such as `Exported on,2024-01-31` to full width.
     is_similar = _compare_with_rows(fields, rows)
     return bool(key and not key.endswith(":")) and any(
         is_similar[index]

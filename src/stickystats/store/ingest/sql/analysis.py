@@ -47,6 +47,7 @@ class QueryAnalysis:
         self._joins: list[list[InputColumn]] = []
         self._null_tested_texts = self._null_tested_values = Origins()
         self._views = views
+        self._facts = facts
         self._schema = schema
         self._options = options
         names_by_view = {name: list(view.types) for name, view in views.items()}
@@ -155,6 +156,8 @@ class QueryAnalysis:
         ]
         for origins, column, tokens in arguments:
             self._check_passed_values(origins, column)
+            if not self._options.rebinding_markers:  # The load parses the result's text.
+                self._checker.check_use(TextUse(column.type, origins))
             self._inference.collect_evidence(origins, column, tokens)
         return {it[1]: self._inference.infer_conventions(*it) for it in arguments}
 
@@ -201,11 +204,18 @@ class QueryAnalysis:
 
     def _check_constants(self, use: TextUse) -> None:
         """A text that staging replaced with NULL equals no constant."""
-        literals = set(map(str.lower, use.literals))
         columns = get_input_columns(use.origins)
         unchanged = Origins(it for it in columns if all(map(_FOLDING_STEP.match, it.steps)))
         for cleaner in self._get_cleaners(unchanged):
-            for text in sorted(it for it in cleaner.null_texts if it.lower() in literals):
+            for text in sorted(cleaner.null_texts):
+                # Sodium's `Na` is another value than the token `NA`, if the column has it.
+                if all(
+                    it != text
+                    and self._facts.query_texts("FROM texts WHERE value = $text", columns, text=it)
+                    for it in use.literals
+                    if it.lower() == text.lower()
+                ):
+                    continue
                 advice = (
                     ", or if it is a value here, pass --null COLUMN=TOKEN for the other columns"
                 )

@@ -24,6 +24,7 @@ _REPLAYABLE_FUNCTION = re.compile(
     r"[lr]?trim|lower|upper|[lu]case|left|right|substr(ing)?|[lr]pad|replace|translate|concat|\|\|"
     r"|regexp_(replace|extract)|array_(slice|extract)|strip_accents|nfc_normalize|concat_ws"
 )
+_SHORTENING_FUNCTION = re.compile(r"left|substr(ing)?|array_slice|(regexp_)?(replace|extract)")
 _SPLITTING_FUNCTION = re.compile(
     r"(str(ing)?_)?split(_regex)?|string_to_array|regexp_(split_to_array|extract_all)"
 )
@@ -48,6 +49,7 @@ class Computed(enum.Enum):
     SORTED = enum.auto()  # A sorted list or its text. The order matters only if it is then read.
     DECLARED_TEXT = enum.auto()  # The result of `as_text`.
     DERIVED = enum.auto()  # A value of any type, from more than casts and parsers of a column.
+    EDITED_FRACTION = enum.auto()  # Beside FRACTION, after a function that can remove its `.0`.
     INTEGER = enum.auto()  # This and the following are typed values that were cast to text.
     FRACTION = enum.auto()
     DATE = enum.auto()
@@ -120,6 +122,8 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
         return origins | _get_cast_origins(get_element_type(get_type(children[0])))
     if function == "struct_extract":
         return _append_to_columns(operands[0], "field_names", str(constants[1]).lower())
+    if function == "strftime" and "%Y" in constants:
+        return Origins([Computed.INTEGER])
     is_splitting = _SPLITTING_FUNCTION.fullmatch(function)
     if is_splitting or _REPLAYABLE_FUNCTION.fullmatch(function):
         index = constants.index(None) if None in constants else 0
@@ -132,7 +136,12 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
         step = f'"{function}"({", ".join(map(format_argument, constants))})'
         step = f"unnest({step})" if is_splitting else step
         texts = frozenset(it for it in operands[index] if isinstance(it, str))
-        return _append_to_columns(operands[index] - texts, "steps", step) | _apply_step(texts, step)
+        origins = _append_to_columns(operands[index] - texts, "steps", step)
+        if Computed.FRACTION in origins and (
+            is_splitting or _SHORTENING_FUNCTION.fullmatch(function)
+        ):
+            origins |= {Computed.EDITED_FRACTION}
+        return origins | _apply_step(texts, step)
     return origins if PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
 
 

@@ -45,15 +45,22 @@ _FOLDED_TEXT = r"""if(regexp_matches(pattern, '^%\pL\d\d\.?\d'), replace(lower({
         if(regexp_matches(pattern, '^\w\d\d[\d.]'), '\1.\2', '\1\2')))"""
 # A value as it is, without the point of its ICD-like words, and with one at each possible index.
 _OTHER_SPELLINGS = r"""[value,
-    regexp_replace(value, '\b(\pL\d\w\d?|\d{2,3})\.(\w{1,4})\b', '\1\2', 'g'),
-    regexp_replace(value, '(^|[^\w.])(\pL\d\w)(\w{1,4})\b', '\1\2.\3', 'g'),
-    regexp_replace(value, '(^|[^\w.])(\pL?\d{3})(\d\d?)\b', '\1\2.\3', 'g'),
-    regexp_replace(value, '(^|[^\w.])(\d\d)(\d\d?)($|[^\w.])', '\1\2.\3\4', 'g')]"""
+    regexp_replace(codes, '\b(\d{2,3})\.(\w{1,4})\b', '\1\2', 'g'),
+    if($has_letter, regexp_replace(codes, '\b(\pL\d\w\d?)\.(\w{1,4})\b', '\1\2', 'g'), NULL),
+    regexp_replace(codes, '(^|[^\w.])(\pL\d\w)(\w{1,4})\b', '\1\2.\3', 'g'),
+    regexp_replace(codes, '(^|[^\w.])(\pL?\d{3})(\d\d?)\b', '\1\2.\3', 'g'),
+    regexp_replace(codes, '(^|[^\w.])(\d\d)(\d\d?)($|[^\w.])', '\1\2.\3\4', 'g')]"""
+_DOSE = r"(?i)\b\d[\d.]* ?((mc?g|g|ml|meq|iu|units?)\b|%)"  # `375 mg` is no spelling of `37.5 mg`.
 # Unlike `^[A-Z]\d+$`, which tests a format, such a pattern has a part of a code or of a word.
 _LITERAL_PART = re.compile(r"(?<![-{,\\])[^\W_](\d|\[\d)|(?<![\w:{])[^\W\d_]{3}")
 _ISO_DAY = "try_cast(left(value, 10) AS DATE)"
 _ICD_9_CODE = re.compile(r"\d{3}\.?\d\d?")
 _ICD_SUBCATEGORY = re.compile(r"([A-Za-z\d]\d\d)(\.?)\d\w{0,3}")
+_ICD_10_QUERY = r"""
+    SELECT count(*) FROM texts WHERE regexp_matches(value, '^\pL.*\d')
+    HAVING bool_and(regexp_full_match(value, '\pL\d\w(\.?\w{1,4})?'))
+        AND (bool_or(contains(value, '.')) OR count(DISTINCT upper(value[1])) >= 3)
+"""
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
@@ -117,7 +124,13 @@ class TextChecker:
             is_date = self._has_dates([column])
             for text in sorted(self._facts.get_examples(column.remove_steps())):
                 results = apply_steps(column, text)
-                if is_date and len(results) == 1 and re.search(r"\d[-/.]", min(results)):
+                is_part = len(results) == 1 and get_date_format(min(results)) is None
+                if (
+                    is_date
+                    and is_part
+                    and has_dates([text])
+                    and re.search(r"\d[-/.]", min(results))
+                ):
                     advice = f"use parse_date({column.name})"
                 elif not is_date and is_number_changed(text, results):
                     advice = "keep its sign and separators, and use parse_number"
@@ -235,8 +248,12 @@ class TextChecker:
         rules = {
             "boolean": any(text.lower() in spelling.BOOLEANS for text in texts)
             and not self._facts.has_match(columns, "regexp_matches", _OTHER_THAN_FLAG),
-            "key": (use.is_comparison and len(columns) > 1)
-            or all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names),
+            "key": all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names)
+            or (  # The key I010 is a spelling of I10, but ICD-10's I010 is another code.
+                use.is_comparison
+                and len(columns) > 1
+                and not self._facts.query_texts(_ICD_10_QUERY, columns)
+            ),
             "words": use.is_comparison,
         }
         if rules["key"] and not literals and any(len(it) > 6 and it.isdigit() for it in texts):
@@ -302,30 +319,43 @@ class TextChecker:
                     return (
                         f"matches {min(texts)!r} with {pattern!r}, which may assume another format"
                     )
-        elif use.literals and use.function != "try_strptime":
-            function = f'"{use.function}"'
-            if use.function.startswith("regexp"):
-                tests = [f"has_literal AND {function}(other, '(?i)' || pattern)"]
-            else:
-                folded = ", ".join(map(_FOLDED_TEXT.format, ("value", "pattern")))
-                tests = [
-                    f"has_literal AND {function}(lower(other), lower(pattern))::BOOLEAN",
-                    f"{function}({folded})::BOOLEAN",
-                ]
-            # DuckDB compiles a regular expression once only if it is a constant.
-            matches, possible_matches = (
-                " OR ".join(_bind_pattern(test, it) for it in sorted(use.literals))
-                for test in (f"{function}(value, pattern)::BOOLEAN", " OR ".join(tests))
-            )
-            query = f"""
-                SELECT value FROM (
-                    SELECT value, unnest(list_distinct({_OTHER_SPELLINGS})) AS other
-                    FROM texts WHERE NOT ({matches}))
-                WHERE {possible_matches}
-                """
-            if row := self._facts.query_texts(query, columns):
-                return f"has a constant that misses {row[0]!r} only because of its spelling"
+        elif text := self._find_missed_spelling(use, columns):
+            return f"has a constant that misses {text!r} only because of its spelling"
         return None
+
+    def _find_missed_spelling(self, use: TextUse, columns: list[InputColumn]) -> str | None:
+        if not use.literals or use.function == "try_strptime":
+            return None
+        function, folded_test = f'"{use.function}"', "false"
+        if use.function.startswith("regexp"):
+            test = f"has_literal AND {function}({{}}, '(?i)' || pattern)"
+        else:
+            test = f"has_literal AND {function}(lower({{}}), lower(pattern))::BOOLEAN"
+            folded = ", ".join(map(_FOLDED_TEXT.format, ("value", "pattern")))
+            folded_test = f"{function}({folded})::BOOLEAN"
+        # DuckDB compiles a regular expression once only if it is a constant.
+        matches, matches_folded, matches_other, matches_any_separator = (
+            " OR ".join(_bind_pattern(expression, it) for it in sorted(use.literals))
+            for expression in (
+                f"{function}(value, pattern)::BOOLEAN",
+                folded_test,
+                test.format("other"),
+                test.format("replace(other, '.', chr(10))"),  # A regex's `.` can mean the point.
+            )
+        )
+        # If `LIKE '250_1'` matches 25001, its wildcard is for a digit, and not for 250.1's point.
+        query = f"""
+            SELECT value FROM (
+                SELECT value, unnest(list_distinct({_OTHER_SPELLINGS})) AS other
+                FROM (SELECT value, regexp_replace(value, '{_DOSE}', ' ', 'g') AS codes FROM texts)
+                WHERE NOT ({matches}))
+            WHERE {matches_folded} OR ({matches_other}) AND NOT (
+                length(other) > length(value) AND ({matches_any_separator})
+                AND EXISTS (FROM texts WHERE ({matches}) AND NOT regexp_matches(value, $dotted)))
+            """
+        has_letter = any(map(str.isalpha, "".join(use.literals)))
+        row = self._facts.query_texts(query, columns, has_letter=has_letter, dotted=r"\w\w\.\w")
+        return str(row[0]) if row else None
 
     def _is_date_pattern_safe(
         self, function: str, pattern: str, columns: list[InputColumn], texts: set[str]
@@ -335,7 +365,7 @@ class TextChecker:
             return self._facts.has_match(columns, function, pattern)
         if not spelling.has_digit(re.sub(r"\{[\d,]+\}|0-9", "", pattern)):
             return True
-        has_year = re.search(r"\d{3}", pattern)
+        has_year = re.search(r"\d{3}|(19|20)\)?(\\d|\[0-9\])(\{2\}|\2)", pattern)
         dates = filter(spelling.has_digit, texts)
         if not has_year and not all(ISO_DATE.match(it) or ISO_TIME.match(it) for it in dates):
             return False  # Two digits may be meant as another field.
@@ -372,7 +402,9 @@ class TextChecker:
 
 
 def _check_formatted_numbers(use: TextUse) -> None:
-    has_integer = Computed.INTEGER in use.origins or any(map(_INTEGER.fullmatch, use.literals))
+    literals = (it for it in use.literals if f"{it}.0" not in use.literals)
+    has_integer = Computed.INTEGER in use.origins or any(map(_INTEGER.fullmatch, literals))
+    has_integer &= Computed.EDITED_FRACTION not in use.origins
     if use.kind == "equality" and Computed.FRACTION in use.origins and has_integer:
         raise LoadError(
             "the query converts floats or decimals to text and matches them with integers, but "

@@ -18,7 +18,7 @@ CALENDAR_TEXT = re.compile(
 )
 
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
-_NUMBER_WITH_UNIT = re.compile(r"[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")
+_NUMBER_WITH_UNIT = re.compile(r"(?:[A-Z]{3} )?[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")
 
 
 def choose_parse_function(texts: Collection[str]) -> str | None:
@@ -69,8 +69,12 @@ def find_two_date_formats(texts: set[str]) -> tuple[str, str] | None:
 
 def is_number_changed(text: str, results: Collection[str]) -> bool:
     """Return whether `text` is one number, and cleaning it gave only other numbers as `results`."""
-    if not (match := _NUMBER_WITH_UNIT.fullmatch(text)) or match[1].isdigit():
+    match = _NUMBER_WITH_UNIT.fullmatch(text.replace("\N{MINUS SIGN}", "-"))
+    if not match or match[1].isdigit():
         return False
+    digits = re.sub(r"[^-\d]", "", match[0])
+    if not any(re.sub(r"[^-\d]", "", it) in digits for it in results):
+        return False  # The query writes a sign or digits, as for `(12.50)` or a detection limit.
     if "," not in text and any(map(match[1].startswith, results)):
         return False  # Such as the category 250 of ICD-9's 250.01.
     if set(results) == set(text.split(",")):

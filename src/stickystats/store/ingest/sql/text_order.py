@@ -63,7 +63,9 @@ def is_order_safe(
             *map(_format_other_spellings, use.literals & constants),
         ]
         pattern = f"^({'|'.join(patterns)})"
-        subject = rf"regexp_replace(value, '^{_LETTERED_CATEGORY}[.\d].*', '')"
+        inputs, subject = [it.remove_steps() for it in columns], "value"
+        if letters and facts.has_match(inputs, "regexp_matches", rf"^{_LETTERED_CATEGORY}[.\d]"):
+            subject = f"regexp_replace(value, '^{_LETTERED_CATEGORY}.*', '')"
         return not (letters and facts.has_match(columns, "regexp_matches", pattern, subject))
     if not use.is_comparison and (groups := _group_parts(facts, use, columns)):
         return all(

@@ -71,6 +71,7 @@ _PERIOD_START_INDEXES = {
 }
 _MATCHING_NODES = ("COMPARE_EQUAL", "COMPARE_IN", "COMPARE_NOT_DISTINCT_FROM")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
+_NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
@@ -277,11 +278,13 @@ class PlanTracer:
 
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
         """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
-        origins, first_index = Origins(), len(self._uses)
+        origins, null_tested, first_index = Origins(), Origins(), len(self._uses)
         literals_by_use: dict[tuple[str, str, Origins], frozenset[str]] = {}
         for child in node["children"]:
             use_count = len(self._uses)
             origins |= self._trace_expression(child, inputs)
+            if child["type"] == "OPERATOR_IS_NULL":
+                null_tested |= self._uses[-1].origins
             names = (get_function_name(child), child["type"])
             is_mergeable = any(map(_MERGEABLE_TESTS[node["type"]].fullmatch, names))
             if is_mergeable and len(self._uses) > use_count and self._uses[-1].literals:
@@ -289,7 +292,6 @@ class PlanTracer:
                 key = (use.kind, use.function, use.origins - use.literals)
                 literals_by_use[key] = use.literals.union(literals_by_use.get(key, ()))
         uses = self._uses[first_index:]
-        null_tested = Origins().union(*(it.origins for it in uses if it.kind == "null"))
         if node["type"] == "CONJUNCTION_OR":  # `x IS NULL OR x = ''` misses no row.
             self._uses[first_index:] = [
                 it
@@ -330,10 +332,9 @@ class PlanTracer:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
         elif "COMPARE_" in kind or _EQUALITY_FUNCTION.match(function) or is_list_search:
-            if kind in _MATCHING_NODES and not node.get("excludes_matches"):
-                constants = (get_constant(it) for it in iterate_operands(node))
+            if (kind in _MATCHING_NODES or is_list_search) and not node.get("excludes_matches"):
                 variables = Origins().union(*filter(get_input_columns, operands))
-                literals = frozenset(it for it in constants if isinstance(it, str)) - variables
+                literals = frozenset(it for it in origins if isinstance(it, str)) - variables
                 self._uses.append(TextUse("constant", variables, literals=literals))
             use_kind = "order" if _ORDERING_NODE.fullmatch(kind) else "equality"
             self._add_comparison(use_kind, operands, _PERIOD_START_INDEXES.get(kind))
@@ -420,14 +421,42 @@ class DependencyTracer(PlanTracer):
 
 
 def _list_excluding_tests(node: Node) -> list[Node]:
-    """Return the test of `NOT test` or of `nullif`, for which a NULL is as good as a match."""
+    """Return the tests below `node` that give a NULL the result of a match, or never get one."""
     if node.get("type") == "OPERATOR_NOT":
-        return list(node["children"])
-    return [
-        it["when_expr"]
-        for it in node.get("case_checks", ())
-        if _is_null(it["then_expr"]) and node["else_expr"] in iterate_operands(it["when_expr"])
-    ]
+        return _list_alternatives(node["children"][0])
+    tests, null_indexes = [], set()
+    checks = node.get("case_checks", ())
+    for index, check in enumerate(checks):
+        results = [*(it["then_expr"] for it in checks[index + 1 :]), node["else_expr"]]
+        result_indexes = {_get_reference_index(it) for it in results if not _is_null(it)}
+        for test in _list_alternatives(check["when_expr"]):
+            reference_index = _get_reference_index(next(iterate_operands(test), {}))
+            if _is_null(check["then_expr"]) and node["else_expr"] in iterate_operands(test):
+                tests.append(test)  # This is `nullif`.
+            elif reference_index is None:
+                continue
+            elif test["type"] == "OPERATOR_IS_NULL":
+                null_indexes.add(reference_index)
+            elif reference_index in null_indexes or (
+                _is_null(check["then_expr"]) and result_indexes <= {reference_index}
+            ):
+                tests.append(test)
+    return tests
+
+
+def _list_alternatives(node: Node) -> list[Node]:
+    return list(node["children"]) if node["type"] == "CONJUNCTION_OR" else [node]
+
+
+def _get_reference_index(node: Node) -> int | None:
+    """Return the index of an input whose NULL makes `node` NULL."""
+    if get_function_name(node.get("else_expr") or {}) in PARSED_TYPES:
+        return _get_reference_index(node["else_expr"])
+    if node.get("type") == "OPERATOR_CAST" or _NULL_PRESERVING_FUNCTION.fullmatch(
+        get_function_name(node)
+    ):
+        return _get_reference_index(next(iterate_operands(node)))
+    return int(node["index"]) if node.get("type") == "BOUND_REF" else None
 
 
 def _is_null(node: Node) -> bool:
