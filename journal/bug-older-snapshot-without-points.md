@@ -24,5 +24,11 @@ D has `E11.9` in its rows, and U has `E119`. Only the rows differ. After the upg
 Case 2 is the only one that costs no privacy. It cannot be narrowed to the snapshots at most risk, those of 0.4.0
 and before: neither the ledger nor a store that 0.5.0 has rewritten records the version that loaded it.
 
+The proof covers only fixes that need no steward. In case 2, a steward could instead confirm the spelling of a
+snapshot under its old id, which would draw nothing again. That is not built: it would still stop every such filter of
+every upgraded network until the last steward has confirmed.
+
+The same gap lets `N02A` miss `N02.A` in an older snapshot, in a column whose name does not mark it as diagnoses.
+
 **Remedy.** The steward, who may read the rows, runs `site validate` on the source, which names such a code, and
 publishes a corrected snapshot. Until then, `has_code(diagnoses, 'E11.9', 'E119')` is right for both sites.

@@ -104,7 +104,11 @@ def test_filter_finds_a_loaded_code_or_one_of_them_is_refused(tmp_path, pattern,
 
 @pytest.mark.parametrize("name", ["diagnoses", "history", "medications"])
 @pytest.mark.parametrize(
-    "pattern", [None, "[0-9A-Z.]+", "[0-9A-Z.]+|[0-9A-Z]+", "[0-9A-Z]+|[0-9A-Z]{3}[.][0-9A-Z]+"]
+    "pattern",
+    [
+        *(None, "[0-9A-Z.]+", "[0-9A-Z.]+|[0-9A-Z]+", "[0-9A-Z]+|[0-9A-Z]{3}[.][0-9A-Z]+"),
+        "E11[.]9|E119|^[0-9]{3}[.][0-9]{2}$|^[0-9]{5}$",
+    ],
 )
 @pytest.mark.parametrize("code", ["E11.9", "250.00", "N02.A", "G43.B0", "J09.X1", "W19.XXXA"])
 def test_accepted_filter_matches_each_spelling_that_loads(name, pattern, code):
@@ -129,6 +133,27 @@ def test_pattern_with_both_spellings_needs_both_in_a_filter(code, other):
         build_code_test(column, [code])
     assert f"write has_code(x, {other!r}, {code!r})" in str(error.value)
     build_code_test(column, [code, other, "I10", "E1*"])
+
+
+@pytest.mark.parametrize(
+    ("pattern", "arguments"),
+    [
+        ("[0-9]{3}([.][0-9]{1,2})?|[0-9]{6,18}", ["250.*", "250.0*", "4405*"]),  # ICD-9, SNOMED.
+        ("[0-9]{2}[.][0-9]{1,2}|[0-9]{4}[0-9FTU]", ["47.0*", "9921*"]),  # ICD-9's procedures, CPT.
+        ("[0-9]{2}[.][0-9]{1,2}|[0-9A-Z]{7}", ["36.1*", "0210*"]),  # The same, ICD-10-PCS.
+        pytest.param(
+            "[A-Z][0-9]{2}([.][0-9]+)?|[A-Z][0-9]{4}",  # ICD-10, HCPCS.
+            ["E11.65"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=InvalidRequest, reason="E1165 could be ICD without its point"
+            ),
+        ),
+    ],
+)
+def test_filter_selects_one_of_two_code_systems(pattern, arguments):
+    for argument in arguments:
+        leaf = build_code_test(Column("x", "codes", pattern=pattern), [argument]).when_true
+        assert (*leaf.codes, *leaf.prefixes) == (argument.rstrip("*"),)
 
 
 def test_icd_code_with_the_letters_of_an_atc_class_loads_once_it_is_declared(tmp_path):

@@ -88,7 +88,10 @@ def _check_listed_spellings(
         return
     arguments = ", ".join(map(quote_input, [*spellings, pattern]))
     stem, star, _ = normalize_code(column, pattern).partition("*")
-    cause = "at a site that has another spelling, which the column's pattern also declares"
+    cause = (
+        "at a site that has another spelling, which the column's pattern also declares (if that is "
+        "a code of another system, only separate columns can count them separately)"
+    )
     if list_dotted_spellings(column, stem, is_prefix=bool(star)):
         cause = (
             "if that has ICD with the point, and the schema does not declare the spelling (a "

@@ -3,7 +3,7 @@
 import re
 from functools import lru_cache
 from itertools import pairwise
-from string import ascii_lowercase
+from string import ascii_lowercase, digits
 
 import msgspec
 
@@ -88,6 +88,8 @@ _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expr
 _STANDARD_CODE = re.compile(r"(?:[A-Z]\d\d\.?|E\d{3}\.)[A-Z\d]{0,4}", re.IGNORECASE)
 _SHORT_LOWER_CASE_CODE = re.compile(r"[a-z](?:\d[a-z\d]{0,5})?")
 _STANDARD_COLUMN_NAME = re.compile(r"diagnos|icd|dx|medication|(?<![a-z])atc", re.IGNORECASE)
+_MAX_ICD_SUFFIX_LENGTH = 4  # After the point.
+_WILDCARD = "\0"
 _MAX_SPLIT_ALTERNATIVES = 16  # Bounds the matches per code of a request.
 # The tokens of an RE2 expression. Group 1 has those that consume no character.
 _PATTERN_TOKEN = re.compile(
@@ -164,22 +166,36 @@ def list_dotted_spellings(column: Column, code: str, is_prefix: bool = False) ->
 
 def list_other_spellings(column: Column, code: str, is_prefix: bool) -> list[str]:
     """Return the other spellings in which a load can have accepted the normalized ICD `code`."""
-    is_valid = is_valid_prefix if is_prefix else is_valid_code
-    if "." not in code:
-        spellings = _insert_points(column, code, is_prefix)
-        return [it for it in spellings if column.pattern is None or is_valid(column, it)]
-    if column.pattern is None:
-        return []
-    undotted = code.replace(".", "")
-    # The prefix E11. needs one more digit to have the shape of a code.
-    for text in (undotted, undotted + "0") if is_prefix else (undotted,):
-        if (
-            is_valid(column, text)
-            and any(it.startswith(code) for it in _insert_points(column, text, is_prefix))
-            and not list_dotted_spellings(column, text, is_prefix)
+    if "." in code:
+        return [code.replace(".", "")] if _declares_both_spellings(column, code, is_prefix) else []
+    return list_dotted_spellings(column, code, is_prefix) or [
+        it
+        for it in _insert_points(column, code, is_prefix)
+        if _declares_both_spellings(column, it, is_prefix)
+    ]
+
+
+def _declares_both_spellings(column: Column, dotted_code: str, is_prefix: bool) -> bool:
+    """Return whether a whole ICD code that `dotted_code` selects loads with and without its point.
+
+    None does if the codes without a point have other lengths, as SNOMED's 250171008 has for 250.0.
+    """
+    if column.pattern is None or len(alternatives := _list_wildcard_alternatives(column)) == 1:
+        return False
+    if not is_valid_prefix(column, dotted_code.replace(".", "")):
+        return False
+    if is_prefix and dotted_code.endswith("."):  # With a letter next, C10. would match ATC.
+        return any(_declares_both_spellings(column, dotted_code + it, True) for it in digits)
+    for suffix_length in range(_MAX_ICD_SUFFIX_LENGTH + 1 if is_prefix else 1):
+        example, template = (dotted_code + it * suffix_length for it in ("0", _WILDCARD))
+        if example not in list_point_insertions(example.replace(".", "")):
+            continue
+        others = [it for it in alternatives if not is_valid_code(it, template)]
+        if len(others) < len(alternatives) and any(
+            is_valid_code(it, template.replace(".", "")) for it in others
         ):
-            return [undotted]
-    return []
+            return True
+    return False
 
 
 def find_atc_spelling(column: Column, code: str) -> str | None:
@@ -243,8 +259,21 @@ def _get_prefix_column(column: Column) -> Column:
 
     RE2 has no partial match, so each atom of the pattern is made to match the text's end too.
     """
-    pattern = _expand_quoted_text(column.pattern or "")
-    pattern = _PATTERN_TOKEN.sub(lambda token: token[1] or rf"(?:{token[0]}|\z)", pattern)
+    return _extend_atoms(column, r"\z")
+
+
+@lru_cache(maxsize=256)
+def _list_wildcard_alternatives(column: Column) -> list[Column]:
+    """As `_split_alternatives`, but `_WILDCARD` in a code stands for any character but a point."""
+    wildcard = rf"\x{ord(_WILDCARD):02x}"
+    return [_extend_atoms(it, wildcard, ("[.]", r"\.")) for it in _split_alternatives(column)]
+
+
+def _extend_atoms(column: Column, alternative: str, excluded_atoms: tuple[str, ...] = ()) -> Column:
+    pattern = _PATTERN_TOKEN.sub(
+        lambda it: it[0] if it[1] or it[0] in excluded_atoms else f"(?:{it[0]}|{alternative})",
+        _expand_quoted_text(column.pattern or ""),
+    )
     return msgspec.structs.replace(column, pattern=pattern)
 
 

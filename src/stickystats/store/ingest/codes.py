@@ -369,8 +369,8 @@ def _find_point_problems(vocabulary: Collection[str], column: Column) -> list[Pr
     if column.pattern:  # It allows the point, and no extension can remove that spelling.
         description = (
             f"the code {quote_value(codes[0])} {cause} would miss it; export the point. Only if "
-            f"the codes are not ICD, append an alternative such as {UNDOTTED_PATTERN!r} to the "
-            f"column's pattern, or pass --exact-spelling {column.name!r}"
+            f"the codes are not ICD, pass --exact-spelling {column.name!r}, or give them a column "
+            f"of their own with pattern = {UNDOTTED_PATTERN!r}"
         )
     return [Problem(column.name, "needs a declared spelling", description, 0, Counter(codes))]
 
