@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import pytest
 
 from stickystats.coordinator.server.summaries import format_request
 from stickystats.query.limits import MAX_BODY_BYTES
@@ -12,7 +13,21 @@ from tests.support.coordinator_log import build_admit_command
 from tests.support.rollbacks import RestorableCoordinator
 
 
-def test_request_falls_back_to_the_admitted_statistics(monkeypatch):
+@pytest.mark.parametrize(
+    "has_source",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a release from before 0.6.0, or a recovered one, has no stored source",
+            ),
+        ),
+    ],
+)
+def test_request_falls_back_to_the_admitted_statistics(monkeypatch, has_source):
     monkeypatch.setattr(
         fixtures.Table, "evaluate", lambda _, items: [np.zeros(1, np.int64) for _ in items]
     )
@@ -34,8 +49,8 @@ def test_request_falls_back_to_the_admitted_statistics(monkeypatch):
         {"purpose": "confidential", "statistics": [count | {"where": where}] * 50}
     )
     entry = archive.get_catalogue_entry(number)
-    assert len(format_request(entry, schema, b"")) > MAX_BODY_BYTES
-    body = format_request(entry, schema, archive.get_source(number))
+    body = format_request(entry, schema, archive.get_source(number) if has_source else b"")
+    assert len(body) <= MAX_BODY_BYTES
     assert b"confidential" not in body
     assert save_release(json.loads(body)) == number
     assert not archive.get_source(save_release({"statistics": [count]}))
