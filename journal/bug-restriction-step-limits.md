@@ -20,6 +20,13 @@ Those allowances left these faults, which further testers (models) found. They a
 | The second queue gave an analyst two costly jobs and 8 MiB, and a count with a `margin` still waited 11 s in the first. | The second queue takes any small job, but stops it after 50,000 steps. It then joins the first. Both share the 4 MiB. | 0.27 s |
 | Repeats of a saved release with 3.4 MB of definitions raised a count's median to 0.29 s. | A repeat skips the check of restrictions, which hashed them. | 0.07 s |
 
+A further tester (a model) found two faults in that design.
+
+| Symptom | Fix |
+|---|---|
+| 50 counts on one cohort got 413 under three older schemas, which shared the 24 million steps and took 9.5 million each. | Each schema has its own limit, as at its sites. The statistics share their simplified subtrees, and take 3.9 million. |
+| A site that could not start a worker logged 7.5 MB in 10 s for 200 pending releases. | After a failure, that analyst's next job waits 2 s. The releases still stay pending until a worker starts. |
+
 A thread was rejected: it would hold the GIL for 5 ms after each system call of the event loop. A fork server would add
 a process to every site replica, so a site starts new interpreters, and only on demand.
 

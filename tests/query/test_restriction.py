@@ -71,6 +71,27 @@ def test_histogram_with_the_most_cases_is_restricted():
     assert_same_draw(**create_histogram_fields(MAX_CASES))
 
 
+def test_each_older_schema_has_its_own_step_limit():
+    definitions = [create_definition(NEW_SCHEMA, where="sex <> 'm'")]
+    older_schemas = {bytes([index]): encode_schema(OLD_SCHEMA) for index in range(200)}
+    result = restrict_definitions(definitions, encode_schema(NEW_SCHEMA), older_schemas, 100)
+    assert result.keys() == older_schemas.keys()
+
+
+def test_statistics_share_the_restriction_of_their_cohort():
+    codes = [repr(f"C{number // 10}.{number % 10}") for number in range(100, 200)]
+    cohort = "NOT ({0} AND {1}) AND ({2} OR {3} AND {0})".format(
+        *(f"has_code(diagnoses, {', '.join(codes[it : it + 40])})" for it in (0, 15, 30, 45))
+    )
+    restrictor, step_counts = Restrictor(OLD_SCHEMA), []
+    for age in range(2):
+        where = f"{cohort} AND sex <> 'm' AND age > {age}"
+        old, new = (create_definition(it, where=where) for it in (OLD_SCHEMA, NEW_SCHEMA))
+        assert restrictor.get_restricted_id(new) == get_statistic_id(old)
+        step_counts.append(restrictor.step_count - sum(step_counts))
+    assert step_counts[1] < 0.6 * step_counts[0]
+
+
 def test_step_limit_refuses_the_request_and_changes_no_id():
     definitions = [create_definition(NEW_SCHEMA, **create_histogram_fields(16))]
     schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})

@@ -3,12 +3,18 @@
 import asyncio
 import os
 from functools import partial
+from itertools import product
 from types import SimpleNamespace
 
 import pytest
 
 from stickystats.query.errors import TooLarge
-from stickystats.site.commit.checks import CheckRunner, ValidationPostponed
+from stickystats.runtime.pool import WorkerError, WorkerPool
+from stickystats.site.commit.checks import (
+    MAX_INLINE_CHECKS_PER_FLUSH,
+    CheckRunner,
+    ValidationPostponed,
+)
 from stickystats.site.server.check_workers import CheckWorkers
 
 
@@ -45,3 +51,38 @@ def test_result_comes_from_another_process():
 def test_job_without_a_result_passes_no_check(function, is_leader):
     with pytest.raises(ValidationPostponed):
         run_costly_check(function, is_leader)
+
+
+@pytest.mark.parametrize("can_start_worker", [True, False])
+def test_analyst_has_one_job_per_weight_in_the_pool_or_in_backoff(monkeypatch, can_start_worker):
+    heavy_flags, tasks = [], []
+
+    async def run_job(_pool, _job, is_heavy):
+        heavy_flags.append(is_heavy)
+        if not can_start_worker:
+            raise WorkerError("2 workers failed to start")
+        await asyncio.Event().wait()
+
+    async def start_jobs():
+        runner = CheckRunner()
+        task_group = SimpleNamespace(create_task=lambda it: tasks.append(asyncio.create_task(it)))
+        workers = CheckWorkers(SimpleNamespace(is_leader=True), runner, task_group)
+        runner.start_job, runner.inline_check_count = workers.start_job, MAX_INLINE_CHECKS_PER_FLUSH
+        for index, (analyst, count) in enumerate(product("aaabbb", (1, 50))):
+            fields = {"release_id": bytes([index]), "definitions": [b"{}"] * count}
+            with pytest.raises(ValidationPostponed):
+                runner.run_check(bool, b"", SimpleNamespace(analyst=analyst, **fields), [])
+        for _ in range(len(tasks)):
+            await asyncio.sleep(0)
+
+    monkeypatch.setattr(WorkerPool, "run_job", run_job)
+    monkeypatch.setattr("stickystats.site.server.check_workers.FAILURE_DELAY_S", 3600)
+    asyncio.run(start_jobs())
+    assert heavy_flags == [False, True, False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=ValidationPostponed, reason="a costly check needs a worker")
+def test_check_finishes_although_no_worker_can_start(monkeypatch, tmp_path):
+    monkeypatch.setattr("sys.executable", str(tmp_path / "missing"))
+    monkeypatch.setattr("stickystats.site.server.check_workers.FAILURE_DELAY_S", 0)
+    assert run_costly_check(str) == "False"

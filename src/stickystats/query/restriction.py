@@ -23,7 +23,7 @@ from stickystats.query.simplify import Simplifier
 from stickystats.query.statistic import CasesAxis, Statistic, get_columns
 from stickystats.query.statistic_codec import decode_statistic, encode_statistic
 
-# Per request. It is the higher limit, since a canonical form can be larger than its source.
+# Per request and schema. It is the higher limit, since a canonical form can exceed its source.
 MAX_RESTRICTION_STEPS = 6 * MAX_CANONICALIZATION_STEPS
 _CATEGORY_TYPE = b'"type":"category"'  # A string cannot contain this, since its quotes are escaped.
 
@@ -37,6 +37,7 @@ class Restrictor:
         self._simplifier.raise_step_limit(max_step_count)
         self._normalizer = Normalizer(self._simplifier, CURRENT_FORM_VERSION)
         self._results: dict[tuple[Predicate, str | None], Predicate] = {}
+        self._reduced_nodes: dict[Predicate, Predicate] = {}
 
     @property
     def step_count(self) -> int:
@@ -64,7 +65,7 @@ class Restrictor:
     def _restrict_predicate(self, source: Predicate, non_null_name: str | None = None) -> Predicate:
         if (key := (source, non_null_name)) not in self._results:
             predicate = self._simplifier.index_categories(source)
-            predicate = self._simplifier.simplify_predicate(predicate)
+            predicate = self._simplifier.simplify_predicate(predicate, self._reduced_nodes)
             predicate = self._normalizer.normalize_predicate(predicate, non_null_name)
             self._results[key] = Simplifier(self._schema).name_categories(predicate)
         return self._results[key]
@@ -83,13 +84,12 @@ def restrict_definitions(
     """Return one restricted id per definition, for each of `older_schemas` that changes any.
 
     `definitions` are canonical under `schema`. The result has the keys of `older_schemas`.
-    Raises `TooLarge`: an unrestricted id instead could be a second draw.
+    Raises `TooLarge` beyond `max_step_count` for one: an unrestricted id could be a second draw.
     """
     statistic_ids, result = tuple(map(get_statistic_id, definitions)), {}
     tested_names = [_get_tested_categories(item) for item in definitions] if older_schemas else []
-    remaining_step_count = max_step_count
     for key, older_schema in older_schemas.items():
-        restrictor = Restrictor(_decode_cached_schema(older_schema), remaining_step_count)
+        restrictor = Restrictor(_decode_cached_schema(older_schema), max_step_count)
         extended_names = _get_extended_categories(older_schema, schema)
         try:
             restricted_ids = tuple(
@@ -100,10 +100,9 @@ def restrict_definitions(
             )
         except TooLarge:
             raise TooLarge(
-                "rewriting the request's conditions for the sites' older schemas takes more than "
-                f"{max_step_count:,} steps; split or simplify the request"
+                "rewriting the request's conditions for one of the sites' older schemas takes more "
+                f"than {max_step_count:,} steps; split or simplify the request"
             ) from None
-        remaining_step_count -= restrictor.step_count
         if restricted_ids != statistic_ids:
             result[key] = restricted_ids
     return result

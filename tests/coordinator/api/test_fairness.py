@@ -100,3 +100,22 @@ def test_bounded_job_counts_towards_the_limit_on_queued_bytes():
         await first
 
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(("is_heavy", "expected"), [(False, ["full", "bounded"]), (True, ["full"])])
+def test_analyst_has_at_most_one_bounded_job_and_no_heavy_one(is_heavy, expected):
+    started_jobs = []
+
+    async def run_job(job, is_heavy):
+        started_jobs.append(job)
+        await asyncio.Event().wait()
+
+    async def run_scenario():
+        queues = AnalystQueues(SimpleNamespace(run_job=run_job))
+        options = {"is_heavy": is_heavy, "bounded_job": "bounded"}
+        tasks = [asyncio.create_task(queues.run_job("a", 0, "full", **options)) for _ in range(4)]
+        await run_ready_callbacks()
+        assert started_jobs == expected
+        assert not any(task.done() for task in tasks)
+
+    asyncio.run(run_scenario())

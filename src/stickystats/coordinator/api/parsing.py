@@ -194,7 +194,7 @@ class BodyParser:
         schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
         job = partial(restrict_definitions, definitions, schema, older_schemas)
         size_bytes = sum(map(len, definitions))
-        bounded_job = partial(job, MAX_BOUNDED_STEPS)
+        bounded_job = partial(job, MAX_BOUNDED_STEPS // len(older_schemas))
         ids = await self._queues.run_job(caller.name, size_bytes, job, bounded_job=bounded_job)
         return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
 

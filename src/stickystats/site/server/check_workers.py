@@ -11,6 +11,8 @@ from stickystats.site.commit.checks import CheckJob, CheckRunner
 from stickystats.site.server.replica import SiteReplica
 
 MAX_WORKER_COUNT = 4
+# Without it, a worker that cannot start would be logged for each pending release at each prepare.
+FAILURE_DELAY_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -47,5 +49,6 @@ class CheckWorkers:
                 result = await self._pool.run_job(partial(job.check, False), is_heavy=job.is_heavy)
             except Exception:
                 logger.exception("the check of release %s failed", job.release_id.hex())
+                await asyncio.sleep(FAILURE_DELAY_S)
                 return self._runner.cancel_job(job)
         self._runner.finish_job(job, result)
