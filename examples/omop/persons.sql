@@ -82,6 +82,15 @@ visits AS (
     FROM visit_occurrence
 ),
 
+-- As in Circe, days_supply gives a missing end date. An export may omit that column.
+exposures AS (
+    SELECT person_id, drug_concept_id, drug_exposure_start_date,
+           coalesce(parse_event_date(drug_exposure_end_date),
+                    parse_event_date(drug_exposure_start_date)
+                        + parse_integer(days_supply)::INTEGER) AS end_date
+    FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
+),
+
 -- 9201 is "Inpatient Visit", 9203 is "Emergency Room Visit", and 262 is both.
 visit_roots (domain, code) AS (
     VALUES ('inpatient_conditions', 9201), ('inpatient_conditions', 262),
@@ -114,9 +123,9 @@ events AS (
     WHERE NOT is_exported('drug_exposure')
     UNION ALL
     SELECT 'drugs', unnest(parse_event(
-        person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date,
+        person_id, drug_concept_id, drug_exposure_start_date, end_date,
         'drug_exposure_start_date'))
-    FROM drug_exposure
+    FROM exposures
     UNION ALL
     SELECT 'procedures', unnest(parse_event(
         person_id, procedure_concept_id, procedure_date, NULL, 'procedure_date'))

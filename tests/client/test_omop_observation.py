@@ -71,6 +71,13 @@ def test_event_that_ends_before_its_start_lasts_one_day(tmp_path):
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
 
 
+def test_days_supply_gives_a_missing_end_date(tmp_path, monkeypatch):
+    monkeypatch.setitem(TABLES, "drug_exposure", [TABLES["drug_exposure"][0] + ",days_supply"])
+    suffixes = [",31", ",30", ",", "2017-12-02,90", ",-5"]
+    rows = [f"{person},4,2017-12-01,{suffix}" for person, suffix in enumerate(suffixes)]
+    assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [0]
+
+
 def test_visit_that_ends_before_its_start_has_the_conditions_of_its_first_day(tmp_path):
     rows = {
         "visit_occurrence": ["1,9201,2018-05-10,2018-05-09"],

@@ -1,11 +1,19 @@
 """Types and conversions of Arrow arrays."""
 
+import datetime
+import zoneinfo
+
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
 BINARY_TYPES = (pa.binary(), pa.large_binary(), pa.binary_view())
+# Arrow ignores a zone's recurring rule, so it has no daylight saving time after 2037.
+_RECURRING_RULE_START_S = int(datetime.datetime(2037, 1, 1, tzinfo=datetime.UTC).timestamp())
+_GREGORIAN_CYCLE_S = 146_097 * 86_400
+_TRANSITION_RESOLUTION_S = 900
+_TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
 class ColumnTypeError(ValueError):
@@ -43,6 +51,26 @@ def convert_to_text(array: pa.Array) -> pa.Array:
         return replace_nan(array).cast(pa.string())
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise ColumnTypeError(f"cannot read values of type {array.type}: {error}") from None
+
+
+def convert_to_local_time(array: pa.Array) -> pa.Array:
+    """Return the timestamps of `array` in its time zone, with a type that has no zone."""
+    local_times = pc.local_timestamp(array)
+    ticks = array.cast(pa.int64()).fill_null(0).to_numpy()
+    ticks_per_second = _TICKS_PER_SECOND[array.type.unit]
+    elapsed_s = ticks // ticks_per_second - _RECURRING_RULE_START_S
+    mask = elapsed_s >= 0
+    if not mask.any() or array.type.tz.startswith(("+", "-", "UTC")):
+        return local_times
+    zone = zoneinfo.ZoneInfo(array.type.tz)
+    intervals, indexes = np.unique(
+        elapsed_s[mask] % _GREGORIAN_CYCLE_S // _TRANSITION_RESOLUTION_S, return_inverse=True
+    )
+    instants_s = (_RECURRING_RULE_START_S + intervals * _TRANSITION_RESOLUTION_S).tolist()
+    offsets = [datetime.datetime.fromtimestamp(it, zone).utcoffset() for it in instants_s]
+    offsets_s = np.array(offsets, "timedelta64[s]").astype(np.int64)[indexes]
+    corrected = pa.array(ticks[mask] + offsets_s * ticks_per_second).cast(local_times.type)
+    return pc.replace_with_mask(local_times, pa.array(mask), corrected)
 
 
 def format_decimals(array: pa.Array) -> pa.Array:

@@ -29,7 +29,7 @@ from stickystats.store.ingest.csv_header import (
     is_other_header,
 )
 from stickystats.store.ingest.source import Source, SourceBatch
-from stickystats.store.ingest.spelling import fold_name
+from stickystats.store.ingest.spelling import fold_name, is_same_name
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BLOCK_BYTES = 16 << 20
@@ -183,10 +183,9 @@ class CsvSource(Source):
             if not is_skipped.true_count:
                 break
         is_row = ~is_skipped.to_numpy(zero_copy_only=False)
-        names = list(map(fold_name, self.column_names))
         for index in self._find_header_candidates(batch):
             record = [array[index].as_py() for array in batch.columns]
-            if list(map(fold_name, record)) == names:
+            if all(map(is_same_name, record, self.column_names)):
                 is_row[index] = False
             elif is_other_header(record, self.column_names) and not self._has_key(batch, index):
                 (location,) = self.locate_records([first_index + index]).values()

@@ -8,7 +8,7 @@ from functools import cache
 
 from stickystats.query.schema import Schema
 from stickystats.store.ingest import spelling
-from stickystats.store.ingest.spelling import AmbiguousValue, fold_name
+from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, is_same_name
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
 AMBIGUOUS_TOKEN = "is both a valid value and a --null token"
@@ -28,15 +28,18 @@ class NullTokens:
         is_valid: Callable[[str], bool],
         separators: Collection[DecimalSeparator] = (),
         date_orders: Collection[DateOrder] = (),
+        declared_order: DateOrder | None = None,
     ) -> bool:
         """Raises AmbiguousValue if a token that names no column would erase a valid value.
 
         With the possible decimal `separators` of `text`, the token 999 also matches 999.0. With
         its possible `date_orders`, 1900-01-01 also matches 01JAN1900:00:00:00.
         """
-        if not text or _matches_token(text, self.qualified, separators, date_orders):
+        if not text or _matches_token(
+            text, self.qualified, separators, date_orders, declared_order
+        ):
             return True
-        if not _matches_token(text, self.unqualified, separators, date_orders):
+        if not _matches_token(text, self.unqualified, separators, date_orders, declared_order):
             return False
         if is_valid(text):
             raise AmbiguousValue(
@@ -51,7 +54,9 @@ def get_null_tokens(options: LoadOptions, column_name: str, schema: Schema | Non
     if schema is not None and name == fold_name(schema.key):
         return NullTokens()
     arguments = list(map(_split_argument, options.null_tokens))
-    qualified = frozenset(token for column, token in arguments if column == name)
+    qualified = frozenset(
+        token for column, token in arguments if column and is_same_name(column, column_name)
+    )
     unqualified = frozenset(token for column, token in arguments if not column)
     columns = schema.columns if schema and unqualified else ()
     candidates = [column for column in columns if column.nullable or column.type == "codes"]
@@ -62,20 +67,20 @@ def get_null_tokens(options: LoadOptions, column_name: str, schema: Schema | Non
 
 def check_null_columns(options: LoadOptions, column_names: Iterable[str], key: str | None) -> None:
     """Raise LoadError for a token whose column is the key or is in no source."""
-    known_names = set(map(fold_name, column_names))
+    known_names = set(column_names)
     for argument in options.null_tokens:
         name, _ = _split_argument(argument)
-        if name and name == fold_name(key or ""):
+        if name and is_same_name(name, key or ""):
             raise LoadError(f"--null {argument!r} names the key, which cannot be null")
-        if name and name not in known_names:
+        if name and not any(is_same_name(name, it) for it in known_names):
             raise LoadError(f"--null {argument!r}: no source has a column {name!r}")
 
 
 def _split_argument(argument: str) -> tuple[str, str]:
-    """Return the folded column name, which is empty if there is none, and the token."""
+    """Return the column name, which is empty if there is none, and the token."""
     name, separator, token = argument.partition("=")
     if separator and fold_name(name):
-        return fold_name(name), token.strip()
+        return name.strip(), token.strip()
     return "", argument.strip()
 
 
@@ -84,6 +89,7 @@ def _matches_token(
     tokens: frozenset[str],
     separators: Collection[DecimalSeparator],
     date_orders: Collection[DateOrder],
+    declared_order: DateOrder | None,
 ) -> bool:
     """Raises AmbiguousValue if only some readings of `text` equal a token."""
     if text in tokens or not any(map(spelling.has_digit, tokens)):
@@ -95,7 +101,6 @@ def _matches_token(
         if separator in separators or (separators and len(numbers) == 1)
     }
     date_matches = set()
-    declared_order = next(iter(date_orders)) if len(date_orders) == 1 else None
     for order in date_orders:
         if token_dates := _parse_token_dates(tokens, order, declared_order):
             dates = _parse_dates(text, order, declared_order)

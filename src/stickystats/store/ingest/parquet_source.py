@@ -7,9 +7,9 @@ from pathlib import Path
 from urllib.parse import unquote
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from stickystats.store.ingest.arrays import convert_to_local_time
 from stickystats.store.ingest.source import (
     TEXT_BYTES_PER_CODE,
     BatchLimits,
@@ -129,7 +129,7 @@ class ParquetSource(Source):
             data_type = self._time_types.get(field.name, field.type)
             if pa.types.is_timestamp(field.type) and getattr(data_type, "tz", None):
                 instants = batch[index].cast(pa.timestamp(field.type.unit, data_type.tz))
-                batch = batch.set_column(index, field.name, pc.local_timestamp(instants))
+                batch = batch.set_column(index, field.name, convert_to_local_time(instants))
             elif pa.types.is_duration(data_type):
                 batch = batch.set_column(index, field.name, batch[index].cast(data_type))
         return batch

@@ -9,7 +9,12 @@ from stickystats.query.schema import Schema
 from stickystats.store.ingest.csv_header import HeaderHints
 from stickystats.store.ingest.files import open_file
 from stickystats.store.ingest.nulls import check_null_columns
-from stickystats.store.ingest.source import Source, get_required_names
+from stickystats.store.ingest.source import (
+    Source,
+    find_header_conflict,
+    find_headers,
+    get_required_names,
+)
 from stickystats.store.ingest.sql.source import SqlSource
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.source_files import describe_sources
@@ -38,6 +43,12 @@ def open_sources(
         )
         sources = [open_file(path, hints, key, options) for path in list_data_files(paths)]
         check_null_columns(options, (name for it in sources for name in it.column_names), key)
+        for name in get_required_names(schema) if schema else ():
+            matches = (find_headers(source, name) for source in sources)
+            if error := find_header_conflict(
+                name, [it[0] for it in matches if len(it) == 1], options
+            ):
+                raise LoadError(error)
         yield sources, source_files
     else:
         raise LoadError("no source: pass Parquet or CSV files, a directory, or --sql")

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
 from stickystats.store.ingest.arrays import is_list_type, is_text_type
-from stickystats.store.ingest.spelling import fold_name
+from stickystats.store.ingest.spelling import fold_name, have_conflicting_symbols
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadOptions
 
@@ -123,6 +123,16 @@ def find_headers(source: Source, name: str) -> list[str]:
     return [header for header in source.column_names if header == name] or [
         header for header in source.column_names if fold_name(header) == fold_name(name)
     ]
+
+
+def find_header_conflict(name: str, headers: Collection[str], options: LoadOptions) -> str | None:
+    """Return an error if the `headers` that match `name` in several files are different columns."""
+    if options.rebinding_markers is not None or not have_conflicting_symbols(*headers):
+        return None
+    return (
+        f"column {name!r} matches the headers {sorted(set(headers))}, whose symbols differ; "
+        "if they are one column, give it one header in every file"
+    )
 
 
 def match_columns(source: Source, schema: Schema) -> tuple[dict[str, str], list[str]]:

@@ -83,6 +83,17 @@ def fold_name(name: str) -> str:
     return re.sub(r"[\W_]+", "_", fold_case(name)).strip("_")
 
 
+def have_conflicting_symbols(*names: str) -> bool:
+    """Return whether `names` differ in a symbol that `fold_name` drops: `Neut #` and `Neut %`."""
+    return (
+        len({frozenset(re.findall(r"[#%+<>]|-$", it.strip())) for it in names} - {frozenset()}) > 1
+    )
+
+
+def is_same_name(first: str, second: str) -> bool:
+    return fold_name(first) == fold_name(second) and not have_conflicting_symbols(first, second)
+
+
 def convert_to_identifier(header: str) -> str:
     return header if re.fullmatch(r"\w+", header) else fold_name(header)
 

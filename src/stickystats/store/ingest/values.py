@@ -65,7 +65,9 @@ class ValueParser:
             )
         date_orders = self._conventions.possible_date_orders if self._column.type == "date" else ()
         separators = self._conventions.possible_separators
-        return tokens.is_null(text, self._is_valid, separators, date_orders)
+        return tokens.is_null(
+            text, self._is_valid, separators, date_orders, self._conventions.date_order
+        )
 
     def is_date_in_range(self, date: datetime.date) -> bool:
         return self._column.minimum <= (date - EPOCH).days <= self._column.maximum
@@ -162,7 +164,8 @@ def read_integer(text: str, conventions: Conventions) -> int:
 def read_date(text: str, conventions: Conventions) -> list[int]:
     """Return days since 1970, ascending: one, or for a two-digit year one per century."""
     order = conventions.date_order or conventions.inferred_date_order
-    readings = spelling.parse_date(text, order) if len(text) <= MAX_SCALAR_LENGTH else {}
+    is_too_long = len(text) > MAX_SCALAR_LENGTH
+    readings = {} if is_too_long else spelling.parse_date(text, conventions.date_order)
     if not readings:
         raise InvalidValue("is not a date, such as 2024-01-31")
     if order in readings:

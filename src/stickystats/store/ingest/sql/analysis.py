@@ -3,9 +3,11 @@
 import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from copy import deepcopy
 
 from stickystats.query.schema import Column, Schema
+from stickystats.store.ingest.arrays import is_list_type, is_text_type
 from stickystats.store.ingest.conventions import get_unbounded_column
 from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
 from stickystats.store.ingest.problems import quote_value
@@ -21,6 +23,7 @@ from stickystats.store.ingest.sql.origins import (
     get_input_columns,
     is_computed,
 )
+from stickystats.store.ingest.sql.passed_values import ValueTracer
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.text_check import TextChecker
 from stickystats.store.ingest.sql.text_uses import (
@@ -53,6 +56,7 @@ class QueryAnalysis:
         names_by_view = {name: list(view.types) for name, view in views.items()}
         self._text_tracer = PlanTracer(names_by_view)
         self._dependency_tracer = DependencyTracer(names_by_view)
+        self._value_tracer = ValueTracer(names_by_view)
         self._inference = QueryInference(facts, options)
         # The checker also examines codes, so its evidence must not reach the parsers.
         self._checker = TextChecker(
@@ -70,12 +74,15 @@ class QueryAnalysis:
         for plan in plans:
             for use in self._dependency_tracer.find_text_uses(deepcopy(plan)):
                 self._record_dependency(use)
+            self._value_tracer.find_text_uses(deepcopy(plan))
             uses += self._text_tracer.find_text_uses(plan)
         for view in self.scanned_views:
             if error := self._views[view].error:
                 raise LoadError(error)
         if error := self._find_input_error(self._dependency_tracer.used_columns):
             raise LoadError(error)
+        self._check_joined_lists(self._dependency_tracer.used_columns)
+        self._check_precision(self._value_tracer.integer_origins)
         for use in () if self._options.rebinding_markers else uses:
             self._checker.check_use(use)
             if use.kind == "null":
@@ -150,6 +157,12 @@ class QueryAnalysis:
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""
+        for column, index in indexes.items():
+            dependencies = self._dependency_tracer.get_result_origins(index)
+            if column.type == "codes":
+                self._check_precision(self._value_tracer.get_result_origins(index))
+            if Computed.DERIVED in dependencies:
+                self._check_joined_lists(dependencies)
         arguments = [
             (self._text_tracer.get_result_origins(index), column, self._get_tokens(column, index))
             for column, index in indexes.items()
@@ -168,8 +181,48 @@ class QueryAnalysis:
         is_applied = any(fold_name(it.header) == fold_name(column.name) for it in cleaners)
         if column.type == "codes" or not is_applied:  # A field of codes is split only now.
             return tokens
+        self._check_other_inputs(column, index, tokens)
         words = (it for it in tokens.qualified | tokens.unqualified if not has_digit(it))
         return NullTokens(unqualified=frozenset(words))
+
+    def _check_other_inputs(self, column: Column, index: int, tokens: NullTokens) -> None:
+        """Staging applied `tokens` only to the input that has the name of `column`."""
+        if self._options.rebinding_markers or not any(map(has_digit, tokens.qualified)):
+            return
+        tokens = NullTokens(frozenset(filter(has_digit, tokens.qualified)))
+        conventions = Conventions(tokens, self._options.decimal_separator, self._options.date_order)
+        for origin in get_input_columns(self._value_tracer.get_result_origins(index)):
+            if fold_name(origin.name) == fold_name(column.name):
+                continue
+            is_text = is_text_type(self._views[origin.view].types[origin.name])
+            parser = create_parser(
+                column, conventions if is_text else conventions.convert_to_typed()
+            )
+            for text in self._facts.iterate_values(origin):
+                with suppress(AmbiguousValue):
+                    if not parser.is_null(text):
+                        continue
+                raise LoadError(
+                    f"column {origin.name!r} of {origin.view} supplies {quote_value(text)} to "
+                    f"{column.name!r}, where it is a --null token; also pass --null "
+                    f"{f'{origin.name}={text}'!r}, or if it is a value, replace the option for "
+                    f"{column.name!r} with nullif in the query"
+                )
+
+    def _check_precision(self, origins: Origins) -> None:
+        for cleaner in () if self._options.rebinding_markers else self._get_cleaners(origins):
+            if cleaner.precision_error:
+                raise LoadError(cleaner.precision_error)
+
+    def _check_joined_lists(self, origins: Origins) -> None:
+        """Beside a file with no list, staging joins a list into text, which changes `len`."""
+        for cleaner in self._get_cleaners(origins):
+            common_type = cleaner.common_type
+            if is_list_type(cleaner.data_type) and common_type and is_text_type(common_type):
+                raise LoadError(
+                    f"{cleaner.source.name}, column {cleaner.header!r}: it is a list, but not in "
+                    "every file of its table, so the query can only select it; export one type"
+                )
 
     def _check_passed_values(self, origins: Origins, column: Column) -> None:
         """An input under another name was cleaned without knowing the domain of `column`."""

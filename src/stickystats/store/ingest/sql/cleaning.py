@@ -1,6 +1,6 @@
 """Preparing one column of one file for a query: its type, its spaces and its `--null` tokens."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -12,6 +12,8 @@ from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import (
     BINARY_TYPES,
     ColumnTypeError,
+    check_float_precision,
+    convert_to_local_time,
     convert_to_text,
     encode_dictionary,
     format_decimals,
@@ -60,6 +62,7 @@ class ColumnCleaner:
         self.key_tokens: set[str] = set()  # The tokens that a column of the key's name has.
         self.alphabetic_key_lengths: set[int] = set()  # Of the other keys without a digit.
         self.has_formatted_fraction = False
+        self.precision_error: str | None = None  # Applies if the values are read as integers.
         self._schema = schema
         self._options = options
         self._parsers: dict[Conventions, CodeParser | ValueParser] = {}
@@ -70,10 +73,26 @@ class ColumnCleaner:
             array = batch.table[self.header].combine_chunks()
             array = self._clean_array(array, batch.record_indexes)
             self._record_key_tokens(array)
-            return self._convert_to_common_type(array)
+            return self._convert_array(array, self.common_type) if self.common_type else array
         except (ColumnTypeError, pa.ArrowException) as error:
             self.error = self.error or f"{self.source.name}, column {self.header!r}: {error}"
             return pa.nulls(batch.table.num_rows, self.common_type or self.data_type)
+
+    def has_values(self) -> bool:
+        """Return whether the file's column has a value other than null, NaN and empty text."""
+        for batch in self.source.read_batches([self.header]):
+            array = replace_nan(batch.table[self.header].combine_chunks()).drop_null()
+            if is_text_type(array.type):
+                array = array.filter(pc.not_equal(array.cast(pa.large_binary()), b""))
+            if len(array):
+                return True
+        return False
+
+    def _record_precision_error(self, array: pa.Array) -> None:
+        try:
+            check_float_precision(array)
+        except ColumnTypeError as error:
+            self.precision_error = f"{self.source.name}, column {self.header!r}: {error}"
 
     def _record_key_tokens(self, array: pa.Array) -> None:
         key_name = spelling.fold_name(self._schema.key) if self._schema else None
@@ -91,12 +110,32 @@ class ColumnCleaner:
             elements = self._clean_array(array.flatten(), np.repeat(record_indexes, lengths))
             offsets = pa.array(np.append(0, np.cumsum(lengths)), pa.int32())
             return pa.ListArray.from_arrays(offsets, elements, mask=array.is_null())
-        if pa.types.is_nested(array.type) or self.data_type in (*BINARY_TYPES, pa.uuid()):
+        if pa.types.is_struct(array.type):
+            fields = [self._clean_array(it, record_indexes) for it in array.flatten()]
+            return pa.StructArray.from_arrays(fields, array.type.names, mask=array.is_null())
+        if pa.types.is_map(array.type):
+            return self._clean_map(array, record_indexes)
+        is_identifier = self.data_type in BINARY_TYPES or array.type == pa.uuid()
+        if pa.types.is_nested(array.type) or is_identifier:
             return array
+        array = self._clean_scalars(array, record_indexes)
+        self._record_precision_error(array)
+        return array
+
+    def _clean_map(self, array: pa.Array, record_indexes: np.ndarray) -> pa.Array:
+        """The keys stay unchanged, because they must be distinct and not null."""
+        offsets = array.offsets.to_numpy()
+        keys, items = (it[offsets[0] : offsets[-1]] for it in (array.keys, array.items))
+        items = self._clean_array(items, np.repeat(record_indexes, np.diff(offsets)))
+        return pa.MapArray.from_arrays(offsets - offsets[0], keys, items, mask=array.is_null())
+
+    def _clean_scalars(self, array: pa.Array, record_indexes: np.ndarray) -> pa.Array:
         if pa.types.is_duration(array.type):
+            if pa.types.is_nested(self.data_type):
+                raise ColumnTypeError("a nested duration loses its unit; export it as a number")
             return array.cast(self.data_type, safe=False)
-        if pa.types.is_timestamp(array.type) and array.type.tz:  # An element of a list.
-            array = pc.local_timestamp(array)
+        if pa.types.is_timestamp(array.type) and array.type.tz:  # Within a nested type.
+            array = convert_to_local_time(array)
         is_text = is_text_type(array.type)
         if is_text:
             array = pc.utf8_trim_whitespace(convert_to_text(array))
@@ -147,6 +186,7 @@ class ColumnCleaner:
             spelling.has_digit,
             conventions.possible_separators,
             conventions.possible_date_orders,
+            conventions.date_order,
         )
 
     @cached_property
@@ -169,23 +209,24 @@ class ColumnCleaner:
             conventions[date].inferred_date_order,
         )
 
-    def _convert_to_common_type(self, array: pa.Array) -> pa.Array:
-        if self.common_type is None:
-            return array
-        if self.common_type == pa.string():
+    def _convert_array(self, array: pa.Array, target_type: pa.DataType) -> pa.Array:
+        if is_list_type(target_type):
+            elements = self._convert_array(array.values, target_type.value_type)
+            return pa.ListArray.from_arrays(array.offsets, elements, mask=array.is_null())
+        if target_type == pa.string():
             return self._format_values(array)
-        if pa.types.is_timestamp(self.common_type):
-            return array.cast(self.common_type, safe=False)
+        if pa.types.is_timestamp(target_type):
+            return array.cast(target_type, safe=False)
         if array.type == pa.float32():
             array = convert_to_text(array)  # 6.95 must not widen to 6.949999809265137.
-        elif pa.types.is_decimal(array.type) and self.common_type == pa.float64():
+        elif pa.types.is_decimal(array.type) and target_type == pa.float64():
             array = format_decimals(array)
             if pc.match_substring_regex(array, r"[1-9](\.?\d){15}").true_count:
                 raise ColumnTypeError(
                     "a decimal has over 15 digits, and another file has floating-point numbers; "
                     "export one type"
                 )
-        return array.cast(self.common_type)
+        return array.cast(target_type)
 
     def _format_values(self, array: pa.Array) -> pa.Array:
         """Return text with one reading, whatever the conventions of the view's other files."""
@@ -216,6 +257,25 @@ def create_parser(column: Column, conventions: Conventions) -> CodeParser | Valu
     return (CodeParser if column.type == "codes" else ValueParser)(column, conventions)
 
 
+def unify_types(cleaners: Sequence[ColumnCleaner]) -> pa.DataType:
+    """Give the `cleaners` of one column in several files a common type, and return it."""
+    types = [it.data_type for it in cleaners]
+    if find_common_type(types) == pa.string():
+        # A writer gives a column without values an arbitrary type.
+        has_list = any(map(is_list_type, types))
+        for cleaner in cleaners:
+            if (has_list or cleaner.data_type != pa.string()) and not cleaner.has_values():
+                cleaner.data_type = pa.null()
+        types = [it.data_type for it in cleaners]
+    common_type = find_common_type(types)
+    for cleaner in cleaners:
+        cleaner.common_type = common_type
+    # A column or a list that has only nulls takes its type from another file.
+    return common_type or min(
+        types, key=lambda it: (it == pa.null(), it == pa.list_(pa.null())), default=pa.string()
+    )
+
+
 def find_common_type(data_types: list[pa.DataType]) -> pa.DataType | None:
     """Return None if DuckDB unifies `data_types` without changing a value."""
     data_types = [it for it in data_types if it not in (pa.null(), pa.list_(pa.null()))]
@@ -223,6 +283,9 @@ def find_common_type(data_types: list[pa.DataType]) -> pa.DataType | None:
     has_wide_decimal = any(getattr(it, "precision", 0) > MAX_DECIMAL_DIGITS for it in data_types)
     if len(set(map(_get_type_family, data_types))) <= 1 and not has_wide_decimal:
         return None
+    if all(map(is_list_type, data_types)):
+        element_type = find_common_type([it.value_type for it in data_types])
+        return pa.list_(element_type) if element_type else None
     if all(pa.types.is_date(it) or pa.types.is_timestamp(it) for it in data_types):
         return pa.timestamp("us")
     if not all(map(is_numeric_type, data_types)):
@@ -249,6 +312,10 @@ def _get_staged_type(source: Source, header: str) -> pa.DataType:
 def _normalize_type(data_type: pa.DataType) -> pa.DataType:
     if is_list_type(data_type):
         return pa.list_(_normalize_type(data_type.value_type))
+    if pa.types.is_struct(data_type):
+        return pa.struct([(it.name, _normalize_type(it.type)) for it in data_type])
+    if pa.types.is_map(data_type):
+        return pa.map_(data_type.key_type, _normalize_type(data_type.item_type))
     if pa.types.is_duration(data_type):
         return pa.duration("us")
     if pa.types.is_timestamp(data_type):

@@ -32,6 +32,8 @@ _DETECTED_TYPES = {
     "DATE": r"\d{4}-\d\d-\d\d",
     "TIMESTAMP": r"\d{4}-\d\d-\d\d([ T][\d:.]+)?",
 }
+# The groups omit the hour's leading zero and zero seconds, so 08:00:00 becomes 8:00.
+_TIME_OF_DAY = r"(?i)(^|[ t])0?(\d\d?:\d\d)(?::00(?:\.0+)?|(:[\d.]+))? ?([ap]m)?$"
 _GUID = r"^\{?(\w{8})-?(\w{4})-?(\w{4})-?(\w{4})-?(\w{12})\}?$"
 
 
@@ -95,6 +97,13 @@ class InputFacts:
                 if view.sources[part_index] not in typed_sources:
                     yield view.sources[part_index], list(map(pa.array, zip(*texts, strict=True)))
 
+    def iterate_values(self, column: InputColumn) -> Iterator[str]:
+        """Yield the distinct values of `column` as text, whatever its type."""
+        query = self._select_values(column, includes_typed=True)
+        result = self._cursor.execute(f"SELECT DISTINCT value FROM ({query})")
+        while rows := result.fetchmany(1 << 16):
+            yield from (text for (text,) in rows)
+
     def format_detected_cast(self, column: InputColumn) -> str:
         """Return a select item that gives `column` the first type that all of its texts have."""
         name, texts = quote_identifier(column.name), self.get_examples(column)
@@ -147,7 +156,7 @@ class InputFacts:
         )
         return (row[0], row[1]) if row else None
 
-    def _select_values(self, column: InputColumn) -> str:
+    def _select_values(self, column: InputColumn, includes_typed: bool = False) -> str:
         """Return a query with the columns `part` and `value`, and one row per non-empty text."""
         view = self._views[column.view]
         data_type, field_names, steps = view.types[column.name], list(column.field_names), []
@@ -163,6 +172,8 @@ class InputFacts:
                 if name in types:
                     data_type = types[name]
                     steps.append(f"value.{quote_identifier(name)}")
+            elif includes_typed:
+                break
             else:
                 return "SELECT 0 AS part, '' AS value LIMIT 0"
         part, value = map(quote_identifier, (PART_COLUMN, column.name))
@@ -191,6 +202,7 @@ def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.
     texts = pc.replace_substring_regex(
         texts, r"^0?(\d\d?[-/.]|\d{4}[-/.])0?(\w{1,3}[-/.])0?(\d)", r"\1\2\3"
     )
+    texts = pc.replace_substring_regex(texts, _TIME_OF_DAY, r"\1\2\3\4")
     is_number = pc.match_substring_regex(texts, r"^[^\pL]*\d[^\pL]*(e[-+]?\d+)?$")
     is_number = pc.and_not(is_number, pc.match_substring_regex(texts, r"^\d+(e\d+)?$"))
     numbers = []

@@ -31,6 +31,7 @@ from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql import views
 from stickystats.store.ingest.sql.analysis import QueryAnalysis
 from stickystats.store.ingest.sql.cleaning import describe_key_token
+from stickystats.store.ingest.sql.column_check import check_columns
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.functions import ParseFunctions
 from stickystats.store.ingest.sql.origins import InputColumn
@@ -164,6 +165,9 @@ class SqlSource(Source):
             self._check_files(analysis)
             self._check_subtotals(analysis, key_names)
         self._check_result(analysis, result.columns)
+        required_names = get_required_names(self._schema) if self._schema else []
+        for view in analysis.scanned_views if self._options.rebinding_markers is None else ():
+            check_columns(view, staged_views[view], self._query, required_names)
         self._functions.conventions = analysis.infer_parser_conventions()
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
 

@@ -17,9 +17,15 @@ from stickystats.query.schema import Schema
 from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.nulls import get_null_tokens
-from stickystats.store.ingest.source import Source, SourceBatch, find_headers, get_required_names
+from stickystats.store.ingest.source import (
+    Source,
+    SourceBatch,
+    find_header_conflict,
+    find_headers,
+    get_required_names,
+)
 from stickystats.store.ingest.spelling import fold_name
-from stickystats.store.ingest.sql.cleaning import ColumnCleaner, find_common_type
+from stickystats.store.ingest.sql.cleaning import ColumnCleaner, unify_types
 from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
 from stickystats.store.options import LoadOptions
@@ -161,21 +167,25 @@ class Stager:
                         f"{source.name}: column {name!r} appears more than once"
                     )
         for source, name_set in zip(sources, name_sets, strict=True):
-            for name in () if allows_missing else map(names.__getitem__, names.keys() - name_set):
-                view.column_errors.setdefault(name, f"{source.name}: missing columns: {name!r}")
+            for name in map(names.__getitem__, names.keys() - name_set):
+                error = f"{source.name}: missing columns: {name!r}"
+                if others := sorted(
+                    names[it] for it in name_set if spelling.is_same_name(it, name)
+                ):
+                    error += (
+                        f" (found {others[0]!r}); if they are one column, use one spelling "
+                        "throughout the query, including its aliases"
+                    )
+                if others or not allows_missing:
+                    view.column_errors.setdefault(name, error)
         if not set.intersection(*name_sets):
             view.error = f"{', '.join(it.name for it in sources)} have no column in common"
         for name, cleaners in view.cleaners.items():
-            types = [it.data_type for it in cleaners]
-            common_type = find_common_type(types)
-            for cleaner in cleaners:
-                cleaner.common_type = common_type
-            # A column or a list that has only nulls takes its type from another file.
-            view.types[name] = common_type or min(
-                types,
-                key=lambda it: (it == pa.null(), it == pa.list_(pa.null())),
-                default=pa.string(),
-            )
+            view.types[name] = unify_types(cleaners)
+            if conflict := find_header_conflict(
+                name, [it.header for it in cleaners], self._options
+            ):
+                view.column_errors.setdefault(name, conflict)
         return view
 
     def _create_cleaner(self, source: Source, header: str) -> ColumnCleaner:
@@ -189,9 +199,18 @@ class Stager:
     def _name_columns(self, source: Source) -> dict[str, list[str]]:
         """Name each column as the query spells it, so that `last_visit` finds `Last Visit`."""
         candidates = defaultdict(list)
+        headers_by_folded_name = defaultdict(list)
+        for header in source.column_names:
+            headers_by_folded_name[fold_name(header)].append(header)
         for header in filter(fold_name, source.column_names):
             name = self._used_names.get(fold_name(header), "")
-            if header.lower() in self._query_names or header in self._schema_names:
+            if (
+                header.lower() in self._query_names
+                or header in self._schema_names
+                or spelling.have_conflicting_symbols(
+                    name, *headers_by_folded_name[fold_name(header)]
+                )
+            ):
                 name = header
             name = name or spelling.convert_to_identifier(header)
             candidates[name.lower()].append((name, header))

@@ -35,7 +35,8 @@ from stickystats.store.ingest.sql.text_uses import TextUse
 from stickystats.store.options import DecimalSeparator, LoadError
 
 _NON_FINITE = r"(?i)^\s*[-+]?(nan(\(.*)?|inf|infinity)\s*$"
-_OTHER_THAN_FLAG = r"(?i)^[a-eg-mo-su-xz]$|[2-9]|\d\d"  # Beside H or 2, N and 0 need not be false.
+# Beside H or 2, N and 0 need not be false. U and 9 are a flag's codes for unknown.
+_OTHER_THAN_FLAG = r"(?i)^[a-eg-mo-sv-xz]$|[2-8]|[01]\d|\d[01]"
 _PLAIN_NUMBER = re.compile(r"[+-]?\d*\.?(?P<fraction>\d*?)0*")
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
 # Folds a value or a pattern: its case, a decimal comma, and for a pattern like ICD, the point.
@@ -247,7 +248,10 @@ class TextChecker:
         names = [spelling.fold_name(it.name) for it in columns]
         rules = {
             "boolean": any(text.lower() in spelling.BOOLEANS for text in texts)
-            and not self._facts.has_match(columns, "regexp_matches", _OTHER_THAN_FLAG),
+            and (
+                any(text.lower() in ("yes", "true", "checked") for text in texts)
+                or not self._facts.has_match(columns, "regexp_matches", _OTHER_THAN_FLAG)
+            ),
             "key": all(it == self._key_name or _IDENTIFIER_NAME.fullmatch(it) for it in names)
             or (  # The key I010 is a spelling of I10, but ICD-10's I010 is another code.
                 use.is_comparison

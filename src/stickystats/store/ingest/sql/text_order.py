@@ -21,6 +21,14 @@ _TIMESTAMP_PART = re.compile(r"[ TZ]|(00)?(:00)+Z?")
 _CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
 # The categories of ICD-10-CM that have a second letter.
 _LETTERED_CATEGORY = r"(C[47]A|C7B|D3A|I[15]A|J4A|M1A|O9A|QA\d|Z3A)"
+# These start with a letter as a name does: `USD 1,200`, `EUR -5`, and months such as `Okt 23`.
+_AMOUNT_OR_MONTH = (
+    r"^(\pL+[ \p{Sc}]+|[A-Z]{3})\d{1,3}[,' ]\d{3}\b"
+    r"|^([A-Z]{3} |\pL+ ?\p{Sc} ?)(-\d|\d{1,3}\.\d{3}\b)"
+    r"|(?i)^(jän|januar|janv|janvier|ene|gen|februar|f[eé]vr?|février|mär|märz|mrz|mrt|mars|avr"
+    r"|avril|abr|mai|mag|mei|juni|juin|giu|juli|juil|juillet|lug|août|ago|set|okt|oktober|ott|out"
+    r"|dez|dezember|déc|dic)[-/., ]*\d\d(\d\d)?$"
+)
 # Returns a row unless every text with a digit is a hash, or is a name or code such as `5-FU` or
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
 # with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
@@ -41,6 +49,7 @@ _UNORDERED_NAME_QUERY = r"""
     SELECT value FROM names
     QUALIFY NOT regexp_matches(value, '^(\d+(,\d+)*-)?\pL')
         OR regexp_matches(value, $calendar_text)
+        OR regexp_matches(value, $amount_or_month)
         OR padded < lag(padded) OVER (ORDER BY value)
             AND NOT (bool_and(regexp_full_match(value, $icd_10_code)) OVER ()
                      AND bool_or(contains(value, '.')) OVER ())
@@ -93,6 +102,7 @@ def is_order_safe(
         _UNORDERED_NAME_QUERY,
         columns,
         texts | constants,
+        amount_or_month=_AMOUNT_OR_MONTH,
         calendar_text=CALENDAR_TEXT.pattern,
         icd_10_code=rf"([A-Z]\d\d|{_LETTERED_CATEGORY})(\.\w{{1,4}})?",
     )

@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import duckdb
@@ -23,6 +24,24 @@ _CREATE_STATEMENT = re.compile(
     re.IGNORECASE,
 )
 
+# These match the output of `_encode_token`. A group is the name of a table.
+_POSITIONAL_USE = re.compile(  # An alias list, and `*` in a set operation that compares rows.
+    r"(?=[FJ,]([ns])A?n\(|(?:S\*|^|[(;)])F([ns])(?:U(?!L)|E)|(?:U|EL?)(?:S\*)?F([ns]))"
+)
+_UNATTRIBUTED_POSITIONAL_USE = re.compile(
+    r"D\(?(n\.|C\()?\*|#0"  # `DISTINCT *` and `#1`.
+    r"|n\([n,]+\)A(\(|\(?S\*)F"  # `WITH name (a, b) AS (SELECT * FROM ...)`.
+    r"|\((S\*)?F[^()]*\)A?n\("  # `(SELECT * FROM ...) AS name (a, b)`.
+)
+_PATTERN_SELECTION = re.compile(r"C\(|\*N?PT?s")
+_KEYWORD_CODES = {
+    **dict.fromkeys(("except", "intersect"), "E"),
+    **dict.fromkeys(("like", "ilike", "glob", "similar"), "P"),
+    **{it: it[0].upper() for it in ("as", "columns", "distinct", "from", "into", "join")},
+    **{it: it[0].upper() for it in ("not", "select", "to", "union")},
+    "all": "L",
+}
+
 
 @dataclass(frozen=True)
 class Query:
@@ -33,6 +52,8 @@ class Query:
     union_views: set[str]  # With `union_by_name`: a column that a file lacks is null in its rows.
     created_names: set[str]  # Of the tables and views that the query always creates.
     fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
+    positional_names: set[str]  # Of tables whose columns it uses by index, or as a whole row.
+    column_patterns: set[str]  # The strings in `COLUMNS(...)` and in `* LIKE ...`.
 
 
 def quote_identifier(name: str) -> str:
@@ -74,15 +95,70 @@ def analyze_query(sql: str) -> Query:
                 copied_length = call.end()
                 if "union_by_name" in sql[call.end("patterns") : call.end()].lower():
                     union_views.add(view)
+    sql = "".join(parts) + sql[copied_length:]
+    codes, words = _split_tokens(sql)
+    positional_names = {
+        words[it.start(it.lastindex or 0)].lower() for it in _POSITIONAL_USE.finditer(codes)
+    }
+    if _UNATTRIBUTED_POSITIONAL_USE.search(codes):
+        positional_names = set(map(str.lower, words))
     return Query(
-        "".join(parts) + sql[copied_length:],
+        sql,
         names,
         files_by_view,
         patterns,
         union_views,
         created_names,
         fallback_names,
+        positional_names,
+        _find_column_patterns(codes, words),
     )
+
+
+def _split_tokens(sql: str) -> tuple[str, list[str]]:
+    """Return one character per token of `sql`, and each token's text without quotes."""
+    encoded, codes, words = sql.encode(), [], []
+    for byte_offset, token_type in duckdb.tokenize(sql):
+        rest = encoded[byte_offset:].decode(errors="ignore")
+        if rest and not rest.startswith(("--", "/*")):
+            text = match[0] if (match := _TOKEN.match(rest)) else rest[0]
+            codes.append(_encode_token(text, token_type == duckdb.token_type.keyword))
+            words.append(_unquote(text))
+    return "".join(codes), words
+
+
+def _encode_token(text: str, is_keyword: bool) -> str:
+    """A name is `n`, a string `s`, a number `0`, and a keyword outside _KEYWORD_CODES `k`."""
+    if text.lower() in _KEYWORD_CODES:
+        return _KEYWORD_CODES[text.lower()]
+    if is_keyword and text.lower() in _list_reserved_keywords():
+        return "k"
+    if _TOKEN.match(text):
+        return "s" if text[0] == "'" else "n"
+    return "0" if text.isdigit() else text
+
+
+@cache
+def _list_reserved_keywords() -> set[str]:
+    query = (
+        "SELECT keyword_name FROM duckdb_keywords() "
+        "WHERE keyword_category NOT IN ('unreserved', 'column_name')"
+    )
+    with duckdb.cursor() as cursor:
+        return {name for (name,) in cursor.execute(query).fetchall()}
+
+
+def _find_column_patterns(codes: str, words: list[str]) -> set[str]:
+    patterns = set()
+    for match in _PATTERN_SELECTION.finditer(codes):
+        depth = 0
+        for index in range(match.end() - 1, len(codes)):
+            depth += (codes[index] == "(") - (codes[index] == ")")
+            if codes[index] == "s":
+                patterns.add(words[index])
+            if depth == 0:
+                break
+    return patterns
 
 
 def _unquote(token: str) -> str:

@@ -101,10 +101,10 @@ def check_unread_files(
             continue
         column_names: set[str] = set()
         with suppress(LoadError):  # Then only the file's name can relate it to a table.
-            column_names = _get_column_names(open_file(file, hints, None, options))
+            column_names = get_column_names(open_file(file, hints, None, options))
         stems = [remove_format_suffixes(Path(part)).name for part in file.parts[-len(names) :]]
         for view, sources in sources_by_view.items():
-            view_names = _get_column_names(sources[0]) if sources else set()
+            view_names = get_column_names(sources[0]) if sources else set()
             pattern = "_?".join(map(re.escape, fold_name(view).split("_")))
             if sources and column_names:
                 is_named = any(re.search(pattern, fold_name(it)) for it in stems[1:] or stems)
@@ -125,5 +125,5 @@ def _get_view_name(entry_name: str) -> str:
     return entry_name.partition(".")[0].lower()
 
 
-def _get_column_names(source: Source) -> set[str]:
+def get_column_names(source: Source) -> set[str]:
     return set(map(fold_name, source.column_names)) - {""}

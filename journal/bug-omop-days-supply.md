@@ -1,0 +1,14 @@
+# The OMOP recipe ignored `days_supply`
+
+**Found by** an independent tester (a model).
+
+**Symptom.** An exposure with no end date was missing from `drugs_365d`, although its supply reached into that year.
+
+**Cause.** The recipe ended it on its first day. Circe's SQL adds `days_supply` to the start.
+
+**Fix.** So does the recipe, if the export has that column. With neither value it still ends on its first day, one day
+before Circe's end.
+
+**Test.** `tests/client/test_omop_observation.py`.
+
+**Cost.** To publish an earlier snapshot again under its id, use the recipe of its first load.
