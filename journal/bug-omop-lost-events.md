@@ -25,3 +25,7 @@ checks that a recorded concept has its ancestors' ancestors. Drugs are exempt, b
 
 No check can find every other loss. Without the row for a direct parent, or a drug's class, the table is a complete
 export of a vocabulary in which that relation does not exist. The bytes are equal, and that export must load.
+That argument covers only the two columns that the recipe reads: `min_levels_of_separation` could reveal some such gaps.
+
+**Open.** An independent tester (a model) noted that one deprecated concept stops the load of a complete export, although its
+`concept` table shows that no row is missing. The recipe does not read that table, so the steward must add the concept's row.

@@ -41,7 +41,7 @@ query repeats the check with its traced key. A row with the state `ID` is no hea
 **Refusals that must remain.** `t.csv` and `other.csv` with equal columns are either two tables or two parts of one.
 The files and the query `FROM t` are the same in both cases, and the correct counts differ. So the load stops, and
 names a remedy for each reading (`test_sql_misreads.py`). The same holds for [a real `Total`](bug-subtotals-read-as-events.md),
-which again needs an option beside a numeric key, and for [a title that fits the columns](bug-csv-lines-unaccounted.md).
+which needs an option beside a key that may be a count, and for [a title that fits the columns](bug-csv-lines-unaccounted.md).
 
 **Smaller refusals.** An independent tester (a model) found that LOINC's `2093-3` counted as a month, and that a final
 `ORDER BY` was checked after a `WITH`. A draft omitted a column that was empty in its first 200,000 rows, and now reads on

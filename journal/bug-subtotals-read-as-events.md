@@ -14,15 +14,24 @@ with their total, in the same bytes. A load that accepts this file is wrong for 
 
 **Fix.** `summary_rows.py` refuses a label in any text column and any row, of CSV and Parquet files, until the
 steward states its reading: a declared category value, `--exact-spelling`, or a comparison in the query. Naming `All`
-no longer covers `Total` in the same row. A key such as `P17` is no count, so its row needs no statement.
+no longer covers `Total` in the same row.
 
 Arithmetic now only adds refusals. For labels in other languages and empty ones, `sql/subtotals.py` compares each
 value's sum with that of its key's other rows. That does not depend on the rows' order, or on groups within a key.
+
+**That refused ordinary exports.** Another tester (a model) could not load `Total cholesterol`, the leukaemia `ALL`, OMOP's
+source values or the doses 1, 2 and 3. The example above has two readings, but not every file with the word does. It also
+loaded `Total` as a patient through `md5(mrn)`, since the key's column was no longer checked, and beside the key `FY2024`.
+
+The key's column is checked again. With one row per key, `summary_keys.py` accepts a label whose keys are no counts or sums.
+Among events, a plain `Total` is always refused, and `sql/summary_phrases.py` accepts a phrase whose rows are complete and
+have no aggregates. So a phrase such as `North Total` loads if most of its totals are outdated, or the table has no numbers.
+Such a file equals one of laboratory results.
 
 **What no fix can do.** Take any table of records that must load, and let a hospital's report use one of its values
 as the label of a summary row. The bytes are equal, so that row loads. Only known words and consistent sums can be signs.
 
 **Test.** `test_misreads.py`, `test_sql_misreads.py` and `test_load_properties.py` in `tests/store`.
 
-**Cost.** An export with real values such as `Total cholesterol` needs one option per such column. A direct load
-reads a Parquet file's undeclared text columns too. A query scans each text column once more.
+**Cost.** A real plain `Total` among events needs an option. A direct load reads a Parquet file's undeclared text columns
+too, and a column with a label twice. A query scans each text column once more, and for one with phrases, each numeric column.

@@ -8,6 +8,7 @@ import re
 import pytest
 
 from stickystats.store.ingest.load import validate_sources
+from stickystats.store.ingest.summary_keys import MIN_LABELLED_ROWS
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.exports import NAMES, SCHEMA, create_locale, create_rows, write_part
 from tests.support.loading import write_parquet
@@ -171,8 +172,9 @@ def test_title_and_total_are_no_rows(export):
     rows[index:index] = [{"ward": label, "patient_id": key, "visits": 99}] * has_total
     lines = [title, ";".join(names), *(export.format_line(row, names) for row in rows)]
     (export.directory / "all.csv").write_text("\n".join(lines))
+    is_ambiguous = has_total or 0 < sum(row["ward"] == "Total" for row in rows) < MIN_LABELLED_ROWS
     for sql in QUERIES[:2]:
-        export.check_load(sql, "summary row", **export.get_locale_options())
+        export.check_load(sql, is_ambiguous and "summary row", **export.get_locale_options())
         if not has_total:
             export.check_load(sql, exact_spelling_columns=("ward",), **export.get_locale_options())
 

@@ -333,6 +333,37 @@ def test_unused_parquet_columns_can_share_a_name(tmp_path):
     assert load_rows(write_parquet(tmp_path, table), DOSE) == [1000]
 
 
+def test_value_of_an_unused_column_is_no_summary_label(tmp_path):
+    text = "resection,id,x\nPartial,1,1\nTotal,2,1\nPartial,3,1\nTotal,4,1\n"
+    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 4
+
+
+@pytest.mark.parametrize("earlier_label", ["Partial", "Total"])
+def test_last_row_is_a_summary_unless_it_has_a_key_of_its_own(tmp_path, earlier_label):
+    text = f"resection,id,x\nPartial,11,1\n{earlier_label},12,1\nPartial,13,1\nTotal,{{}},1\n"
+    schema = create_schema(DOSE)
+    assert validate_csv(tmp_path, text.format(14), schema).row_count == 4
+    for key in (3, 36, "", "3 patients"):
+        with pytest.raises(LoadError, match="summary row"):
+            validate_csv(tmp_path, text.format(key), schema)
+    report = validate_csv(tmp_path, text.format(3), schema, exact_spelling_columns=("resection",))
+    assert report.row_count == 4
+
+
+@pytest.mark.parametrize("term", ["Total", "Total knee replacement", "ALL", "Bilirubin total"])
+def test_term_beside_ordinary_keys_is_a_value(tmp_path, term):
+    text = "name,id,x\n" + "".join(f"{[term, 'a'][it % 2]},{it},1\n" for it in range(1000, 1210, 7))
+    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 30
+    with pytest.raises(LoadError, match="summary row"):
+        validate_csv(tmp_path, f"{text}{term},30,30\n", create_schema(DOSE))
+
+
+@pytest.mark.parametrize("row", ["FY2024,Total,2", "2,North Wing Total,2"])
+def test_total_with_a_period_or_a_long_label_is_no_patient(tmp_path, row):
+    with pytest.raises(LoadError, match="summary row"):
+        validate_csv(tmp_path, f"id,ward,x\n11,a,1\n12,a,1\n{row}\n", create_schema(DOSE))
+
+
 def test_subtotal_of_each_key_is_no_patient(tmp_path):
     with pytest.raises(LoadError, match="'1 Total' marks a summary row"):
         validate_csv(tmp_path, "x,id\n1,1\n1,1 Total\n2,2\n2,2 Total\n", create_schema(DOSE))

@@ -616,10 +616,30 @@ def test_subtotal_of_a_renamed_key_is_refused(load_query, label):
         "person,name|1,ALL|1,AML|1,CLL|,ALL",
     ],
 )
-def test_event_with_a_label_needs_exact_spelling(load_query, text):
+def test_ordinary_event_with_a_label_is_no_subtotal(load_query, text):
     sql = "SELECT person AS id, count(*) AS x FROM t WHERE person IS NOT NULL GROUP BY 1"
     files = {"t.csv": text.replace("|", "\n")}
-    assert load_with_exact_spelling(load_query, sql, files, "name") == [30]
+    assert load_query(sql, files) == [30]
+
+
+@pytest.mark.parametrize("name", ["booster", "Total cholesterol"])
+def test_sequence_number_is_no_sum(load_query, name):
+    events = ("1,a,50", "2,b,71", f"3,{name},190")
+    text = "id,line,name,v\n" + "".join(f"{key},{it}\n" for key in range(20) for it in events)
+    assert load_query(COUNT_QUERY.format(""), {"t.csv": text}) == [30] * 20
+
+
+@pytest.mark.parametrize("row", ["1,{},21", "1,{},7", "1,{},3", "1,{},", "4,{},25"])
+def test_phrase_with_an_aggregate_or_without_a_number_is_refused(load_query, row):
+    text = "id,ward,v\n1,a,2\n1,b,8\n1,c,11\n2,a,4\n" + row.format("All wards")
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(COUNT_QUERY.format(""), {"t.csv": text})
+
+
+@pytest.mark.parametrize("key", ["md5(mrn)", "lpad(mrn, 8, '0')"])
+def test_computed_key_does_not_hide_a_total(load_query, key):
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(f"SELECT {key} AS id, x FROM t", {"t.csv": "mrn,x\n11,1\n12,1\nTotal,2\n"})
 
 
 def test_subtotal_check_samples_a_bounded_number_of_rows(load_query, monkeypatch):

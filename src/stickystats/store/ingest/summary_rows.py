@@ -1,7 +1,7 @@
 """Labels such as `Total`, which mark either a summary row or a value of a record.
 
 The row's numbers cannot decide: a total can be outdated or empty, and a value can equal a sum. So
-a label stops the load until the schema, the options or the query state which reading applies.
+a label stops the load until its rows' keys, the schema, the options or the query show its reading.
 """
 
 import shlex
@@ -12,12 +12,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from stickystats.query.schema import Schema
-from stickystats.store.ingest.arrays import is_text_type
+from stickystats.store.ingest.arrays import ColumnTypeError, convert_float_identifiers, is_text_type
 from stickystats.store.ingest.parquet_source import ParquetSource
-from stickystats.store.ingest.problems import Problem, quote_value
-from stickystats.store.ingest.source import Source
+from stickystats.store.ingest.problems import Problem, ProblemLog, quote_value
+from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_case, fold_name
-from stickystats.store.options import LoadOptions
+from stickystats.store.ingest.summary_keys import find_summary_labels
+from stickystats.store.options import LoadError, LoadOptions
 
 SUMMARY_LABEL = "may mark a summary row"
 
@@ -29,10 +30,15 @@ _TOTAL = (
 _AGGREGATE = r"(sum|all|overall|average|somm[ae]|summ?a|grand (count|average))"
 # A code such as TOTAL-7 is no label. Excel writes `North Total`.
 LABEL_PATTERN = rf"(?i)^[^\pL\pN]*(\S+ )?{_TOTAL}(\s*[:(=].*|\s+(\d|for |of ).*|[^\pL\pN]*)$"
+LABEL_PATTERN += "|(?-i: Total)$"
 # A superset, which also has `Total charges` and `Total hip replacement`.
 PHRASE_PATTERN = rf"(?i)(^|\PL){_TOTAL}(\PL|$)|^[^\pL\pN]*({_AGGREGATE}(\PL|$)|(mean|count):?\s*$)"
-# A key such as P17 or a GUID, which is neither a count nor a sum. `1e5` and `30rows` may be.
-IDENTIFIER_PATTERN = r"^\s*(\pL[\pL_-]*\d[\w-]*|\{?\d[\d-]*\pL+[\d-][\w-]{3,}\}?)\s*$"
+# These name no clinical concept, as `Total cholesterol` and `ALL` do.
+PLAIN_PATTERN = (
+    rf"(?i)^[^\pL\pN]*(grand |overall )?({_TOTAL}|sum|average|mean|count)"
+    r"( (charges|costs?|amount|patients|visits|rows|records))?"
+    r"(\s*[:(=].*|\s+([\d.,]+(\s|$)|for |of ).*|[^\pL\pN]*)$"
+)
 
 
 def list_label_columns(source: Source, options: LoadOptions) -> list[str]:
@@ -76,8 +82,6 @@ def find_summary_problems(
         if key_name is not None:
             pattern = choose_label_pattern(source.column_names, name, key_name)
         mask = _match_texts(table[name], pattern)
-        if mask.true_count and key_name is not None and is_text_type(table[key_name].type):
-            mask = pc.and_not(mask, _match_texts(table[key_name], IDENTIFIER_PATTERN))
         if not mask.true_count:
             continue
         indexes = pc.indices_nonzero(mask)
@@ -92,6 +96,51 @@ def find_summary_problems(
             index, counts = min(labels), Counter(labels.values())
             description = describe_label(name, labels[index])
             yield Problem(name, SUMMARY_LABEL, description, len(labels), counts, index)
+
+
+def accept_record_labels(schema: Schema, sources: Sequence[Source], problems: ProblemLog) -> None:
+    """Remove the labels that their keys prove to be values from `problems`."""
+    for (name, kind), problem in list(problems.items()):
+        if kind != SUMMARY_LABEL or name is None:
+            continue
+        locations: dict[str, tuple[Source, int]] = {}
+        try:
+            labels = find_summary_labels(_iterate_labels(schema, sources, name, locations))
+        except (LoadError, ColumnTypeError):
+            continue  # `problems` already has this error.
+        if not labels:
+            del problems[name, kind]
+            continue
+        problem.source, problem.index = locations[labels[0]]
+        problem.description = describe_label(name, labels[0])
+        problem.value_counts = +Counter({it: problem.value_counts[it] for it in labels})
+        problem.count = problem.value_counts.total()
+
+
+def _iterate_labels(
+    schema: Schema, sources: Sequence[Source], name: str, locations: dict[str, tuple[Source, int]]
+) -> Iterator[tuple[str, str | None, bool]]:
+    """Yield the rows for `find_summary_labels`, and store each label's first one in `locations`."""
+    declared = get_declared_values(schema, name)
+    for source in (it for it in sources if find_headers(it, schema.key)):
+        key_name = find_headers(source, schema.key)[0]
+        has_column = name in source.column_names and is_text_type(source.get_column_type(name))
+        for batch in source.read_batches([key_name] + [name] * has_column):
+            labels: dict[int, tuple[str, bool]] = {}
+            if has_column:
+                pattern = choose_label_pattern(source.column_names, name, key_name)
+                indexes = pc.indices_nonzero(_match_texts(batch.table[name], pattern))
+                texts = batch.table[name].cast(pa.large_binary()).take(indexes)
+                columns = (indexes, texts, _match_texts(texts, PLAIN_PATTERN))
+                for index, text, is_plain in zip(*(it.to_pylist() for it in columns), strict=True):
+                    if fold_case(label := text.decode(errors="replace").strip()) not in declared:
+                        labels[index] = (label, is_plain)
+                        locations.setdefault(label, (source, int(batch.record_indexes[index])))
+            keys = convert_float_identifiers(batch.table[key_name].combine_chunks())
+            for index, key in enumerate(keys.to_pylist()):
+                text = key.decode(errors="replace") if isinstance(key, bytes) else str(key)
+                row_label, is_plain = labels.get(index, (None, False))
+                yield text, row_label, is_plain
 
 
 def _match_texts(texts: pa.ChunkedArray, pattern: str) -> pa.Array:

@@ -28,7 +28,11 @@ from stickystats.store.ingest.columns import (
 from stickystats.store.ingest.conventions import infer_conventions
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
 from stickystats.store.ingest.source import Source, SourceBatch, match_columns
-from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
+from stickystats.store.ingest.summary_rows import (
+    accept_record_labels,
+    find_summary_problems,
+    list_label_columns,
+)
 from stickystats.store.ingest.values import OUT_OF_RANGE, UNDECLARED_VALUE
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
@@ -148,6 +152,7 @@ def build_table(
     if total is None:
         on_progress(Progress("read", row_count, row_count))
     vocabularies = {name: _sort_codes(name, ids, runs) for name, ids in provisional_ids.items()}
+    accept_record_labels(schema, sources, problems)
     _accept_rare_outliers(schema, problems)
     rare_counts = _accept_rare_values(schema, problems)
     table = NormalizedTable(

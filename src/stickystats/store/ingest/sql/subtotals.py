@@ -6,6 +6,7 @@ A value marks such a row if it is a label, or if its rows have the sums of the o
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 
 import duckdb
 import pyarrow as pa
@@ -15,8 +16,14 @@ from stickystats.store.ingest import summary_rows
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql.origins import format_argument
 from stickystats.store.ingest.sql.staging import StagedView
+from stickystats.store.ingest.sql.summary_phrases import (
+    MIN_PHRASE_KEYS,
+    find_summary_phrase,
+    format_number,
+)
 from stickystats.store.ingest.sql.tokens import quote_identifier
-from stickystats.store.ingest.summary_rows import IDENTIFIER_PATTERN, LABEL_PATTERN, PHRASE_PATTERN
+from stickystats.store.ingest.summary_keys import find_summary_labels
+from stickystats.store.ingest.summary_rows import LABEL_PATTERN, PHRASE_PATTERN, PLAIN_PATTERN
 from stickystats.store.options import LoadOptions
 
 MAX_SAMPLE_FIELDS = 50_000  # For the comparison of sums. Labels are searched in every row.
@@ -45,7 +52,6 @@ class SubtotalChecker:
     @cached_property
     def _text_names(self) -> list[str]:
         names = [name for name, it in self.view.types.items() if it == pa.string()]
-        # The result's key has its own check, and a join omits a row that no other table has.
         return [name for name in names if [name] != list(self.group_names)]
 
     @cached_property
@@ -70,14 +76,33 @@ class SubtotalChecker:
                 f"{_format_match(name, PHRASE_PATTERN)} AND NOT {self._format_stated_test(name)} "
                 f"AND ({_format_match(name, LABEL_PATTERN)} OR ({has_named_total}) IS NOT TRUE)"
             )
-            label = self._find_value(name, condition)
-            if label and (key_name := self._unique_name):  # The rules of a direct load apply.
-                pattern = summary_rows.choose_label_pattern(list(self.view.types), name, key_name)
-                condition += f" AND {_format_match(name, pattern)}"
-                condition += f" AND NOT {_format_match(key_name, IDENTIFIER_PATTERN)}"
-                label = self._find_value(name, condition)
-            if label:
+            if self._find_value(name, condition) and (label := self._find_label(name, condition)):
                 yield name, label
+        for name in self.group_names:  # The query may change a key, as `md5(id)` does.
+            if self.view.types[name] == pa.string():
+                condition = _format_match(name, rf"{PLAIN_PATTERN}|^\S*\d\S* Total$")
+                condition += f" AND NOT {self._format_stated_test(name)}"
+                if label := self._find_value(name, condition):
+                    yield name, label
+
+    def _find_label(self, name: str, condition: str) -> str | None:
+        """Return a text that satisfies the SQL `condition`, unless its rows are records."""
+        field, is_plain = quote_identifier(name), _format_match(name, PLAIN_PATTERN)
+        if not (key_name := self._unique_name):
+            return self._find_value(name, f"{is_plain} AND {condition}") or find_summary_phrase(
+                self.cursor, self.view, f"if({condition}, {field}, NULL)", self.group_names
+            )
+        # The rules of a direct load apply.
+        pattern = summary_rows.choose_label_pattern(list(self.view.types), name, key_name)
+        condition += f" AND {_format_match(name, pattern)}"
+        if not self._find_value(name, condition):
+            return None
+        result = self.cursor.execute(
+            f"SELECT {quote_identifier(key_name)}::VARCHAR, if({condition}, {field}, NULL), "
+            f"{is_plain} FROM {self.view.scan}"
+        )
+        rows = chain.from_iterable(iter(lambda: result.fetchmany(1 << 14), []))
+        return min(find_summary_labels(rows), default=None)
 
     def _find_value(self, name: str, condition: str) -> str | None:
         query = f"SELECT min({quote_identifier(name)}) FROM {self.view.scan} WHERE {condition}"
@@ -105,8 +130,7 @@ class SubtotalChecker:
         ((row_count,),) = self.cursor.execute(f"SELECT count(*) FROM {scan}").fetchall()
         # Each column is read with both decimal separators, and without a currency or a unit.
         numbers = ", ".join(
-            f"try_cast(replace(regexp_replace({quote_identifier(name)}::VARCHAR, "
-            f"'^\\pL{{1,2}}\\d.*|[^-/:\\d{separator}]', '', 'g'), ',', '.') AS DOUBLE)"
+            format_number(name, separator)
             for name, data_type in self.view.types.items()
             if name != group_name and not pa.types.is_nested(data_type)
             for separator in ".,"
@@ -130,17 +154,24 @@ class SubtotalChecker:
                        generate_subscripts("#numbers", 1) AS index
                 FROM _sample
             ), matches AS (
-                SELECT label, index, sum(number) AS total, count(*) AS row_count
+                SELECT label, index, sum(number) AS total, count(*) AS row_count,
+                       min(number) AS minimum, max(number) AS maximum
                 FROM numbers WHERE number <> 0 GROUP BY "#key", label, index
                 WINDOW key_rows AS (PARTITION BY "#key", index)
                 QUALIFY 2 * row_count < sum(row_count) OVER key_rows
                     AND abs(sum(total) OVER key_rows - 2 * total)  -- At most a rounding error.
                         <= least(0.005 * sum(row_count) OVER key_rows, 0.001 * abs(total))
+                    AND 4 * total <> sum(row_count) OVER key_rows  -- No sequence such as 1, 2, 3.
+                        * (min(minimum) OVER key_rows + max(maximum) OVER key_rows)
             )
             SELECT {field}, {self._format_stated_test(name)} FROM (
                 SELECT DISTINCT label AS {field} FROM matches
                 WHERE NOT regexp_matches(label, '\\d') GROUP BY matches.label, matches.index
-                HAVING 2 * count(*) > (SELECT count(DISTINCT "#key") FROM _sample))
+                HAVING 2 * count(*) > (SELECT count(DISTINCT "#key") FROM _sample)
+                    AND (count(*) >= {MIN_PHRASE_KEYS}  -- Few of many keys match by chance.
+                         OR 2 * (SELECT count(*) FROM _sample) >= least(
+                             (SELECT count(*) FROM {self.view.scan}),
+                             {MAX_SAMPLE_FIELDS // len(self.view.types) // 4})))
             ORDER BY 1
             """
         return self.cursor.execute(query).fetchall()

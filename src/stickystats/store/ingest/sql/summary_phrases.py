@@ -1,0 +1,93 @@
+"""Whether a phrase among events, such as `North Total` or `Total cholesterol`, may be a label."""
+
+import re
+from collections.abc import Sequence
+
+import duckdb
+import pyarrow as pa
+
+from stickystats.store.ingest.sql.staging import StagedView
+from stickystats.store.ingest.sql.tokens import quote_identifier
+
+MIN_PHRASE_KEYS = 10  # A rarer phrase can match by chance, so it counts only with all the others.
+
+# The label '*' stands for every phrase. Constants and sequence numbers are no evidence.
+_AGGREGATE_QUERY = f"""
+    WITH numbers AS MATERIALIZED (
+        SELECT {{key}} AS key, {{label}} AS label, count(*) AS row_count, sum({{number}}) AS total,
+               min({{number}}) AS minimum, max({{number}}) AS maximum
+        FROM {{scan}} GROUP BY 1, 2
+    ), comparisons AS (
+        SELECT phrase.label, phrase.row_count < other.row_count AS is_comparable,
+               other.minimum < other.maximum AS is_varied,
+               greatest(phrase.maximum, other.maximum) - least(phrase.minimum, other.minimum)
+                   NOT IN (0, phrase.row_count + other.row_count - 1)
+               AND (abs(phrase.total - other.total) <= 0.005 * other.row_count
+                    AND (is_comparable OR is_varied)
+                    OR is_comparable AND phrase.total = other.row_count
+                    OR is_varied AND phrase.row_count = 1
+                        AND abs(phrase.total - other.total / other.row_count)
+                            <= 0.01 * (other.maximum - other.minimum)) AS is_match
+        FROM numbers AS phrase JOIN numbers AS other USING (key)
+        WHERE phrase.label IS NOT NULL AND other.label IS NULL
+    ), totals AS (
+        SELECT label, sum(total) AS total, sum(row_count) AS row_count FROM numbers GROUP BY label
+    )
+    SELECT mode(label) FILTER (is_match)
+    FROM (SELECT *, unnest([label, '*']) AS scope FROM comparisons)
+    WHERE is_comparable OR is_match GROUP BY scope
+    HAVING count_if(is_match) >= greatest(count(*) / 2, if(scope = '*', 1, {MIN_PHRASE_KEYS}))
+    UNION ALL
+    SELECT phrase.label FROM totals AS phrase, totals AS other
+    WHERE phrase.label IS NOT NULL AND other.label IS NULL AND phrase.row_count = 1
+        AND other.row_count > 2 AND abs(phrase.total - other.total) < 1e-6 * abs(phrase.total)
+    ORDER BY 1 LIMIT 1
+"""
+
+
+def format_number(name: str, separator: str) -> str:
+    """Return SQL that reads the column `name` as numbers, without a currency or a unit."""
+    return (
+        f"try_cast(replace(regexp_replace({quote_identifier(name)}::VARCHAR, "
+        f"'^\\pL{{1,2}}\\d.*|[^-/:\\d{separator}]', '', 'g'), ',', '.') AS DOUBLE)"
+    )
+
+
+def find_summary_phrase(
+    cursor: duckdb.DuckDBPyConnection, view: StagedView, label: str, key_names: Sequence[str]
+) -> str | None:
+    """Return a phrase whose rows lack a number or date of all others, or have their aggregates.
+
+    `label` is SQL for the row's phrase, and is NULL in other rows.
+    """
+    names = [name for name, it in view.types.items() if not pa.types.is_nested(it)]
+    fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
+    tests = [rf"coalesce(regexp_matches({it}, '^([A-Z]{{3}} )?\W*\d'), false)" for it in fields]
+    examples = ", ".join(f"max({it}) FILTER (contains({it}, ','))" for it in fields)
+    query = f"""
+        WITH labels AS MATERIALIZED (
+            SELECT {label} AS label, [{", ".join(f"avg({it}::INT)" for it in tests)}] AS shares,
+                   bool_and(list_contains([{", ".join(fields)}], 'All')) AS has_second_label,
+                   [{examples}] AS texts
+            FROM {view.scan} GROUP BY 1)
+        SELECT other.shares, other.texts, min(phrase.label) FILTER (
+            phrase.has_second_label OR list_bool_or(list_transform(
+                list_zip(phrase.shares, other.shares), lambda pair: pair[2] - pair[1] = 1)))
+        FROM labels AS phrase, labels AS other WHERE other.label IS NULL GROUP BY ALL
+        """
+    for shares, comma_texts, incomplete in cursor.execute(query).fetchall():
+        if incomplete:
+            return str(incomplete)
+        queries = (
+            _AGGREGATE_QUERY.format(
+                key=key, label=label, number=format_number(name, separator), scan=view.scan
+            )
+            for key in list(map(quote_identifier, key_names)) or ["0"]
+            for name, share, text in zip(names, shares, comma_texts, strict=True)
+            if share and quote_identifier(name) != key
+            for separator in (".," if re.search(r"\d", text or "") else ".")
+        )
+        for query in queries:
+            for (phrase,) in cursor.execute(query).fetchall():
+                return str(phrase)
+    return None
