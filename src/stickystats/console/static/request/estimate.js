@@ -22,7 +22,7 @@ function getShares({ cost }, { dataset, caller }) {
   const limits = [[budget, "the smallest remaining site budget"]];
   if (quota?.total) limits.push([getRemaining(quota), "your remaining quota"]);
   return limits
-    .filter(([remaining]) => cost > 0 && remaining > 0 && Number.isFinite(remaining))
+    .filter(([remaining]) => cost > 0 && remaining > 0 && remaining < Infinity)
     .map(([remaining, noun]) => ({
       share: Number((cost / remaining).toPrecision(12)), // 0.01 / 0.1 is below 0.1.
       text: `${formatRounded((100 * cost) / remaining)}% of ${noun}`,
