@@ -2,8 +2,8 @@
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A join missed `08:00` against `08:00:00`, and `8:00` against `08:00` after a date. `max` preferred `USD
-900` to `USD 1,200`, and `Okt 23` to `Mai 24`. A join of only `8:00` with `08:00` was already refused.
+**Symptom.** A join missed `08:00` against `08:00:00`, and `8:00` against `08:00`. `max` preferred `USD
+900` to `USD 1,200`, and `Okt 23` to `Mai 24`.
 
 **Cause.** Times had no folded form, and text that starts with a letter counted as a name.
 

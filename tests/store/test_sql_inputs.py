@@ -221,7 +221,7 @@ def test_timestamp_after_2037_has_the_date_of_its_zone(tmp_path, zone):
 )
 def test_join_of_two_spellings_of_a_time_is_refused(load_query, times):
     files = {"t.csv": f"id,clock\n1,{times[0]}\n", "slots.csv": f"clock,x\n{times[1]},5\n"}
-    with pytest.raises(LoadError, match="different formats"):
+    with pytest.raises(LoadError, match=r"different formats.*use (strptime|parse_date)"):
         load_query("FROM t LEFT JOIN slots USING (clock)", files, INTEGER)
 
 

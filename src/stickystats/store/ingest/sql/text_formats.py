@@ -24,7 +24,8 @@ _NUMBER_WITH_UNIT = re.compile(r"(?:[A-Z]{3} )?[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,
 def choose_parse_function(texts: Collection[str]) -> str | None:
     if any(get_date_format(it) and not it.isdigit() for it in texts):
         return "parse_date"
-    if any(CALENDAR_TEXT.search(it) and not spelling.parse_number(it) for it in texts):
+    non_numbers = (it for it in texts if not spelling.parse_number(it))
+    if any(CALENDAR_TEXT.search(it) or ISO_TIME.fullmatch(it) for it in non_numbers):
         return "strptime"
     if any(_QUANTITY.fullmatch(it) or spelling.parse_number(it) for it in texts):
         return "parse_number"
