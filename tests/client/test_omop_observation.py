@@ -173,3 +173,10 @@ def test_name_of_the_directory_is_no_source_table(tmp_path):
 def test_deprecated_concept_loads_as_its_own_ancestor(tmp_path):
     rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"], "drug_exposure": ["1,3,2018-05-01,"]}
     assert load_export(tmp_path, **rows)("has_code(drugs, '3')") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the recipe does not read concept")
+def test_deprecated_concept_needs_no_row_in_concept_ancestor(tmp_path, monkeypatch):
+    monkeypatch.setitem(TABLES, "CONCEPT", ["concept_id,invalid_reason", "1,", "2,", "3,D"])
+    rows = {"concept_ancestor": ["1,1", "1,2", "2,2"], "drug_exposure": ["1,3,2018-05-01,"]}
+    assert load_export(tmp_path, **rows)("has_code(drugs, '3')") == [1]
