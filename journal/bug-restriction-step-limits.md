@@ -25,7 +25,7 @@ A further tester (a model) found two faults in that design.
 | Symptom | Fix |
 |---|---|
 | 50 counts on one cohort got 413 under three older schemas, which shared the 24 million steps and took 9.5 million each. | Each schema has its own limit, as at its sites. The statistics share their simplified subtrees, and take 3.9 million. |
-| A site that could not start a worker logged 7.5 MB in 10 s for 200 pending releases. | After a failure, that analyst's next job waits 2 s. The releases still stay pending until a worker starts. |
+| A site that could not start a worker logged 7.5 MB in 10 s for 200 pending releases. | After a failure, that analyst's next job waits 2 s. If no process can be created, one thread does the checks, which slows the leader. |
 
 A thread was rejected: it would hold the GIL for 5 ms after each system call of the event loop. A fork server would add
 a process to every site replica, so a site starts new interpreters, and only on demand.

@@ -81,7 +81,6 @@ def test_analyst_has_one_job_per_weight_in_the_pool_or_in_backoff(monkeypatch, c
     assert heavy_flags == [False, True, False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=ValidationPostponed, reason="a costly check needs a worker")
 def test_check_finishes_although_no_worker_can_start(monkeypatch, tmp_path):
     monkeypatch.setattr("sys.executable", str(tmp_path / "missing"))
     monkeypatch.setattr("stickystats.site.server.check_workers.FAILURE_DELAY_S", 0)

@@ -52,6 +52,10 @@ def get_core_count() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
+class WorkerStartError(WorkerError):
+    """No process could be created for a job's last attempt."""
+
+
 class WorkerPool:
     def __init__(self, starter: ProcessStarter, core_count: int) -> None:
         worker_count = max(MIN_WORKER_COUNT, min(core_count, MAX_WORKER_COUNT))
@@ -104,7 +108,8 @@ class WorkerPool:
             else:
                 self._idle_workers.append(worker)
                 return outcome
-        raise WorkerError(f"{MAX_JOB_ATTEMPTS} workers died or failed to start on a job")
+        error_type = WorkerError if worker.has_started else WorkerStartError
+        raise error_type(f"{MAX_JOB_ATTEMPTS} workers died or failed to start on a job")
 
     def _take_worker(self, is_heavy: bool) -> "_Worker":
         """Prefer the most recently used worker; for a heavy job, one that has the memory mapped."""
@@ -127,6 +132,10 @@ class _Worker:
         self.has_run_heavy_job = False
         self.channel = Channel(self._outcomes.put_nowait)
         self.channel.on_close = self._handle_close
+
+    @property
+    def has_started(self) -> bool:
+        return self._kill_process is not None
 
     async def run_job(self, job: Callable[[], object]) -> tuple[object, Exception | None]:
         """Raises `OSError` if the process ends. Any exception, a cancellation too, kills it."""

@@ -2,19 +2,23 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
-from stickystats.runtime.pool import IDLE_TIMEOUT_S, WorkerPool, get_core_count
+from stickystats.runtime.pool import IDLE_TIMEOUT_S, WorkerPool, WorkerStartError, get_core_count
 from stickystats.runtime.spawning import Spawner
 from stickystats.site.commit.checks import CheckJob, CheckRunner
 from stickystats.site.server.replica import SiteReplica
 
 MAX_WORKER_COUNT = 4
-# Without it, a worker that cannot start would be logged for each pending release at each prepare.
+# Without it, a worker that keeps failing would be logged for each pending release at each prepare.
 FAILURE_DELAY_S = 2.0
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 class CheckWorkers:
@@ -28,6 +32,7 @@ class CheckWorkers:
         self._task_group = task_group
         self._pool = WorkerPool(Spawner(), min(MAX_WORKER_COUNT, get_core_count()))
         self._locks: WeakValueDictionary[tuple[str, bool], asyncio.Lock] = WeakValueDictionary()
+        self._thread_lock = asyncio.Lock()
 
     def start_job(self, job: CheckJob) -> None:
         self._task_group.create_task(self._run_job(job))
@@ -46,9 +51,16 @@ class CheckWorkers:
             if not self._replica.is_leader:  # Only the leader is sure to get the next prepare.
                 return self._runner.cancel_job(job)
             try:
-                result = await self._pool.run_job(partial(job.check, False), is_heavy=job.is_heavy)
+                result = await self._run_check(partial(job.check, False), job.is_heavy)
             except Exception:
                 logger.exception("the check of release %s failed", job.release_id.hex())
                 await asyncio.sleep(FAILURE_DELAY_S)
                 return self._runner.cancel_job(job)
         self._runner.finish_job(job, result)
+
+    async def _run_check(self, check: Callable[[], T], is_heavy: bool) -> T:
+        try:
+            return await self._pool.run_job(check, is_heavy=is_heavy)
+        except WorkerStartError:
+            async with self._thread_lock:  # Each further thread would slow the event loop more.
+                return await asyncio.to_thread(check)
