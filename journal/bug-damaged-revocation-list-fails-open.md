@@ -18,5 +18,8 @@ on a machine that only runs a replica, it is outdated. Trusting the other group'
 **Tests.** The three tests of damaged and unreadable lists in `tests/recovery/test_certificates.py`, two of them on running
 clusters, and `tests/cluster/test_revocation_cutoffs.py`.
 
-**Cost.** In a group of three, recovery needs both peers. A group of one needs the operator. A file of version 0.5.0 has no checksum
-until the replica's first start after the upgrade, so a bit that flips inside one of its lists before then is not detected.
+**Cost.** In a group of three, recovery needs both peers. A group of one needs the operator.
+
+**Files of version 0.5.0** have no checksum, and at first a flipped bit in one went undetected. Each authority's subject is unique, so such a
+list now counts as damaged if it is malformed, names a trusted issuer, or verifies once its issuer is corrected. A test flips every bit.
+Damage to both the issuer and another field that leaves the list well-formed still looks like a dropped authority.

@@ -137,6 +137,31 @@ def test_damaged_list_is_detected_and_received_again(tmp_path):
     assert store.get_revocations("site-01") == revocations
 
 
+@pytest.mark.filterwarnings("ignore:Attribute's length")
+def test_flipped_bit_in_a_list_without_a_checksum_loses_no_revocation(tmp_path):
+    authority, revocations = create_authority("site-01"), Revocations(frozenset([7]), {"admin": 5})
+    pem = create_revocation_list(*authority, 1, revocations)
+    dropped_pem = create_revocation_list(*create_authority("site-01"), 1, revocations)
+    (path := tmp_path / "site-01.crl").write_bytes(pem + dropped_pem)
+    store = RevocationStore(tmp_path)
+    store.load_lists("site-01", authority.certificate)
+    assert store.is_intact("site-01")
+    for index in range(8 * len(pem)):
+        content = bytearray(pem + dropped_pem)
+        content[index // 8] ^= 1 << index % 8
+        path.write_bytes(content)
+        store.load_lists("site-01", authority.certificate)
+        assert not store.is_intact("site-01") or store.get_revocations("site-01") == revocations
+
+
+@pytest.mark.parametrize("name", ["coordinator.crl", "coordinator-r1/site-01.crl"])
+def test_damaged_list_fails_the_check_before_a_restart_or_backup(tmp_path, name):
+    init_network(directory := tmp_path / "coordinator")
+    (directory / name).write_bytes(b"")
+    with pytest.raises(ConfigError, match=name):
+        check_node_files(list_nodes(directory)[0].config)
+
+
 def get_list_path(network, name):
     return network.nodes[name].config.key_file.with_name("site-01.crl")
 

@@ -34,8 +34,9 @@ from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
+from stickystats.runtime.net.revocations import LIST_SUFFIX, check_file_content
 from stickystats.runtime.scheduling import disable_wakeup_preemption
-from stickystats.store.presence import is_present
+from stickystats.store.presence import is_present, list_matches
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -203,7 +204,11 @@ def check_node_files(config: NodeConfig) -> None:
             create_tls_context(certificate_file, key_file, config.authority_file, is_server=True)
         subject = str(config.genesis_file)
         msgspec.msgpack.decode(read_genesis(config.genesis_file))
-    except (OSError, msgspec.DecodeError, UnsupportedFormat) as error:
+        for directory in (config.key_file.parent, config.authority_file.parent):
+            for path in list_matches(directory, f"*{LIST_SUFFIX}"):
+                subject = f"{path}, which another replica's {path.name} can replace"
+                check_file_content(path.read_bytes())
+    except (OSError, ValueError, msgspec.DecodeError, UnsupportedFormat) as error:
         raise ConfigError(f"cannot load {subject}: {error}") from error
 
 

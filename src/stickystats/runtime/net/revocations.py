@@ -135,7 +135,9 @@ class RevocationStore:
             try:
                 content = read_with_retry(path)
                 lists += _parse_lists(content, authority)[0]
-                _check_file_content(content)
+                check_file_content(content)
+                if _PEM_PATTERN.match(content):
+                    _check_legacy_lists(content, authority)
             except FileNotFoundError:
                 continue
             except (OSError, ValueError) as error:
@@ -227,10 +229,41 @@ def _add_checksum(pem: bytes) -> bytes:
     return b"sha256 %b\n%b" % (sha256(pem).hexdigest().encode(), pem)
 
 
-def _check_file_content(content: bytes) -> None:
+def check_file_content(content: bytes) -> None:
+    """Raise `ValueError` unless `content` has a matching checksum, or only PEM lists."""
     is_legacy_file = content and not _PEM_PATTERN.sub(b"", content)
     if not is_legacy_file and content != _add_checksum(content.partition(b"\n")[2]):
         raise ValueError("the checksum does not match")
+
+
+def _check_legacy_lists(content: bytes, authority: bytes) -> None:
+    """Raise `ValueError` if a list without a checksum is damaged, and not a dropped authority's.
+
+    Each authority has a unique subject. So a damaged list either names a trusted issuer and fails
+    its signature, or names another issuer and verifies once that field is corrected.
+    """
+    from cryptography import x509
+    from cryptography.exceptions import InvalidSignature
+    from cryptography.hazmat.primitives import hashes
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    for pem in _split_lists(content):
+        if (error := _parse_lists(pem, authority)[1]) is None:
+            continue
+        try:
+            parsed = x509.load_pem_x509_crl(pem)
+            issuer = parsed.issuer.public_bytes()
+        except (x509.InvalidVersion, KeyError, TypeError):
+            raise error from None
+        for certificate in x509.load_pem_x509_certificates(authority):
+            subject, key = certificate.subject.public_bytes(), certificate.public_key()
+            if subject in parsed.tbs_certlist_bytes or issuer not in parsed.tbs_certlist_bytes:
+                raise error
+            if isinstance(key, ec.EllipticCurvePublicKey):
+                corrected = parsed.tbs_certlist_bytes.replace(issuer, subject, 1)
+                with suppress(InvalidSignature):
+                    key.verify(parsed.signature, corrected, ec.ECDSA(hashes.SHA256()))
+                    raise error
 
 
 def _split_lists(pem: bytes) -> list[bytes]:
