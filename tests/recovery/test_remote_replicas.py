@@ -11,6 +11,7 @@ from stickystats.cluster.network import init_network
 from stickystats.cluster.replacement import Addresses, replace_replica
 from stickystats.cluster.status import list_nodes
 from stickystats.runtime.config import write_config
+from tests.cluster.test_unreadable_directories import deny_access
 from tests.support.network import run_command
 
 
@@ -36,6 +37,7 @@ def test_operator_needs_no_replica_directory(create_network, tmp_path):
     for group in ("site-01", "coordinator"):
         machine = copy_group(network.directory / group, tmp_path / f"{group}-copy", "*-r[0-9]")
         assert "leader" in run_command("cluster", "status", machine).stdout
+        assert f'replica="{group}-r1"}} 1.0' in format_metrics(machine)
     run_command("network", "invite", machine, "site-02", "--output", tmp_path / "invitation")
     run_command("cluster", "reset-token", machine, "--config", path := tmp_path / "new.toml")
     assert tomllib.loads(path.read_text())["urls"] == list(network.urls.values())
@@ -52,3 +54,10 @@ def test_replacement_copies_no_port_or_interface_of_a_moved_replica(tmp_path):
     with pytest.raises(ValueError, match="pass --site-address and --api-address"):
         replace_replica(directory, "coordinator-r2", Addresses(addresses.group))
     assert replace_replica(directory, "coordinator-r2", addresses).node.config.listen_host is None
+
+
+def test_failed_disk_of_one_replica_does_not_fail_the_scrape(create_network):
+    network = create_network(site_count=1, replica_count=3, coordinator_count=1)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        deny_access(monkeypatch, network.directory / "site-01" / "site-01-r1")
+        assert format_metrics(network.directory / "site-01").count("stickystats_up{") == 3

@@ -4,6 +4,7 @@ So a replica opens no further port, imports no metrics library, and does nothing
 """
 
 import asyncio
+import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from socketserver import BaseServer
@@ -12,12 +13,11 @@ import msgspec
 from prometheus_client import CollectorRegistry, Metric, generate_latest, make_wsgi_app
 from prometheus_client.registry import Collector
 
-from stickystats.cluster.status import Node, StatusClient, list_members, list_nodes
+from stickystats.cluster.status import Node, StatusClient, list_members
 from stickystats.cluster.wsgi_server import ServerCredentials, start_server
 from stickystats.runtime.config import is_loopback, parse_address
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.operations import Sample
-from stickystats.store.presence import is_present
 
 PREFIX = "stickystats_"
 GAUGES = {
@@ -98,7 +98,7 @@ def start_exporter(
 
 
 def _create_registry(directory: Path) -> CollectorRegistry:
-    list_nodes(directory)  # Fails now, not at the first scrape, if there is no replica.
+    list_members(directory)  # Fails now, not at the first scrape, if there is no replica.
     registry = CollectorRegistry()
     registry.register(ReplicaCollector(directory))
     return registry
@@ -111,7 +111,8 @@ async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
         except RpcError:
             return [Sample("up", 0)]
         # The exporter on a remote replica's own machine reports its other samples.
-        return [Sample("up", 1), *(samples if is_present(node.config_path) else ())]
+        # Unlike `is_present`, this does not fail the scrape if one replica's disk has failed.
+        return [Sample("up", 1), *(samples if os.path.exists(node.config_path) else ())]
 
     async with StatusClient() as client:
         client.prepare_clients(nodes)

@@ -88,7 +88,11 @@ class Backend:
             return False
         if (ids := (get_cold_start_id(state), state.rollback_id)) != self._report_ids:
             self._report_ids, self._report_deadline_s = ids, self.loop.time() + COLD_START_TIMEOUT_S
-        return self.loop.time() < self._report_deadline_s
+        # A site that is in no roster may never connect again, and then stays outdated.
+        return self.loop.time() < self._report_deadline_s and (
+            state.cold_start is not None
+            or any(map(self.machine.registry.list_outdated_sites, state.datasets))
+        )
 
     def require_site_reports(self) -> None:
         """Raise `Problem` if a site has not reported since a cold start."""
