@@ -12,4 +12,10 @@ this file marks its `Genesis` as a cold start. If the coordinator has ever been 
 
 **Test.** `test_emptied_site_asks_if_the_coordinator_never_knew_it` in `tests/recovery/test_cold_start.py`.
 
-**Limit.** A copy of the whole site directory from before its first start is a new site in every byte.
+**Second fix.** Another tester (a model) started the unused replica directories that remain where `site init` ran, and the budget was spent
+again. That command now writes `started` too, with the coordinator's rollback id, which `Genesis` records. So a site asks for each rollback since
+its first join, and for no earlier one. See `tests/recovery/test_unused_directories.py`.
+
+**Cost.** A site also asks if the coordinator was restored between its join and its first start. The amount is then 0.
+
+**Limit.** A directory that has never started, from `cluster init` or from a join before version 0.6.0, is a new site in every byte.

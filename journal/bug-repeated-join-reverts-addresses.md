@@ -8,4 +8,5 @@
 
 **Test.** `tests/recovery/test_repeated_commands.py`.
 
-**Limit.** A site that joined under an earlier version lacks the file, so its first repeat still writes them.
+**Earlier versions.** A site that joined under one lacks the file, so the coordinator's response says that the invitation was
+redeemed then. Reporting every repeat was rejected: the command calls all replicas at once, so a first join can look like one.

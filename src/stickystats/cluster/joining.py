@@ -33,6 +33,7 @@ from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.joining import call_join
+from stickystats.site.server.backup_marker import mark_replica_started
 from stickystats.store.presence import is_present
 
 DEFAULT_REPLICA_COUNT = 3
@@ -93,11 +94,16 @@ def init_site(
     previous_members = read_previous_members(directory)[-MAX_PREVIOUS_MEMBERS:]
     request = JoinRequest(member, (directory / AUTHORITY_NAME).read_bytes(), previous_members)
     context = _create_context(directory, invitation)
-    uvloop.run(_redeem_invitation(invitation, context, proxy, encode(request), timeout_s))
+    response = uvloop.run(
+        _redeem_invitation(invitation, context, proxy, encode(request), timeout_s)
+    )
     # After a repeat, `cluster replace` may have set newer addresses than the invitation's.
     used_path = directory / USED_INVITATION_NAME
     is_repeat = is_present(used_path) and used_path.read_bytes() == invitation.certificate.encode()
+    is_repeat |= response.is_legacy_repeat
     for path, config in nodes:
+        # From now on, a copy of this directory may run elsewhere and lose its ledger.
+        mark_replica_started(path.parent, response.rollback_id)
         coordinators = config.coordinators if is_repeat else invitation.coordinators
         updated = msgspec.structs.replace(config, proxy=proxy, coordinators=coordinators)
         if updated != config:
@@ -154,7 +160,7 @@ async def _redeem_invitation(
     proxy: str | None,
     request: bytes,
     timeout_s: float,
-) -> None:
+) -> JoinResponse:
     """Call every replica at once, so that a paused or unreachable one delays nothing."""
     failures = dict.fromkeys(invitation.coordinators, "no response")
 
@@ -188,5 +194,6 @@ async def _redeem_invitation(
             f"({'; '.join(reasons)}). The keys are kept, so run the command again: with --proxy if "
             "outbound connections need one, or with a new invitation if this one was revoked"
         )
-    if (error := done.pop().result().error) is not None:
-        raise JoinError(f"the coordinator refused the join: {error}")
+    if (response := done.pop().result()).error is not None:
+        raise JoinError(f"the coordinator refused the join: {response.error}")
+    return response

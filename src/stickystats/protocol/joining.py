@@ -37,6 +37,8 @@ class JoinRequest(Message, frozen=True):
 class JoinResponse(Message, frozen=True):
     error: Text | None = None
     is_retryable: bool = False
+    is_legacy_repeat: bool = False  # The invitation was first redeemed before version 0.6.0.
+    rollback_id: bytes = b""  # The coordinator's, at the join.
 
 
 class _Header(msgspec.Struct):

@@ -49,12 +49,21 @@ class MembershipServer:
             self._backend.require_site_reports()
             outcome = await self._backend.submit_command(
                 RedeemInvitation(
-                    certificate_hash, request.member, request.authority, request.previous_members
+                    certificate_hash,
+                    request.member,
+                    request.authority,
+                    request.previous_members,
+                    is_recorded_by_site=True,
                 )
             )
         except Problem as problem:
             return encode(JoinResponse(problem.detail, is_retryable=True))
-        return encode(JoinResponse(None if outcome.refusal is None else outcome.refusal.detail))
+        if outcome.refusal is not None:
+            return encode(JoinResponse(outcome.refusal.detail))
+        state = self._backend.machine.state
+        invitation = state.invitations.get(request.member.name)
+        is_legacy = bool(invitation and invitation.is_used and not invitation.is_recorded_by_site)
+        return encode(JoinResponse(is_legacy_repeat=is_legacy, rollback_id=state.rollback_id))
 
     async def _describe_network(self, _: bytes) -> bytes:
         try:

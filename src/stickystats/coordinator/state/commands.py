@@ -182,6 +182,7 @@ class RedeemInvitation(Message, frozen=True, tag=21):
     member: Member
     authority: bytes
     previous_members: tuple[Member, ...] = ()  # The public keys that the site has replaced.
+    is_recorded_by_site: bool = False  # See `Invitation`.
 
 
 class RemoveSite(Message, frozen=True, tag=22):

@@ -73,6 +73,7 @@ class Invitation(msgspec.Struct):
     certificate_hash: bytes
     expires_ms: int
     is_used: bool = False
+    is_recorded_by_site: bool = False  # Since 0.6.0, a site saves which invitation it has used.
 
 
 class Sweep(msgspec.Struct):

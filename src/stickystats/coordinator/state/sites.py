@@ -75,7 +75,7 @@ def redeem_invitation(state: CoordinatorState, command: commands.RedeemInvitatio
     check_members([*(site.member for site in state.sites.values()), command.member])
     check_exchange_key(command.member)
     register_site(state, command.member, command.authority, command.previous_members)
-    invitation.is_used = True
+    invitation.is_used, invitation.is_recorded_by_site = True, command.is_recorded_by_site
 
 
 def update_site(state: CoordinatorState, command: commands.UpdateSite) -> None:

@@ -93,6 +93,7 @@ class Participant:
         # Of the backup that this replica's disk was restored from, or None if it is unreadable.
         self.backup_chain_hash: bytes | None = b""
         self.has_started_before = False  # This replica has, possibly with another disk.
+        self.join_rollback_id = b""  # See `Genesis`.
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
@@ -128,7 +129,7 @@ class Participant:
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
             fields = (check_value, self._genesis, RULES_VERSION, self.has_started_before)
-            self._propose(commands.Genesis(self._get_time_ms(), *fields))
+            self._propose(commands.Genesis(self._get_time_ms(), *fields, self.join_rollback_id))
         elif is_leader and self.machine.state.rules_version < RULES_VERSION:
             self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))
         if is_leader:

@@ -25,11 +25,19 @@ def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
     write_private_file(data_directory / MARKER_NAME, state.chain_hash)
 
 
-def mark_replica_started(replica_directory: Path) -> bool:
-    """Return whether the replica had started before."""
+def mark_replica_started(replica_directory: Path, join_rollback_id: bytes = b"") -> bool:
+    """Return whether the replica had started before, or its site had joined."""
     if not (has_started := is_present(path := replica_directory / START_MARKER_NAME)):
-        write_private_file(path, b"")
+        write_private_file(path, join_rollback_id)
     return has_started
+
+
+def read_join_rollback_id(replica_directory: Path) -> bytes:
+    """Return the coordinator's rollback id at the join. With b"", every rollback is a later one."""
+    try:
+        return (replica_directory / START_MARKER_NAME).read_bytes()
+    except OSError:
+        return b""
 
 
 def read_backup_marker(data_directory: Path) -> bytes | None:

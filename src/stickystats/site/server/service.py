@@ -15,7 +15,11 @@ from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
-from stickystats.site.server.backup_marker import mark_replica_started, read_backup_marker
+from stickystats.site.server.backup_marker import (
+    mark_replica_started,
+    read_backup_marker,
+    read_join_rollback_id,
+)
 from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.check_workers import CheckWorkers
 from stickystats.site.server.drift import DriftMonitor
@@ -86,6 +90,7 @@ def _start_services(
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
     host.application.has_started_before = mark_replica_started(lifecycle.config_path.parent)
+    host.application.join_rollback_id = read_join_rollback_id(lifecycle.config_path.parent)
     host.application.unconfirmed_events = read_unconfirmed_events(config.authority_file.parent)
     replica = SiteReplica(host)
     host.comparison.view = create_logical_view(lambda: replica.machine)

@@ -194,6 +194,8 @@ class Genesis(Entry, frozen=True, tag=1):
     commands: tuple[StewardCommand, ...]
     rules_version: int = 0  # In effect after `commands`; see `SiteState`.
     is_cold_start: bool = False  # The replica has run before, so an earlier ledger may be lost.
+    # The coordinator's rollback id at the join. Earlier rollbacks lost nothing of the site.
+    join_rollback_id: bytes = b""
 
 
 class AdoptRules(Entry, frozen=True, tag=17):

@@ -116,6 +116,7 @@ class SiteMachine:
             case commands.Genesis() if not state.key_check_value:
                 state.key_check_value = entry.key_check_value
                 state.is_cold_start_unchecked = entry.is_cold_start
+                state.coordinator_rollback_id = entry.join_rollback_id
                 self._check_noise_key()
                 for command in entry.commands:
                     self.administration.apply(command)
