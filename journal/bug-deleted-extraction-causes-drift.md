@@ -25,3 +25,5 @@ in it were no drift. Comparing every such archive failed: it turned the deletion
 drift. A publication now identifies the files that it skipped by their stem, and any other is judged like every new
 file. So converting a source to a format that cannot be compared, such as `export.csv.xz`, is drift until the result is
 moved away, as it was for `.gz`. The test is `test_new_archive_with_the_stem_of_a_deleted_file_is_drift`.
+
+A tester (a model) then saw a note, `export.txt`, cause drift as another part of the export. Its content now decides.

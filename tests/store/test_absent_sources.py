@@ -70,6 +70,14 @@ def test_new_archive_with_the_stem_of_a_deleted_file_is_drift(tmp_path, row, has
     assert (SourceState.CHANGED in monitor.read_report().states) == (row != "1,true")
 
 
+@pytest.mark.parametrize(("text", "is_drift"), [("Deleted today.", False), ("id,x\n2,true", True)])
+def test_text_with_the_stem_of_a_deleted_file_is_drift_unless_a_note(tmp_path, text, is_drift):
+    monitor = SourceMonitor(describe_sources([write_csv(tmp_path, "id,x\n1,true", "a.csv").parent]))
+    (tmp_path / "a.csv").unlink()
+    (tmp_path / "a.txt").write_text(text)
+    assert (SourceState.CHANGED in monitor.read_report().states) == is_drift
+
+
 def test_file_in_place_of_a_published_directory_is_drift(tmp_path):
     (path := tmp_path / "export.csv").mkdir()
     monitor = SourceMonitor(describe_sources([write_csv(path, "id,x\n1,true", "a.csv").parent]))

@@ -69,7 +69,8 @@ class SkipRules:
                 return False
             if name.endswith(".zip"):
                 return not self._is_extracted_archive(path)
-            if _get_series_name(stem) in self._series_names or status.st_size > MAX_NOTE_BYTES:
+            is_other_part = stem not in self._stems and _get_series_name(stem) in self._series_names
+            if is_other_part or status.st_size > MAX_NOTE_BYTES:
                 return True
             return not _is_note(path.read_bytes())
         except FileNotFoundError:
