@@ -37,6 +37,12 @@ group its availability until then. A confirmed replica restarts instead of resum
 would lead twice in one term. The test of this also showed that a resync with the third replica down halted the group,
 since the emptied replica left it no quorum. That resync is now refused.
 
+A third independent tester (a model) replaced the third replica's disk during such a dispute. It copied the leader's
+state, which had lost charges, and the two outvoted the correct replica. A disputed replica now transfers its state only
+for a resync, which moves the leadership away from the replica that it names. So a third replica that needs a state
+transfer no longer ends a dispute. A copy made before the dispute was recorded still counts. `override-quorum` also
+deleted the marker of a dispute; it now keeps it, and refuses a disputed group that has a quorum.
+
 A resync still
 asks instead of carrying releases over: a diverged replica can hold another release's document under an id, so
 `reconcile --repair` takes them from the sites.

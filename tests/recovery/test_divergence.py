@@ -4,6 +4,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from stickystats.cluster.status import get_cluster_status
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.messages import Row
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved
@@ -38,15 +39,16 @@ def get_status_text(network):
     return run_command("cluster", "status", network.directory, check=False).stdout
 
 
+def remove_charges(checkpoint):
+    state = decode_state(checkpoint.state, SiteState)
+    state.datasets["people"].charged = 0
+    return replace(checkpoint, state=encode_state(state)), []
+
+
 def test_site_replica_that_lost_a_charge_is_stopped_and_repaired(create_network, tmp_path):
     network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
     ages.request_new_counts(network)
     name = network.get_leader("site-01")
-
-    def remove_charges(checkpoint):
-        state = decode_state(checkpoint.state, SiteState)
-        state.datasets["people"].charged = 0
-        return replace(checkpoint, state=encode_state(state)), []
 
     change_checkpoint(network, name, remove_charges)
     with run_load(network):
@@ -91,6 +93,31 @@ def test_two_differing_replicas_answer_nothing_until_a_remedy(create_network, tm
         wait_until(lambda: "its state has diverged" in get_status_text(network))
     leader = network.get_leader("coordinator")
     assert ages.request_new_counts(network, node=leader) == {"site-01": ("s1", 10)}
+
+
+def test_copy_of_a_disputed_state_decides_no_dispute(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    ages.request_new_counts(network)
+    names, budgets = network.get_names("site-01"), ages.get_settled_budgets(network)
+
+    def get_details(name):
+        statuses = get_cluster_status(network.directory / "site-01")
+        return next(status.details for status in statuses if status.name == name)
+
+    # A checkpoint makes a restarted leader drop its log, so an empty replica needs its state.
+    change_checkpoint(network, names[1], remove_charges, running_count=2)
+    wait_until(lambda: all(get_details(name)["is_disputed"] for name in names[:2]))
+    arguments = (network.directory, "--node", names[1], "--yes")
+    result = run_command("cluster", "override-quorum", *arguments, check=False)
+    assert result.returncode == 1 and "has a quorum" in result.stderr
+    network.wipe_node(names[2])
+    network.start_node(names[2])
+    wait_until(lambda: get_details(names[2])["leader"])
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: get_details(names[2])["state_transfer_count"], timeout_s=3)
+    wait_until(lambda: run_command("cluster", "resync", *arguments, check=False).returncode == 0)
+    network.start_all()
+    assert ages.get_settled_budgets(network) == budgets
 
 
 def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, tmp_path):

@@ -11,6 +11,7 @@ from stickystats.cluster.processes import select_nodes
 from stickystats.cluster.restart import wait_for_boot
 from stickystats.cluster.status import Node, NodeStatus, StatusClient, list_members
 from stickystats.runtime.commitments import (
+    ALLOW_TRANSFER_METHOD,
     CHECK_METHOD,
     DISCARD_METHOD,
     LIST_METHOD,
@@ -24,9 +25,10 @@ def resync_replica(directory: Path, name: str, confirm_loss: Callable[[list[str]
     nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
     members = [member for member in nodes if member.name in node.config.peers]
-    if missing := uvloop.run(_find_missing_commitments(node, members)):
+    leader, missing = uvloop.run(_plan_resync(node, members))
+    if missing:
         confirm_loss(missing)
-    uvloop.run(_discard_state(node))
+    uvloop.run(_discard_state(node, leader))
 
 
 def _is_state_source(status: NodeStatus) -> bool:
@@ -36,8 +38,12 @@ def _is_state_source(status: NodeStatus) -> bool:
     return status.state == "leader"
 
 
-async def _find_missing_commitments(node: Node, members: list[Node]) -> list[str]:
+async def _plan_resync(node: Node, members: list[Node]) -> tuple[Node, list[str]]:
+    """Return the leader whose state `node` would copy, and the commitments that it lacks."""
     async with StatusClient() as client:
+        (status,) = await client.get_statuses([node])
+        if status.details.get("is_disputed") and _is_state_source(status):
+            await client.call(node, "transfer_leadership")
         statuses = {status.name: status for status in await client.get_statuses(members)}
         details = statuses[node.name].details
         leader = next((it for it in members if _is_state_source(statuses[it.name])), None)
@@ -45,7 +51,10 @@ async def _find_missing_commitments(node: Node, members: list[Node]) -> list[str
             raise ValueError(f"cannot call {node.name}: {details['error']}")
         if leader is None or leader == node:
             raise ValueError(f"{node.config.group} has no other leader whose state it could copy")
-        if not details["is_diverged"] and leader.name not in details["differing_replicas"]:
+        # A leader that restarts during a resync is still disputed, with no other state left.
+        disputed_names = [name for name, it in statuses.items() if it.details.get("is_disputed")]
+        is_differing = details["is_diverged"] or leader.name in details["differing_replicas"]
+        if not is_differing and disputed_names != [leader.name]:
             raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
         down_names = [name for name, status in statuses.items() if status.state == "down"]
         if down_names and 2 * (len(down_names) + 1) >= len(members):
@@ -58,11 +67,12 @@ async def _find_missing_commitments(node: Node, members: list[Node]) -> list[str
             page = msgspec.convert(await client.call(node, LIST_METHOD, next_key), CommitmentPage)
             missing += await client.call(leader, CHECK_METHOD, msgspec.msgpack.encode(page))
             next_key = page.next_key
-        return missing
+        return leader, missing
 
 
-async def _discard_state(node: Node) -> None:
+async def _discard_state(node: Node, leader: Node) -> None:
     async with StatusClient() as client:
+        await client.call(leader, ALLOW_TRANSFER_METHOD)
         (previous,) = await client.get_statuses([node])
         with suppress(RpcUnavailable):  # The connection may close first; the boot id decides.
             await client.call(node, DISCARD_METHOD)

@@ -69,6 +69,7 @@ class Comparison:
         self.differing_names: set[str] = set()  # Peers that differ from this replica.
         self.was_disputed = False  # Its reads were dropped, so only a restart resumes it.
         self.dispute = Dispute()
+        self.is_resync_source = False  # The operator has chosen this state to end a dispute.
         self.due_index = -1  # `send_digest` must run when exactly this index is applied.
         self._request: DigestRequest | None = None
         self._digests: dict[str, Digest] = {}  # The latest of each replica.
@@ -90,6 +91,11 @@ class Comparison:
     @property
     def is_suspended(self) -> bool:
         return self.was_disputed or self.is_diverged
+
+    @property
+    def allows_state_transfer(self) -> bool:
+        """A copy of a disputed state would agree with it, and could give it a false majority."""
+        return not self.is_diverged and (self.is_resync_source or not self.is_disputed)
 
     def request_round(self) -> None:
         """Compare the state again although no entry is new, because a replica has connected."""

@@ -201,7 +201,7 @@ class Replica(Generic[A]):
             self._reads.receive_reply(message)
         elif isinstance(message, (DigestRequest, Digest)):
             self.comparison.receive(sender, message)
-        elif isinstance(message, ChunkRequest) and self.comparison.is_diverged:
+        elif isinstance(message, ChunkRequest) and not self.comparison.allows_state_transfer:
             pass
         elif isinstance(message, ApplicationMessage):
             if not self.comparison.is_suspended:

@@ -133,7 +133,7 @@ class Host(Generic[A]):
         self._is_divergence_saved = is_present(self._divergence_path)
         if self._is_divergence_saved:
             self.comparison.diverged_names.add(config.name)
-        is_obsolete = overrides_quorum or not self._replica.raft.log.last_index
+        is_obsolete = not self._replica.raft.log.last_index
         self._dispute_marker = DisputeMarker(config.data_directory, self.comparison, is_obsolete)
         self._replica.selection.is_ready = lambda: (
             self.is_ready() and not (self.comparison.is_diverged or self._replica.is_disk_stalled())
@@ -383,7 +383,8 @@ class Host(Generic[A]):
         return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_transfer_leadership(self, payload: bytes) -> bytes:
-        if self.get_state() != "leader":
+        is_disputed_leader = self.comparison.is_disputed and self._replica.raft.leader is not None
+        if self.get_state() != "leader" and not is_disputed_leader:
             raise NotLeader(f"state is {self.get_state()}")
         if not await self._hand_over_leadership():
             raise RpcError(f"no trusted follower took over within {HANDOVER_TIMEOUT_S} s")
