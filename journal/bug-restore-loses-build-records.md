@@ -15,3 +15,5 @@ each replica's disk was replaced in turn, `site erasure` printed "erased", and t
 `test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store` in `tests/site/test_erasure.py`.
 
 **Cost.** The first `site erasure` after a restore fails without that option, also at a site with one directory.
+
+**Open.** A rollback of every disk that loses no ledger event needs no restore, and still loses the later records.

@@ -99,6 +99,16 @@ def test_record_of_a_build_outlasts_the_replacement_of_every_disk(network):
     assert "laptop:/site/.publish-c" in run_erasure(network).stdout
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ledger event shows the rollback")
+def test_rollback_that_loses_only_the_record_of_a_build_confirms_no_erasure(network):
+    disks = save_group(network, SITE)
+    with StewardClient(network.directory / SITE) as client:
+        client.call_replicas(methods.RecordBuild(methods.Build("laptop", "/site/.publish-c")), 60)
+    roll_back_group(network, disks)
+    network.start_all()
+    assert "--erased-machine" in run_erasure(network).stdout
+
+
 def test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store(network):
     disks = save_group(network, SITE)
     ages.publish_rows(network, SITE, "s2", 11, retire_previous=True)

@@ -52,9 +52,13 @@ async def _plan_resync(node: Node, members: list[Node]) -> tuple[Node, list[str]
         if leader is None or leader == node:
             raise ValueError(f"{node.config.group} has no other leader whose state it could copy")
         # A leader that restarts during a resync is still disputed, with no other state left.
-        disputed_names = [name for name, it in statuses.items() if it.details.get("is_disputed")]
+        is_only_state = statuses[leader.name].details["is_disputed"] and not any(
+            it.details.get("differing_replicas")
+            for it in statuses.values()
+            if it.name != leader.name
+        )
         is_differing = details["is_diverged"] or leader.name in details["differing_replicas"]
-        if not is_differing and disputed_names != [leader.name]:
+        if not (is_differing or is_only_state):
             raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
         down_names = [name for name, status in statuses.items() if status.state == "down"]
         if down_names and 2 * (len(down_names) + 1) >= len(members):
