@@ -2,8 +2,8 @@
 
 **Found by** the simulator: default seed 1005531 at 7c24876, "P4: ben was charged 0.015, expected 0".
 
-**Cause.** The model was wrong. A pooled release was pending at the coordinator's backup and published in the lost
-entries. After the override, a drop superseded it, and its settlement recorded the sites' charges, which costs no quota.
+**Cause.** The model was wrong. A pooled release was pending at the coordinator's backup. Every site had committed it
+before the rollback. After the override, a drop superseded it, and its settlement recorded the sites' charges, which costs no quota.
 The repair recovered the release and charged its analyst, as `docs/guarantees.md` says. The model charged a quota only
 for draws that were not yet recorded.
 

@@ -62,6 +62,10 @@ def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(
     old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
     if is_restore:  # Otherwise the disks are old. The lost entries have published `old`.
         record_rollback(log.machine.state)
+    else:
+        log.apply_entry(commands.RecordColdStart(b"id"))
+        for site in list(log.machine.state.sites):
+            log.apply_entry(commands.CheckSite(b"id", site, 0, ()))
     end_attempt(log, old)
     for count in (1, 2):  # The second release has the same draw.
         fields = (old.network_snapshot_id, old.definitions * count, ("1",) * count, "ada", b"x")

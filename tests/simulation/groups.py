@@ -7,6 +7,7 @@ from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
+from stickystats.coordinator.state.rollback import may_have_lost_quota_charge
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
@@ -240,7 +241,7 @@ class CoordinatorGroup(Group):
             self.world.counters["document part"] += 1
             self._document_parts[entry.key] = entry.content
         elif isinstance(entry, commands.SettleAttempts):
-            self._record_settlement(machine.archive, entry)
+            self._record_settlement(machine.state, machine.archive, entry)
         elif isinstance(getattr(entry, "command", None), commands.RecoverReleases):
             self._record_recovery(machine, entry.command)
         elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
@@ -271,7 +272,7 @@ class CoordinatorGroup(Group):
                     release_id, release.document, release.analyst, release.earlier_payers
                 )
 
-    def _record_settlement(self, archive, entry):
+    def _record_settlement(self, state, archive, entry):
         for number, is_charged in entry.outcomes.items():
             attempt = archive.get_unsettled_attempt(number)
             network = archive.get_network(attempt.network_snapshot_id)
@@ -281,5 +282,8 @@ class CoordinatorGroup(Group):
             draws = {get_draw(snapshot, definition) for definition in attempt.definitions}
             model.check_settlement(entry.site, number, roster, draws, is_charged)
             if is_charged:
-                model.sites[entry.site].record_unpublished_charges(draws)
+                # `check_recovery` independently requires every quota charge that was lost.
+                if may_have_lost_quota_charge(state, number):
+                    model.sites[entry.site].record_unpublished_charges(draws)
+                model.sites[entry.site].recorded_draws |= draws
                 self.world.counters["charge of a dropped site settled"] += 1

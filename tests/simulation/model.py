@@ -222,9 +222,6 @@ class Model:
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self.settled_numbers = set()  # Of the attempts whose abort was sent to a dropped site.
-        self._republished_costs = defaultdict(
-            Decimal
-        )  # By analyst. No quota was reserved for them.
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
         self._replies_by_sizes = defaultdict(dict)  # By release ids and site.
         self._networks = {}  # By digest.
@@ -509,18 +506,14 @@ class Model:
         if (attempt := self._close_attempt(number)) is None:
             return
         self._record_release(attempt, stored_document, analyst := attempt.call.analyst)
+        if attempt.call.requires_charged_draws and rollback_id:
+            # A release that is published again pays like a recovered one.
+            for name in attempt.snapshots:
+                draws = attempt.get_draws(name) & self.sites[name].deferred_draws
+                self._charge_quota(analyst, name, draws)
         charged, quota = self.quota_charges[analyst], self.quotas.get(analyst)
-        is_within_quota = quota is None or charged <= quota + self._republished_costs[analyst]
+        is_within_quota = quota is None or charged <= quota
         require(is_within_quota, f"P4: {analyst} spent {charged} of the quota {quota}")
-        if not (attempt.call.requires_charged_draws and rollback_id):
-            return
-        # A release that is published again pays like a recovered one, whatever the quota.
-        costs = []
-        for name in attempt.snapshots:
-            draws = attempt.get_draws(name) & self.sites[name].deferred_draws
-            costs.append(self.sites[name].get_cost(draws))
-            self._charge_quota(analyst, name, draws)
-        self._republished_costs[analyst] += max(costs)
 
     def check_recovery(self, release_id, stored_document, analyst, earlier_payers):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]

@@ -136,6 +136,8 @@ class ReleaseRecovery:
         if not isinstance(self._machine.get_release(commit.release_id), Redirect):
             return self._is_lost(commit.release_id)
         state = self._machine.state
+        if commit.attempt in state.reopened_attempts:
+            return may_report_history(state, self._site)
         if (rollback := state.rollback) is None or commit.attempt < rollback.first_attempt:
             return False
         is_new = rollback.last_attempt is not None and commit.attempt > rollback.last_attempt

@@ -250,7 +250,7 @@ class Admission:
             request.document_part_keys.append(entry.key)
             self._archive.put_document_part(entry.key, entry.content)
 
-    def record_site_charges(self, entry: RecordSiteCharges) -> None:
+    def record_site_charges(self, entry: RecordSiteCharges, *, defers_quota: bool = True) -> None:
         """They cost quota only if `entry.origin` names an analyst."""
         site, snapshot = entry.site, entry.snapshot
         dataset = self._registry.get_dataset(entry.dataset)
@@ -263,7 +263,7 @@ class Admission:
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)
-        if entry.origin is None or not entry.origin.analyst:
+        if defers_quota and (entry.origin is None or not entry.origin.analyst):
             request = Request(b"", entry.dataset, network_id, (), costs, [])
             self.ledger.defer_quota(request, network_id)
         new_ids = tuple(

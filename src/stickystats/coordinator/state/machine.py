@@ -22,7 +22,11 @@ from stickystats.coordinator.state.model import (
 )
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.rollback import confirm_view, detect_rollback
+from stickystats.coordinator.state.rollback import (
+    confirm_view,
+    detect_rollback,
+    may_have_lost_quota_charge,
+)
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.upgrade import upgrade_state
 from stickystats.privacy.amounts import parse_amount
@@ -119,8 +123,9 @@ class CoordinatorMachine:
                 self._refresh_datasets(self._list_drained_names(entry))
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
-                for charges in settle_attempts(self.state, self.archive, entry):
-                    self.admission.record_site_charges(charges)
+                for number, charges in settle_attempts(self.state, self.archive, entry):
+                    defers_quota = may_have_lost_quota_charge(self.state, number)
+                    self.admission.record_site_charges(charges, defers_quota=defers_quota)
                 for name in self.state.datasets:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()

@@ -340,6 +340,8 @@ class CoordinatorState(msgspec.Struct):
     outdated_sites: list[str] = []  # From a new `rollback_id` until their `ConfirmView`.
     # The `last_attempt` at the latest cold start. Old disks can lack the outcome of one up to this.
     last_cold_start_attempt: int = 0
+    # The attempts that were open at any known rollback, whose lost entries can have published them.
+    reopened_attempts: dict[int, None] = {}
 
     def predates_rollback(self, request: Request) -> bool:
         """Return whether entries that a rollback lost can have ended `request`."""

@@ -14,9 +14,13 @@ from stickystats.coordinator.state.sites import remove_site
 from stickystats.query.identity import hash_fields
 
 
+def _list_open_attempts(state: CoordinatorState) -> list[int]:
+    return [request.attempt for request in state.requests.values() if request.attempt]
+
+
 def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
-    open_attempts = [request.attempt for request in state.requests.values() if request.attempt]
+    open_attempts = _list_open_attempts(state)
     state.rollback = Rollback(first_attempt=min(open_attempts, default=state.last_attempt + 1))
     state.rollback.last_attempt = state.last_attempt
     views = [view for site in state.sites.values() for view in site.datasets.values()]
@@ -88,6 +92,7 @@ def record_lost_attempt(state: CoordinatorState, nonce: bytes) -> None:
 def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
+    state.reopened_attempts |= dict.fromkeys(_list_open_attempts(state))
     state.outdated_sites = list(state.sites)
     if state.cold_start is not None:
         state.cold_start.has_rollback_id = True
@@ -109,6 +114,12 @@ def get_last_uncertain_attempt(state: CoordinatorState) -> int:
     is_unchecked = state.cold_start or (state.rollback and state.rollback.needs_id)
     last_number = max(state.last_unrecorded_attempt, state.last_cold_start_attempt)
     return state.last_attempt if is_unchecked else last_number
+
+
+def may_have_lost_quota_charge(state: CoordinatorState, attempt: int) -> bool:
+    """Return whether entries that a rollback lost can have paid quota for `attempt`'s draws."""
+    has_rollback = state.rollback is not None or bool(state.rollback_id)
+    return has_rollback or attempt <= get_last_uncertain_attempt(state)
 
 
 def may_report_history(state: CoordinatorState, site: str) -> bool:

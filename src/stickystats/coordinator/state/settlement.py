@@ -87,15 +87,16 @@ def get_outcomes(site: Site, answer: messages.Aborted) -> dict[int, bool]:
 
 def settle_attempts(
     state: CoordinatorState, archive: Archive, entry: SettleAttempts
-) -> Iterator[RecordSiteCharges]:
-    """Forget the attempts of `entry`, and yield the charges that the site has kept."""
+) -> Iterator[tuple[int, RecordSiteCharges]]:
+    """Forget the attempts of `entry`, and yield the number and charges of each charged one."""
     for number, is_charged in entry.outcomes.items():
         dataset = state.sites[entry.site].unsettled_attempts.pop(number, None)
         state.sites[entry.site].void_attempts.pop(number, None)
         if dataset is not None and is_charged:
             record = archive.get_unsettled_attempt(number)
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]
-            yield RecordSiteCharges(
+            charges = RecordSiteCharges(
                 *(entry.site, dataset, snapshot, record.definitions, record.costs, entry.position),
                 restricted_ids=messages.get_restricted_ids(record.restrictions, entry.site),
             )
+            yield number, charges

@@ -1,0 +1,16 @@
+# A restore forgot the attempts that an earlier rollback had reopened
+
+**Found by** an independent tester (a model), on a running cluster.
+
+**How it showed.** Old coordinator disks reopened a published release, and a drop superseded it. After the runbook's
+backup, restore and repair, which exited 0, the id still redirected to other bytes (P2).
+
+**Cause.** A recovery replaces a redirect only from `Rollback.first_attempt` on, which each restore resets.
+
+**Fix.** Each known rollback adds its open attempts to `reopened_attempts`, and a recovery may replace their redirects.
+
+**Test.** `tests/coordinator/test_reopened_attempts.py`.
+
+**Cost.** The state keeps one number per attempt that was open at a rollback.
+
+**Still open.** If no site's report reveals the old disks before the drop, the redirect stays.
