@@ -8,7 +8,7 @@ arrived while it was down. After 5 s the release started afresh, and a third sit
 **Cause.** The drain timed out whichever site was late. The proof in `bug-pooled-release-charged-twice.md` covers only a
 late site that is dropped. The successor needs a site that stays anyway, so here the timeout gained no answer.
 
-**Fix.** The timeout restarts while a site that stays is down, and pauses while only such sites have yet to answer. The
+**Fix.** The timeout restarts while a site that stays is down, and pauses while any such site has yet to answer. The
 last approval is still logged within 5 s, since a longer delay would block every change at the approving site. An entry
 now lists the rosters that the leader has drained, and activates no other that would supersede a pooled attempt. So
 each dataset drains by itself, and a proposal that overtakes an approval is drained too.
@@ -25,3 +25,8 @@ dropped too. That release's `waiting_for` names it.
 **What remains.** The drain knows an attempt as committed by its logged votes. Version 0.5.0 logged none, so a pooled
 attempt that is still half committed after the upgrade is not drained. Draining every such attempt would commit a whole
 backlog under the timeout, and so cause more second charges than it prevents.
+The same holds for an attempt whose votes a coordinator's restore lost. The test file has an expected failure for it.
+
+**What failed.** At first the timeout paused only while no dropped site was late too. A restored site postpones its vote,
+so the prepare repeats, and each round trip to the dropped site counted. An independent tester (a model) added up to
+100 ms of latency: the drain ended after 28 s, and the committed release was refused.

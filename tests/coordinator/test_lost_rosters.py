@@ -146,3 +146,22 @@ def test_old_id_redirects_if_every_site_was_dropped(coordinator):
         expected_document = read_final_document(coordinator, old_id)
     recover_requests(coordinator)
     assert read_final_document(coordinator, old_id) == expected_document
+
+
+@parametrize_output
+def test_superseded_publication_is_recovered_after_another_restore(coordinator, output):
+    release_id = admit_count(coordinator, output)
+    with coordinator.roll_back_on_exit():
+        coordinator.settle_messages()
+        assert (expected_document := coordinator.read_document(release_id))
+        coordinator.change_roster(*SITES[:2])
+    coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[:2]))
+    for _ in range(3):
+        coordinator.settle_messages()
+    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
+        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
+    assert not coordinator.machine.state.requests
+    with coordinator.roll_back_on_exit():
+        pass
+    recover_requests(coordinator)
+    assert coordinator.read_document(release_id) == expected_document

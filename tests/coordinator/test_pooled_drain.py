@@ -1,9 +1,11 @@
 """A drop waits for committed pooled attempts, unless a site that it drops delays them."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS
+from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS, PooledDrain
 from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordSiteEvent
 from stickystats.protocol import messages
 from tests.coordinator.test_bounded_work import TOLERANCE, count_lines
@@ -131,3 +133,28 @@ def test_entry_activates_only_the_rosters_that_the_leader_has_drained():
     assert log.dataset.roster_id == roster_ids[0] and log.dataset.is_draining
     log.apply_entry(ActivateRosters(roster_ids[1:]))
     assert log.dataset.roster_id == roster_ids[1] and not log.dataset.is_draining
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain needs logged votes")
+def test_drain_waits_for_an_attempt_whose_votes_are_not_logged():
+    """Version 0.5.0 logged no votes, and a restore can lose them."""
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    coordinator.machine.get_release(coordinator.release_id).vote_signatures.clear()
+    with coordinator.roll_back_on_exit(silent_site=STAYING_SITE):
+        pass
+    coordinator.advance_time(2 * DRAIN_TIMEOUT_MS, STAYING_SITE)
+    assert not coordinator.is_dropped
+
+
+def test_round_trips_to_the_dropped_site_do_not_count_while_a_staying_site_is_late():
+    log = CoordinatorLog()
+    request = log.requests[log.admit_count({"rho": 1}, output="pooled").release_id]
+    log.submit_command(ProposeRoster(DATASET, SITES[:2]))
+    log.dataset.is_draining = True
+    links = [Mock(is_up=lambda now_ms: True) for _ in SITES]
+    for link, name in zip(links, SITES, strict=True):
+        link.name = name
+    drain = PooledDrain(log.machine, lambda _: links, lambda _: [STAYING_SITE, DROPPED_SITE])
+    drain.add_request(request)
+    times_ms = range(0, int(2 * DRAIN_TIMEOUT_MS), STEP_MS)
+    assert not any(map(drain.take_drained_roster_ids, times_ms))

@@ -126,7 +126,7 @@ class PooledDrain:
         late_sites = down_sites.union(*(self._get_unanswered_sites(it) or () for it in requests))
         if not sites.isdisjoint(down_sites):
             drain.deadline_ms = now_ms + DRAIN_TIMEOUT_MS
-        elif late_sites and late_sites <= sites:
+        elif not sites.isdisjoint(late_sites):
             drain.deadline_ms += elapsed_ms
         return not requests or now_ms >= drain.deadline_ms
 
