@@ -9,7 +9,8 @@ backup, restore and repair, which exited 0, the id still redirected to other byt
 
 **Fix.** Each known rollback adds its open attempts to `reopened_attempts`, and a recovery may replace their redirects.
 
-**Test.** `tests/coordinator/test_reopened_attempts.py`.
+**Test.** `tests/coordinator/test_reopened_attempts.py`. A second tester (a model) showed the same with a repeated drop
+between two restores; that test is the last in `tests/coordinator/test_lost_rosters.py`.
 
 **Cost.** The state keeps one number per attempt that was open at a rollback.
 
