@@ -6,8 +6,8 @@
 
 **Cause.** The recipe ended it on its first day. Circe's SQL adds `days_supply` to the start.
 
-**Fix.** So does the recipe, if the export has that column. With neither value it still ends on its first day, one day
-before Circe's end.
+**Fix.** So does the recipe, if the export has that column. With neither value the exposure ends on the next day,
+as in Circe. The first fix omitted that case.
 
 **Test.** `tests/client/test_omop_observation.py`.
 

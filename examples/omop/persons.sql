@@ -82,12 +82,12 @@ visits AS (
     FROM visit_occurrence
 ),
 
--- As in Circe, days_supply gives a missing end date. An export may omit that column.
+-- As in Circe, days_supply or else 1 day gives a missing end date. An export may omit that column.
 exposures AS (
     SELECT person_id, drug_concept_id, drug_exposure_start_date,
            coalesce(parse_event_date(drug_exposure_end_date),
                     parse_event_date(drug_exposure_start_date)
-                        + parse_integer(days_supply)::INTEGER) AS end_date
+                        + coalesce(parse_integer(days_supply), 1)::INTEGER) AS end_date
     FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
 ),
 

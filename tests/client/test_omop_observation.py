@@ -78,6 +78,11 @@ def test_days_supply_gives_a_missing_end_date(tmp_path, monkeypatch):
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [0]
 
 
+def test_exposure_without_end_date_and_days_supply_ends_on_the_next_day(tmp_path):
+    rows = ["1,4,2017-12-31,", "2,4,2017-12-30,"]
+    assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
+
+
 def test_visit_that_ends_before_its_start_has_the_conditions_of_its_first_day(tmp_path):
     rows = {
         "visit_occurrence": ["1,9201,2018-05-10,2018-05-09"],
