@@ -1,13 +1,18 @@
-# Open: expressions that the guards of `--sql` do not cover
+# Open: inputs that the checks of a load misjudge
 
-**Found by** an independent tester (a model), by reading. A developer (a model) confirmed them in process.
+**Found by** two independent testers (models), with the unchanged commands. No fix has been tried.
 
-| Query | Result | Cause |
-|---|---|---|
-| `sum(n)` beside `max(ward = 'Total')` | 10 for 5 | Any comparison with a label counts as the statement of its reading. |
-| `v LIKE 'NA'` with `--null NA` | Matches nobody | Constants are checked against the tokens, but patterns are not. |
+Twelve cases load with a wrong result. An earlier commit refused the first three, which the fixes of false refusals let in.
 
-No fix has been tried.
+| Case | Cause |
+|---|---|
+| `North Total` after one event per key | `summary_phrases.py` needs more events than labelled rows. |
+| `Patient Total` with a count in a text column | It skips a column whose events have no number. |
+| `v = 'E11.9' OR CASE ... THEN v END = 'E119'` | `_trace_conjunction` merges alternatives by their origins alone. |
+| `sum(n)` beside `max(ward = 'Total')` | Any comparison with a label counts as the statement of its reading. |
+| The other eight | No check covers them. |
 
-**Test.** `test_query_is_refused_or_correct` in `tests/store/test_known_issues.py`, which is expected to fail. It also shows
-that [months in other languages](bug-sql-times-amounts-and-months.md) sort as text.
+Six unambiguous cases are refused, although 0.5.0 loaded them. For example, `_clean_array` converts every field of a
+struct, and so refuses an unused binary or duration field, also when a snapshot is published again under its id.
+
+**Test.** `tests/store/test_sql_open_issues.py` has each case, as an expected failure.

@@ -10,10 +10,7 @@ from stickystats.query.schema import parse_schema
 from stickystats.store.ingest.draft.schema import draft_schema
 from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError
-from tests.store import test_sql_misreads
 from tests.support.loading import create_schema, load_column, write_csv
-
-load_query = test_sql_misreads.load_query
 
 
 @pytest.mark.parametrize(
@@ -31,33 +28,3 @@ def test_filter_without_the_point_is_refused_or_matches(tmp_path, pattern_field,
 def test_source_with_an_outlier_loads_under_its_draft(tmp_path):
     path = write_csv(tmp_path, "id,x\n0,5000\n" + "".join(f"{it},{it}\n" for it in range(1, 100)))
     assert validate_sources(parse_schema(draft_schema([path]).text), [path]).row_count == 100
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no guard covers that expression")
-@pytest.mark.parametrize(
-    ("sql", "content", "expected"),
-    [
-        pytest.param(
-            "SELECT id, (v = max(v) OVER ())::INT AS x FROM t",
-            "id,v\n1,tammi 24\n2,helmi 24\n",
-            [0, 1],
-            id="finnish_months",
-        ),
-        pytest.param(
-            "SELECT id, sum(n::INT) + 0 * max(ward = 'Total')::INT AS x FROM t GROUP BY id",
-            "id,ward,n\n1,A,2\n1,B,3\n1,Total,5\n",
-            [5],
-            id="unrelated_comparison_with_label",
-        ),
-        pytest.param(
-            "SELECT id, coalesce(v LIKE 'NA', false)::INT AS x FROM t",
-            "id,v\n1,NA\n2,K\n",
-            [1, 0],
-            id="pattern_with_null_token",
-        ),
-    ],
-)
-def test_query_is_refused_or_correct(load_query, sql, content, expected):
-    declaration = 'type = "integer", min = 0, max = 100'
-    with suppress(LoadError):
-        assert load_query(sql, {"t.csv": content}, declaration, null_tokens=("NA",)) == expected
