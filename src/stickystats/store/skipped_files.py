@@ -6,6 +6,7 @@ import re
 import stat
 import zipfile
 import zlib
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from stickystats.store.presence import is_present
 BACKUP_SUFFIXES = (".bak", ".old", ".orig", "~")
 MAX_NOTE_BYTES = 64 << 10
 MAX_NOTE_LINES_WITH_DIGITS = 4
+MAX_NOTE_TAG_OCCURRENCES = 4
 
 _FORMAT_SUFFIXES = re.compile(
     r"(\.(csv|tsv|parquet|pq|txt|xlsx?|ods|json|xml|sav|dta|rds|sas7bdat"
@@ -33,6 +35,7 @@ _NON_DATA_NAME = re.compile(
 _DESCRIPTION_SUFFIX = re.compile(
     r"[-_. ](readme|manifest|metadata|schema|info|log)\.(txt|json|xml)$"
 )
+_NOTE_SUFFIXES = ("", ".txt")
 _READABLE_COMPRESSIONS = (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED)
 _ENCRYPTION_FLAG = 1  # In `ZipInfo.flag_bits`.
 _READ_SIZE_BYTES = 1 << 18
@@ -69,8 +72,9 @@ class SkipRules:
                 return False
             if name.endswith(".zip"):
                 return not self._is_extracted_archive(path)
-            is_other_part = stem not in self._stems and _get_series_name(stem) in self._series_names
-            if is_other_part or status.st_size > MAX_NOTE_BYTES:
+            is_in_series = _get_series_name(stem) in self._series_names
+            may_describe_part = stem in self._stems and path.suffix.lower() in _NOTE_SUFFIXES
+            if (is_in_series and not may_describe_part) or status.st_size > MAX_NOTE_BYTES:
                 return True
             return not _is_note(path.read_bytes())
         except FileNotFoundError:
@@ -144,7 +148,7 @@ class SkipRules:
         if any(map(is_hidden_name, names)) or self._has_skipped_name(path):
             return True
         return member.file_size == 0 or (
-            path.suffix.lower() in ("", ".txt")
+            path.suffix.lower() in _NOTE_SUFFIXES
             and _get_series_name(remove_format_suffixes(path)) not in self._series_names
             and member.file_size <= MAX_NOTE_BYTES
             and member.compress_type in _READABLE_COMPRESSIONS
@@ -180,13 +184,15 @@ def _get_series_name(stem: Path) -> str:
 
 
 def _is_note(content: bytes) -> bool:
-    """Return whether `content` is text with neither delimited nor fixed-width records."""
+    """Return whether `content` is text with no delimited, fixed-width or XML records."""
     lines = list(filter(bytes.strip, content.splitlines()))
     # In prose, a space and a word follow a comma or a semicolon.
     delimited_count = sum(bool(re.search(rb"[\t|]|[,;](?! [A-Za-z])", line)) for line in lines)
     digit_count = sum(bool(re.search(rb"\d", line)) for line in lines)
+    tag_counts = Counter(re.findall(rb"<([A-Za-z_][\w:.-]*)[\s/>]", content))
     return (
         b"\0" not in content
+        and max(tag_counts.values(), default=0) <= MAX_NOTE_TAG_OCCURRENCES
         and 2 * delimited_count <= len(lines)
         and digit_count <= max(MAX_NOTE_LINES_WITH_DIGITS, len(lines) // 2)
     )
