@@ -23,3 +23,7 @@ clusters, and `tests/cluster/test_revocation_cutoffs.py`.
 **Files of version 0.5.0** have no checksum, and at first a flipped bit in one went undetected. Each authority's subject is unique, so such a
 list now counts as damaged if it is malformed, names a trusted issuer, or verifies once its issuer is corrected. A test flips every bit.
 Damage to both the issuer and another field that leaves the list well-formed still looks like a dropped authority.
+
+A tester (a model) then saw `cluster restart` pass such a damaged file, and the restarted replica refuse its peers. The check before a
+restart or a backup verified checksums only. It now calls the same function as a start, with the group's authority. A coordinator's
+copy of a site's list is checked by its checksum, which the first start adds. The test is `tests/recovery/test_damaged_legacy_list.py`.

@@ -9,11 +9,12 @@ from stickystats.runtime.config import ConfigError
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no signature is verified")
 def test_damaged_legacy_list_fails_the_check_before_a_restart(tmp_path):
     init_network(directory := tmp_path / "coordinator")
     certificate, key = ((directory / f"authority.{it}").read_bytes() for it in ("pem", "key"))
     content = bytearray(create_revocation_list(certificate, key, 1, Revocations(frozenset([7]))))
+    (directory / "coordinator.crl").write_bytes(content)
+    check_node_files(list_nodes(directory)[0].config)
     index = content.index(b"\n", 200) + 1
     content[index] = ord("B" if content[index] == ord("A") else "A")
     (directory / "coordinator.crl").write_bytes(content)

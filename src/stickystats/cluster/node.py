@@ -207,9 +207,15 @@ def check_node_files(config: NodeConfig) -> None:
         for directory in (config.key_file.parent, config.authority_file.parent):
             for path in list_matches(directory, f"*{LIST_SUFFIX}"):
                 subject = f"{path}, which another replica's {path.name} can replace"
-                check_file_content(path.read_bytes())
+                check_file_content(path.read_bytes(), _read_list_authority(config, path.stem))
     except (OSError, ValueError, msgspec.DecodeError, UnsupportedFormat) as error:
         raise ConfigError(f"cannot load {subject}: {error}") from error
+
+
+def _read_list_authority(config: NodeConfig, group: str) -> bytes | None:
+    """Return None for a site's list at a coordinator, whose authority is replicated state."""
+    path = config.authority_file if group == config.group else config.coordinator_authority_file
+    return None if path is None else path.read_bytes()
 
 
 if __name__ == "__main__":

@@ -135,9 +135,7 @@ class RevocationStore:
             try:
                 content = read_with_retry(path)
                 lists += _parse_lists(content, authority)[0]
-                check_file_content(content)
-                if _PEM_PATTERN.match(content):
-                    _check_legacy_lists(content, authority)
+                check_file_content(content, authority)
             except FileNotFoundError:
                 continue
             except (OSError, ValueError) as error:
@@ -229,11 +227,16 @@ def _add_checksum(pem: bytes) -> bytes:
     return b"sha256 %b\n%b" % (sha256(pem).hexdigest().encode(), pem)
 
 
-def check_file_content(content: bytes) -> None:
-    """Raise `ValueError` unless `content` has a matching checksum, or only PEM lists."""
+def check_file_content(content: bytes, authority: bytes | None) -> None:
+    """Raise `ValueError` unless `content` has a matching checksum, or only intact PEM lists.
+
+    Without an `authority`, the signatures of such lists are not verified.
+    """
     is_legacy_file = content and not _PEM_PATTERN.sub(b"", content)
     if not is_legacy_file and content != _add_checksum(content.partition(b"\n")[2]):
         raise ValueError("the checksum does not match")
+    if is_legacy_file and authority is not None:
+        _check_legacy_lists(content, authority)
 
 
 def _check_legacy_lists(content: bytes, authority: bytes) -> None:
