@@ -18,4 +18,8 @@ its first join, and for no earlier one. See `tests/recovery/test_unused_director
 
 **Cost.** A site also asks if the coordinator was restored between its join and its first start. The amount is then 0.
 
-**Limit.** A directory that has never started, from `cluster init` or from a join before version 0.6.0, is a new site in every byte.
+**Third fix.** A directory that had never started, from `cluster init` or from a join before version 0.6.0, had no such file, and so still
+looked new. Now every `Genesis` is a cold start. The file, now `joined`, holds only the rollback id, and only the `site init` that creates
+the directory writes it. Without it, a site asks for every rollback of the coordinator. Both tests of that file cover it, on real processes.
+
+**Its cost.** If a site's first `site init` fails after it has created the directory, and the coordinator was ever rolled back, the site asks too.

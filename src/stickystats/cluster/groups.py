@@ -43,7 +43,6 @@ from stickystats.runtime.net.certificates import (
     match_keys,
 )
 from stickystats.runtime.net.connection import ADMIN_NAME
-from stickystats.site.server.backup_marker import mark_replica_started
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
@@ -162,8 +161,6 @@ def create_missing_replica(directory: Path, config: NodeConfig) -> None:
     if config.api_certificate_file:
         settings |= _get_api_files(directory)
     create_replica_directory(directory, authority, **settings)
-    if config.role == "site":
-        mark_replica_started(directory)
 
 
 def _get_api_files(directory: Path) -> dict[str, Path]:

@@ -33,7 +33,7 @@ from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.joining import call_join
-from stickystats.site.server.backup_marker import mark_replica_started
+from stickystats.site.server.backup_marker import write_join_rollback_id
 from stickystats.store.presence import is_present
 
 DEFAULT_REPLICA_COUNT = 3
@@ -75,7 +75,7 @@ def init_site(
     directory = Path(directory).absolute()
     check_proxy(proxy)
     discard_incomplete_files(directory)
-    if is_present(directory / GROUP_CONFIG_NAME):
+    if is_existing := is_present(directory / GROUP_CONFIG_NAME):
         _check_existing_site(list_nodes(directory), invitation, replica_count, base_port, hosts)
     else:
         replica_count = DEFAULT_REPLICA_COUNT if replica_count is None else replica_count
@@ -102,8 +102,8 @@ def init_site(
     is_repeat = is_present(used_path) and used_path.read_bytes() == invitation.certificate.encode()
     is_repeat |= response.is_legacy_repeat
     for path, config in nodes:
-        # From now on, a copy of this directory may run elsewhere and lose its ledger.
-        mark_replica_started(path.parent, response.rollback_id)
+        if not is_existing:  # Otherwise a copy of it may have run before that rollback.
+            write_join_rollback_id(path.parent, response.rollback_id)
         coordinators = config.coordinators if is_repeat else invitation.coordinators
         updated = msgspec.structs.replace(config, proxy=proxy, coordinators=coordinators)
         if updated != config:

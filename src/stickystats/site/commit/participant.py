@@ -92,7 +92,7 @@ class Participant:
         self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
         # Of the backup that this replica's disk was restored from, or None if it is unreadable.
         self.backup_chain_hash: bytes | None = b""
-        self.has_started_before = False  # This replica has, possibly with another disk.
+        self.may_have_lost_ledger = False  # For `Genesis.is_cold_start`.
         self.join_rollback_id = b""  # See `Genesis`.
 
     def restore(self, state: bytes | None) -> None:
@@ -128,7 +128,7 @@ class Participant:
             callback(LeadershipLost())
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
-            fields = (check_value, self._genesis, RULES_VERSION, self.has_started_before)
+            fields = (check_value, self._genesis, RULES_VERSION, self.may_have_lost_ledger)
             self._propose(commands.Genesis(self._get_time_ms(), *fields, self.join_rollback_id))
         elif is_leader and self.machine.state.rules_version < RULES_VERSION:
             self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))

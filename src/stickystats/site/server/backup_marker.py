@@ -11,10 +11,9 @@ from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.records.database import RecordDatabase
 from stickystats.site.state.model import SiteState
-from stickystats.store.presence import is_present
 
 MARKER_NAME = "restored-backup.v1"
-START_MARKER_NAME = "started"  # Beside `node.toml`, so that it outlives the data directory.
+JOIN_MARKER_NAME = "joined"  # Beside `node.toml`, so that it outlives the data directory.
 
 
 def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
@@ -25,17 +24,14 @@ def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
     write_private_file(data_directory / MARKER_NAME, state.chain_hash)
 
 
-def mark_replica_started(replica_directory: Path, join_rollback_id: bytes = b"") -> bool:
-    """Return whether the replica had started before, or its site had joined."""
-    if not (has_started := is_present(path := replica_directory / START_MARKER_NAME)):
-        write_private_file(path, join_rollback_id)
-    return has_started
+def write_join_rollback_id(replica_directory: Path, join_rollback_id: bytes) -> None:
+    write_private_file(replica_directory / JOIN_MARKER_NAME, join_rollback_id)
 
 
 def read_join_rollback_id(replica_directory: Path) -> bytes:
     """Return the coordinator's rollback id at the join. With b"", every rollback is a later one."""
     try:
-        return (replica_directory / START_MARKER_NAME).read_bytes()
+        return (replica_directory / JOIN_MARKER_NAME).read_bytes()
     except OSError:
         return b""
 

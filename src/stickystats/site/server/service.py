@@ -16,7 +16,6 @@ from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.audit_server import AuditServer
 from stickystats.site.server.backup_marker import (
-    mark_replica_started,
     read_backup_marker,
     read_join_rollback_id,
 )
@@ -89,7 +88,7 @@ def _start_services(
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
-    host.application.has_started_before = mark_replica_started(lifecycle.config_path.parent)
+    host.application.may_have_lost_ledger = True  # A copy of its directory may have run elsewhere.
     host.application.join_rollback_id = read_join_rollback_id(lifecycle.config_path.parent)
     host.application.unconfirmed_events = read_unconfirmed_events(config.authority_file.parent)
     replica = SiteReplica(host)

@@ -193,7 +193,7 @@ class Genesis(Entry, frozen=True, tag=1):
     key_check_value: bytes
     commands: tuple[StewardCommand, ...]
     rules_version: int = 0  # In effect after `commands`; see `SiteState`.
-    is_cold_start: bool = False  # The replica has run before, so an earlier ledger may be lost.
+    is_cold_start: bool = False  # The site may have had an earlier ledger, which is lost.
     # The coordinator's rollback id at the join. Earlier rollbacks lost nothing of the site.
     join_rollback_id: bytes = b""
 
