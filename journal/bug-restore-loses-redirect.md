@@ -36,4 +36,19 @@ retry before the repair would already have a new release.
 **What remains.** No site unpins the roster if every site was dropped, or if the coordinator failed before the drop's
 last release had finished on a transitional roster. The old id can then be refused, which releases its keys. An
 approval of a later roster cannot stand in as proof, since the request would then wait for good after a withdrawn proposal.
-The last test of that file shows it, as an expected failure.
+
+**If every site was dropped,** the outcome depends on when a dropped site connects again. `test_old_id_redirects_if_every_site_was_dropped`
+has each case.
+
+- *Never, or after the repair.* The recovered drop started the request afresh, which after a rotation gave other bytes and a second
+  charge. This is fixed: a recovered release on the new roster proves the drop, so steps 3 and 4 apply.
+- *Before the restore.* The site has settled the attempt, so it refuses it. This is an expected failure.
+- *Between the restore and the repair.* The site answers the request, so the id has its own document, and that site is charged.
+  This is an expected failure too.
+
+**A failed attempt.** The archive kept each refused request from before a rollback, and a repair turned the refusal into a redirect
+if it recovered a release with the same sources on a later roster. Of 12 cases (three times of connection, two outputs, with and without a
+rotation), 10 had failed, and it fixed 4: all refusals. But it also turned a real refusal, by a paused site, into a redirect to a release
+that was requested after a later drop. And each `FinishRecovery` read every kept request, so the entry's size did not bound its work.
+It was withdrawn. Holding the request until the repair was not built: the new site may have joined after the backup, so nothing tells
+the coordinator that it should wait, or for whom.

@@ -134,18 +134,32 @@ def test_recovered_release_can_have_the_schema_of_a_dropped_site(coordinator):
     assert coordinator.machine.admission.is_inherited(release_id, (2, len(SITES)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site unpins the old roster")
-def test_old_id_redirects_if_every_site_was_dropped(coordinator):
+XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old roster stays pinned")
+
+
+@parametrize_output
+@pytest.mark.parametrize(
+    "reconnection",
+    ["never", *(pytest.param(item, marks=XFAIL) for item in ("before_restore", "after_restore"))],
+)
+def test_old_id_redirects_if_every_site_was_dropped(coordinator, output, reconnection):
     coordinator.change_roster(SITES[1])
-    old_id = admit_count(coordinator, "sites")
+    old_id = admit_count(coordinator, output)
     with coordinator.roll_back_on_exit():
         dropped_site = coordinator.sites.pop(SITES[1])
         coordinator.change_roster(SITES[0])
         coordinator.settle_messages()
-        coordinator.sites[SITES[1]] = dropped_site
+        coordinator.publish_snapshot(SITES[0], "next")
+        if reconnection != "never":
+            coordinator.sites[SITES[1]] = dropped_site
+        if reconnection == "before_restore":
+            coordinator.settle_messages()
         expected_document = read_final_document(coordinator, old_id)
+        expected_accounts = coordinator.get_site_accounts()
     recover_requests(coordinator)
-    assert read_final_document(coordinator, old_id) == expected_document
+    assert expected_document and read_final_document(coordinator, old_id) == expected_document
+    assert coordinator.read_document(admit_count(coordinator, output)) == expected_document
+    assert coordinator.get_site_accounts() == expected_accounts
 
 
 @parametrize_output

@@ -46,3 +46,18 @@ def list_successor_network_ids(archive: Archive, request: Request) -> list[bytes
         ):
             network_ids.append(network_id)
     return network_ids
+
+
+def is_replacement_recovered(state: CoordinatorState, archive: Archive, request: Request) -> bool:
+    """Return whether a recovered release shows that lost entries dropped every site of `request`.
+
+    Those sites keep its roster pinned, so `has_lost_outcome` is False.
+    """
+    if not state.predates_rollback(request):
+        return False
+    old = archive.get_network(request.target_network_id or request.network_snapshot_id).record
+    roster_id = state.datasets[request.dataset].roster_id
+    return set(old.sites).isdisjoint(archive.get_roster(roster_id).site_names) and any(
+        archive.get_network(network_id).record.roster_id == roster_id
+        for network_id in list_successor_network_ids(archive, request)
+    )

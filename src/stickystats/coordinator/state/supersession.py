@@ -18,7 +18,11 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.ledger import Ledger
-from stickystats.coordinator.state.lost_rosters import has_lost_outcome, list_successor_network_ids
+from stickystats.coordinator.state.lost_rosters import (
+    has_lost_outcome,
+    is_replacement_recovered,
+    list_successor_network_ids,
+)
 from stickystats.coordinator.state.model import (
     UNSTORED_SOURCE,
     CoordinatorState,
@@ -210,7 +214,8 @@ class Supersession:
         update_settling_flag(self._state, self._archive, name)
 
     def _supersede_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
-        if is_lost := has_lost_outcome(self._state, self._archive, old):
+        is_lost = has_lost_outcome(self._state, self._archive, old)
+        if is_lost := is_lost or is_replacement_recovered(self._state, self._archive, old):
             old.requires_charged_draws = True
             self._archive.add_recoverable_key_groups(old.release_id, old.key_groups)
             if keeps_votes:
