@@ -19,3 +19,15 @@ def test_every_concurrent_recovery_finishes(site):
     assert results == [()] * run_count
     assert coordinator.read_document(release_id)
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+def test_recovery_waits_for_a_connected_site_whose_status_is_late():
+    coordinator = RestorableCoordinator()
+    with coordinator.roll_back_on_exit():
+        release_id = coordinator.request_release(PROBE_QUERIES[0])
+    poll_run = coordinator.application.recoveries.poll_run
+    for silent_site in ["site-b"] * 20 + [None] * 5:
+        problems = poll_run("site-a", 1, coordinator.now_ms)
+        coordinator.exchange_messages(1000, silent_site)
+    assert problems == ()
+    assert coordinator.read_document(release_id)

@@ -81,10 +81,13 @@ class RecoveryRun:
         return (yield from self.query_sites({site: query}, answer_type))[site]
 
     def query_sites(self, queries: Mapping[str, Query], answer_type: type[T]) -> Task[dict[str, T]]:
-        query_id, start_ms = self._start_call(), self.now_ms
+        """A connected site gets `QUERY_TIMEOUT_MS` even if its status is late, as under load."""
+        query_id, start_ms, connected_ms = self._start_call(), self.now_ms, self.now_ms
         while links := [self.get_link(site) for site in queries if site not in self._answers]:
-            is_up = all(link.is_up(self.now_ms) for link in links)
-            if self.now_ms - start_ms >= (QUERY_TIMEOUT_MS if is_up else CONNECTION_TIMEOUT_MS):
+            if all(link.replicas and link.is_serving for link in links):
+                connected_ms = self.now_ms
+            deadline_ms = min(start_ms + QUERY_TIMEOUT_MS, connected_ms + CONNECTION_TIMEOUT_MS)
+            if self.now_ms >= deadline_ms:
                 names = describe_sites([link.name for link in links])
                 raise RecoveryError(f"these sites must be connected and serving: {names}")
             for link in links:
