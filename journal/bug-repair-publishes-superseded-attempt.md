@@ -11,6 +11,9 @@ repair, the request had two documents, and its analyst's quota showed 0.002 of 0
 attempts that its lost entries had published. So an abort now states up to which number that is possible, and a site logs
 no such event for those.
 
+**Second fix.** The search of another site's audit trail stopped at the page with the commit, and missed an event on a later
+page. It now reads each member's trail to its end, once per repair that has lost releases.
+
 **Test.** `tests/coordinator/test_aborted_commits.py`.
 
 **Cost.** If an attempt from before a rollback was really unpublished, a further restore charges it to the quota.

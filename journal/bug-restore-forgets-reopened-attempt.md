@@ -14,4 +14,9 @@ between two restores; that test is the last in `tests/coordinator/test_lost_rost
 
 **Cost.** The state keeps one number per attempt that was open at a rollback.
 
-**Still open.** If no site's report reveals the old disks before the drop, the redirect stays.
+**Second fix.** If no site's report revealed the old disks before the drop, the redirect stayed. So it did if the disks had
+lost the whole request, and a drop superseded its repeat. A cold start now records its open attempts too, and `first_attempt` is
+deleted: a redirect is final only if this log superseded that very attempt, and it was never reopened. Both tests of that file failed before.
+
+**Its cost.** A reboot cannot be told from old disks. So if every site commits an attempt that was open at a mere reboot, a drop
+supersedes it, and a restore follows, the repair replaces its redirect with its own document. The successor keeps its id.

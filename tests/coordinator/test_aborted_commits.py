@@ -4,6 +4,7 @@ import pytest
 
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.coordinator.state.settlement import create_aborts
+from stickystats.protocol import recovery
 from stickystats.protocol.messages import Abort
 from tests.simulation.attempt_calls import Commit
 from tests.simulation.direct import create_prepare
@@ -13,7 +14,12 @@ from tests.support.rollbacks import RestorableCoordinator
 
 
 @pytest.mark.parametrize("is_uncertain", [False, True])
-def test_aborted_commit_is_recovered_only_if_it_may_have_been_published(is_uncertain):
+@pytest.mark.parametrize("page_size", [1, recovery.MAX_PAGE_EVENTS])
+@pytest.mark.parametrize("aborting_site", ["site-a", "site-c"])
+def test_aborted_commit_is_recovered_only_if_it_may_have_been_published(
+    monkeypatch, is_uncertain, page_size, aborting_site
+):
+    monkeypatch.setattr(recovery, "MAX_PAGE_EVENTS", page_size)
     coordinator = RestorableCoordinator()
     prepare = create_prepare(
         attempt := coordinator.machine.state.last_attempt + 1, PROBE_QUERIES[:1]
@@ -21,8 +27,9 @@ def test_aborted_commit_is_recovered_only_if_it_may_have_been_published(is_uncer
     abort = Abort(DATASET, (attempt,), last_uncertain_attempt=attempt if is_uncertain else 0)
     with coordinator.roll_back_on_exit():
         for site in coordinator.sites.values():
-            for call in (prepare, Commit(DATASET, attempt), abort):
+            for call in (prepare, Commit(DATASET, attempt)):
                 site.send_calls(call)
+        coordinator.sites[aborting_site].send_calls(abort)
     assert coordinator.recover_history() == []
     assert bool(coordinator.read_document(prepare.release_id)) == is_uncertain
 

@@ -15,14 +15,8 @@ from tests.simulation.direct import COORDINATOR_PEER, SITE_NAMES, MemoryRecords
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
 from tests.support.rollbacks import RestorableCoordinator
 
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no rollback precedes the drop"
-)
 
-
-@pytest.mark.parametrize(
-    "rollback_kind", ["restore", "detected", pytest.param("undetected", marks=XFAIL)]
-)
+@pytest.mark.parametrize("rollback_kind", ["restore", "detected", "undetected"])
 def test_later_restore_recovers_a_reopened_release_that_a_drop_superseded(rollback_kind):
     coordinator, (*remaining_sites, dropped_site) = RestorableCoordinator(), SITE_NAMES
     release_id = coordinator.admit_request(PROBE_QUERIES[0]).release_id
@@ -39,6 +33,9 @@ def test_later_restore_recovers_a_reopened_release_that_a_drop_superseded(rollba
     coordinator.flush()
     coordinator.records = records
     coordinator._start_application(encode_state(state))
+    if rollback_kind == "undetected":
+        coordinator.machine.apply(commands.RecordColdStart(b"reboot"))
+        coordinator.submit(commands.ConfirmSites(()))
     for site in coordinator.sites.values():
         site.application.set_connected(COORDINATOR_PEER, True)
     coordinator.submit(commands.ProposeRoster(DATASET, tuple(remaining_sites)))
@@ -54,3 +51,20 @@ def test_later_restore_recovers_a_reopened_release_that_a_drop_superseded(rollba
     assert not coordinator.recover_history()
     assert document and coordinator.read_document(release_id) == document
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+def test_later_restore_recovers_a_lost_release_whose_repeat_a_drop_superseded():
+    coordinator = RestorableCoordinator()
+    with coordinator.roll_back_on_exit(is_restore=False):
+        release_id = coordinator.request_release(PROBE_QUERIES[0])
+        document = coordinator.read_document(release_id)
+    dropped_site = coordinator.sites.pop(SITE_NAMES[-1])
+    assert coordinator.admit_request(PROBE_QUERIES[0]).release_id == release_id
+    coordinator.change_roster(*SITE_NAMES[:-1])
+    coordinator.sites[SITE_NAMES[-1]] = dropped_site
+    assert isinstance(coordinator.machine.get_release(release_id), Redirect)
+
+    with coordinator.roll_back_on_exit():
+        pass
+    assert not coordinator.recover_history()
+    assert document and coordinator.read_document(release_id) == document

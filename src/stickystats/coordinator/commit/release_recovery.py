@@ -76,6 +76,7 @@ class ReleaseRecovery:
         self._network_ids = network_ids
         self._first_payers = FirstPayers(run)
         self._unpublished: set[tuple[bytes, int]] = set()  # Release ids, with attempt numbers.
+        self._scanned_sites: set[str] = set()  # Those whose events `_unpublished` has.
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
@@ -94,7 +95,8 @@ class ReleaseRecovery:
                 yield from self._recover_window(window)
                 window = []
         yield from self._recover_open_requests()
-        for cause, count in self._failure_counts.items():
+        # A count is 0 if a concurrent run has recovered the releases.
+        for cause, count in (+self._failure_counts).items():
             self._run.add_problem(f"{count:,} committed releases are not recovered: {cause}")
 
     def _select_lost_commits(
@@ -102,7 +104,6 @@ class ReleaseRecovery:
     ) -> dict[int, recovery.AttemptEvent]:
         """Return the commits of lost releases, by the sequence of their vote."""
         commits = {}
-        self._record_unpublished_attempts(page)
         for vote_sequence, event in iterate_commits(page, votes):
             if self._is_commit_lost(event):
                 commits[vote_sequence] = event
@@ -110,10 +111,18 @@ class ReleaseRecovery:
                 self._open_commits[vote_sequence] = event
         return commits
 
-    def _record_unpublished_attempts(self, page: recovery.CommitPage) -> None:
-        self._unpublished.update(
-            (it.release_id, it.attempt) for it in page.events if it.is_unpublished
-        )
+    def _read_unpublished_attempts(self, sites: list[str]) -> Task[None]:
+        """Read each audit trail to its end, once: the event can follow its commit on any page."""
+        cursors = {site: 0 for site in sites if site not in self._scanned_sites}
+        while cursors:
+            queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
+            pages = yield from self._run.query_sites(queries, recovery.CommitPage)
+            for page in pages.values():
+                self._unpublished.update(
+                    (it.release_id, it.attempt) for it in page.events if it.is_unpublished
+                )
+            cursors = {site: it.next_sequence for site, it in pages.items() if it.next_sequence}
+        self._scanned_sites.update(sites)
 
     def _may_be_published(self, lost: _LostRelease) -> bool:
         """A dropped site can complete the commit of an attempt that was already superseded."""
@@ -136,13 +145,9 @@ class ReleaseRecovery:
         if not isinstance(self._machine.get_release(commit.release_id), Redirect):
             return self._is_lost(commit.release_id)
         state = self._machine.state
-        if commit.attempt in state.reopened_attempts:
-            return may_report_history(state, self._site)
-        if (rollback := state.rollback) is None or commit.attempt < rollback.first_attempt:
-            return False
-        is_new = rollback.last_attempt is not None and commit.attempt > rollback.last_attempt
-        if is_new and self._machine.archive.has_unsettled_attempt(commit.attempt):
-            return False  # This log has both started and superseded it.
+        is_superseded = self._machine.archive.has_unsettled_attempt(commit.attempt)
+        if is_superseded and commit.attempt not in state.reopened_attempts:
+            return False  # This log has every entry from its start to its supersession.
         return may_report_history(state, self._site)
 
     def _recover_open_requests(self) -> Task[None]:
@@ -218,6 +223,7 @@ class ReleaseRecovery:
             try:
                 self._check_roster(roster_id)
                 yield from self._find_commits(releases, sites)
+                yield from self._read_unpublished_attempts(sites)
                 published = list(filter(self._may_be_published, releases.values()))
                 ends = {
                     site: max((lost.commits[site].sequence for lost in published), default=0)
@@ -261,7 +267,6 @@ class ReleaseRecovery:
             queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
             pages = yield from self._run.query_sites(queries, recovery.CommitPage)
             for site, page in pages.items():
-                self._record_unpublished_attempts(page)
                 for event in page.events:
                     if event.is_commit and event.release_id in missing_ids[site]:
                         if not event.is_restored:  # A later commit would need no new vote.

@@ -26,6 +26,7 @@ from stickystats.coordinator.state.rollback import (
     confirm_view,
     detect_rollback,
     may_have_lost_quota_charge,
+    record_reopened_attempts,
 )
 from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.upgrade import upgrade_state
@@ -136,6 +137,7 @@ class CoordinatorMachine:
             case commands.RecordColdStart():
                 cold_start.record_cold_start(self.state, entry)
                 self.state.last_cold_start_attempt = self.state.last_attempt
+                record_reopened_attempts(self.state)
             case commands.CheckSite():
                 if entry.lost_revocation_ids:
                     self.registry.apply(commands.RecordLostRevocations(entry.lost_revocation_ids))

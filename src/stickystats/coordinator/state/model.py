@@ -293,7 +293,6 @@ class Rollback(msgspec.Struct):
 
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
     are_sites_suspended: bool = True  # Until the operator's `ConfirmSites`.
-    first_attempt: int = 0  # The lost entries can have published attempts from this number on.
     last_attempt: int | None = None  # The last one that was started before the lost entries.
     # Approved before the lost entries, and not proposed then. A recovery does not activate them.
     obsolete_roster_ids: list[bytes] = []
@@ -340,7 +339,7 @@ class CoordinatorState(msgspec.Struct):
     outdated_sites: list[str] = []  # From a new `rollback_id` until their `ConfirmView`.
     # The `last_attempt` at the latest cold start. Old disks can lack the outcome of one up to this.
     last_cold_start_attempt: int = 0
-    # The attempts that were open at any known rollback, whose lost entries can have published them.
+    # Those that were open at a rollback or a cold start. Lost entries can have published them.
     reopened_attempts: dict[int, None] = {}
 
     def predates_rollback(self, request: Request) -> bool:

@@ -14,15 +14,15 @@ from stickystats.coordinator.state.sites import remove_site
 from stickystats.query.identity import hash_fields
 
 
-def _list_open_attempts(state: CoordinatorState) -> list[int]:
-    return [request.attempt for request in state.requests.values() if request.attempt]
+def record_reopened_attempts(state: CoordinatorState) -> None:
+    attempts = (request.attempt for request in state.requests.values())
+    state.reopened_attempts |= dict.fromkeys(filter(None, attempts))
 
 
 def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
-    open_attempts = _list_open_attempts(state)
-    state.rollback = Rollback(first_attempt=min(open_attempts, default=state.last_attempt + 1))
-    state.rollback.last_attempt = state.last_attempt
+    record_reopened_attempts(state)
+    state.rollback = Rollback(last_attempt=state.last_attempt)
     views = [view for site in state.sites.values() for view in site.datasets.values()]
     approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
     proposed_ids = [dataset.proposed_roster_id for dataset in state.datasets.values()]
@@ -92,7 +92,7 @@ def record_lost_attempt(state: CoordinatorState, nonce: bytes) -> None:
 def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
-    state.reopened_attempts |= dict.fromkeys(_list_open_attempts(state))
+    record_reopened_attempts(state)
     state.outdated_sites = list(state.sites)
     if state.cold_start is not None:
         state.cold_start.has_rollback_id = True
