@@ -22,10 +22,7 @@ load, with a site that stays down for over 12 s, the drop waited for it. A site 
 **Cost.** A site that stays, and withholds its commit of a pooled release, postpones a drop until it answers or is
 dropped too. That release's `waiting_for` names it.
 
-**What remains.** The drain knows an attempt as committed by its logged votes. Version 0.5.0 logged none, so a pooled
-attempt that is still half committed after the upgrade is not drained. Draining every such attempt would commit a whole
-backlog under the timeout, and so cause more second charges than it prevents.
-The same holds for an attempt whose votes a coordinator's restore lost. The test file has an expected failure for it.
+**Later fixes.** See `bug-drain-needs-logged-votes.md` and `bug-stale-postponement-blocks-drop.md`.
 
 **What failed.** At first the timeout paused only while no dropped site was late too. A restored site postpones its vote,
 so the prepare repeats, and each round trip to the dropped site counted. An independent tester (a model) added up to

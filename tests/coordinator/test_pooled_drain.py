@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS, PooledDrain
+from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordSiteEvent
 from stickystats.protocol import messages
 from tests.coordinator.test_bounded_work import TOLERANCE, count_lines
@@ -54,8 +55,8 @@ class DroppingCoordinator(RestorableCoordinator):
     def is_dropped(self):
         return self.dataset.roster_id != self.old_roster_id
 
-    def admit_count(self, rho):
-        statistic = {"kind": "count", "where": "age >= 1", "rho": rho}
+    def admit_count(self, rho, minimum_age=1):
+        statistic = {"kind": "count", "where": f"age >= {minimum_age}", "rho": rho}
         body = {"dataset": DATASET, "output": "pooled", "statistics": [statistic]}
         return self.submit(build_admit_command(self, body)).release_id
 
@@ -135,15 +136,73 @@ def test_entry_activates_only_the_rosters_that_the_leader_has_drained():
     assert log.dataset.roster_id == roster_ids[1] and not log.dataset.is_draining
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain needs logged votes")
-def test_drain_waits_for_an_attempt_whose_votes_are_not_logged():
+def restore_without_votes(coordinator):
     """Version 0.5.0 logged no votes, and a restore can lose them."""
-    coordinator = DroppingCoordinator(STAYING_SITE)
     coordinator.machine.get_release(coordinator.release_id).vote_signatures.clear()
     with coordinator.roll_back_on_exit(silent_site=STAYING_SITE):
         pass
+
+
+def test_drain_waits_for_an_attempt_whose_votes_are_not_logged():
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    restore_without_votes(coordinator)
     coordinator.advance_time(2 * DRAIN_TIMEOUT_MS, STAYING_SITE)
     assert not coordinator.is_dropped
+    coordinator.late_site = None
+    coordinator.advance_time(DRAIN_TIMEOUT_MS)
+    assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id)
+    assert coordinator.get_site_accounts() == coordinator.expected_accounts
+
+
+def test_drain_commits_no_attempt_from_before_a_restore_that_no_site_has_committed():
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    uncommitted_id = coordinator.admit_count("0.005", minimum_age=3)
+    restore_without_votes(coordinator)
+    coordinator.advance_time(2 * DRAIN_TIMEOUT_MS, STAYING_SITE)
+    coordinator.late_site = None
+    coordinator.advance_time(DRAIN_TIMEOUT_MS / 2)
+    assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id)
+    assert coordinator.read_document(coordinator.machine.get_release(uncommitted_id).release_id)
+    assert coordinator.sites[DROPPED_SITE].get_account() == ("0.005", "0")
+    assert coordinator.sites[STAYING_SITE].get_account() == ("0.01", "0")
+
+
+def create_postponing_coordinator():
+    """Return a coordinator whose repeated prepare `STAYING_SITE` postpones, as after a restore."""
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    coordinator.restart()
+    coordinator.is_postponing, driver = True, coordinator.application.driver
+    receive_answer = driver.receive_answer
+    attempt = coordinator.machine.get_release(coordinator.release_id).attempt
+
+    def postpone_vote(link, call_id, answer):
+        is_vote = link.name == STAYING_SITE and isinstance(answer, messages.Votes)
+        if is_vote and coordinator.is_postponing:
+            answer = replace(answer, postponed=(attempt,))
+        receive_answer(link, call_id, answer)
+
+    driver.receive_answer = postpone_vote
+    coordinator.advance_time(4 * DRAIN_TIMEOUT_MS)
+    assert coordinator.dataset.is_draining
+    return coordinator
+
+
+@pytest.mark.parametrize("is_postponing", [False, True])
+def test_earlier_postponement_does_not_prevent_the_drop_of_a_dead_site(is_postponing):
+    coordinator = create_postponing_coordinator()
+    coordinator.is_postponing = is_postponing
+    coordinator.advance_time(2 * DRAIN_TIMEOUT_MS + 1000, DROPPED_SITE)
+    assert coordinator.is_dropped
+
+
+def test_drop_and_the_releases_that_it_delays_name_the_awaited_site():
+    coordinator = create_postponing_coordinator()
+    request = coordinator.machine.get_release(coordinator.admit_count("0.005", minimum_age=3))
+    coordinator.advance_time(2000)
+    assert coordinator.application.get_waiting_sites(request) == [STAYING_SITE]
+    health = CoordinatorHealth(Mock(application=coordinator.application), Mock())
+    [problem] = health.list_problems()
+    assert "pooled releases" in problem and f"waiting for {STAYING_SITE}" in problem
 
 
 def test_round_trips_to_the_dropped_site_do_not_count_while_a_staying_site_is_late():

@@ -57,7 +57,8 @@ VIEWS = create_message_strategy(messages.DatasetView, COMMON_VALUES).map(
 CALL_IDS = st.integers(0, 4).map(lambda number: bytes(16) + (1).to_bytes(8) + number.to_bytes(6))
 ATTEMPT_NUMBERS = st.integers(1, 2).map((1 << COUNTER_BITS).__add__)
 ANSWER_VALUES = dict.fromkeys(
-    ("postponed", "void_predecessors", "refunded", "charged", "in_doubt"), st.lists(ATTEMPT_NUMBERS)
+    ("postponed", "void_predecessors", "refunded", "charged", "in_doubt", "committed"),
+    st.lists(ATTEMPT_NUMBERS),
 ) | {"refusals": st.dictionaries(ATTEMPT_NUMBERS, create_message_strategy(messages.Refusal))}
 SITE_MESSAGES = create_message_strategy(
     messages.SiteMessage,

@@ -248,6 +248,7 @@ class Votes(Message, frozen=True, tag=1):
         bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
     ] = b""
     time_ms: Number = 0  # Unix time at the site, which dates its charges after a restore.
+    committed: AttemptNumbers = ()  # The site has committed these, or is in doubt about that.
 
 
 class Committed(Message, frozen=True, tag=2):

@@ -93,6 +93,7 @@ class Attempt:
     needs_full_network: bool = False  # A site may have lost its record of it in a rollback.
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
+    is_committed_at_any_site: bool = False  # As in some site's `Votes`.
     delaying_sites: tuple[str, ...] = ()  # Those that postponed the last finished prepare.
     # The answers to the latest round.
     postponing_sites: tuple[str, ...] = ()

@@ -126,6 +126,8 @@ class Coordinator:
     def get_waiting_sites(self, request: Request) -> list[str]:
         """Return the sites that delay `request`. A follower knows only which sites are down."""
         unanswered = None if self.driver is None else self.driver.get_unanswered_sites(request)
+        if unanswered == [] and self.driver is not None and self.driver.is_held_for_drop(request):
+            return self.driver.list_sites_delaying_drop(request.dataset)
         if unanswered is not None:
             return unanswered
         sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites

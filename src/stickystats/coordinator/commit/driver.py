@@ -40,6 +40,9 @@ from stickystats.protocol.seal import get_reply_size
 # A site can cause these events again and again, so their attempts wait, and are then regrouped.
 RETRY_EVENTS = ("postponed", "vote_lost", "reply_invalid", "in_doubt")
 RETRY_DELAY_MS = 250.0
+# A site is asked again only once the round has ended, so in an older round its postponement is
+# stale: the attempt then waits only for the sites that have not answered.
+POSTPONEMENT_TIMEOUT_MS = 5000.0
 # Per request and term. A cheating site can claim that every attempt number is closed.
 MAX_READMISSIONS = 4
 MAX_DETAIL_LENGTH = 1000
@@ -89,6 +92,8 @@ class Driver:
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add_request(request)
+                if not request.vote_signatures:
+                    self._pooled_drain.add_unverified_request(request)
 
     # Inputs.
 
@@ -204,7 +209,18 @@ class Driver:
         if attempt is None or attempt.phase == "waiting":
             return None
         links = () if call_round is None else call_round.unanswered
-        return sorted({link.name for link in links}.union(attempt.delaying_sites))
+        is_stale = self.get_round_age_ms(request) >= POSTPONEMENT_TIMEOUT_MS
+        delaying_sites = () if is_stale else attempt.delaying_sites
+        return sorted({link.name for link in links}.union(delaying_sites))
+
+    def list_sites_delaying_drop(self, dataset: str) -> list[str]:
+        return self._pooled_drain.list_awaited_sites(dataset, self.now_ms)
+
+    def is_held_for_drop(self, request: Request) -> bool:
+        """Return whether `request` may commit only after a drop has superseded it."""
+        attempt = self._active.get(request.attempt)
+        is_committed = request.vote_signatures or (attempt and attempt.is_committed_at_any_site)
+        return not is_committed and self._pooled_drain.is_draining(request, self.now_ms)
 
     def list_sites_with_lost_roster(self, request: Request) -> list[str]:
         """Return the sites for which `request` must not start; see `state.lost_rosters`.
@@ -391,10 +407,11 @@ class Driver:
 
     def _count_votes(self, attempt: Attempt) -> Event:
         event, request = attempt.count_votes(), attempt.request
-        is_first_acceptance = event == "accepted" and not request.vote_signatures
-        if is_first_acceptance and self._pooled_drain.is_draining(request, self.now_ms):
-            return "postponed"
-        return event
+        if event != "accepted":
+            return event
+        if not attempt.is_committed_at_any_site:
+            self._pooled_drain.remove_unverified_request(request)
+        return "postponed" if self.is_held_for_drop(request) else event
 
     def _record_votes(self, call_id: bytes, site: str, votes: messages.Votes) -> None:
         for attempt in self._find_attempts(call_id, votes.refusals):
@@ -404,6 +421,8 @@ class Driver:
             attempt.postponing_sites += (site,)
         for attempt in self._find_attempts(call_id, votes.void_predecessors):
             attempt.are_predecessors_void = True
+        for attempt in self._find_attempts(call_id, votes.committed):
+            attempt.is_committed_at_any_site = True
 
     def _record_abort_outcomes(self, call_id: bytes, site: str, outcomes: messages.Aborted) -> None:
         for attempt in self._find_attempts(call_id, outcomes.in_doubt):

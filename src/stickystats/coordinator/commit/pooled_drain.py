@@ -7,6 +7,9 @@ sets `Dataset.is_draining`, and the leader logs an `ActivateRosters` later.
 
 A site that is dropped must not prevent its drop, so a drain has a timeout. That does not run while
 the delay is due to a site that stays, since the new roster needs that site too.
+
+An upgrade or a rollback can leave a committed attempt without logged votes. The drain waits for
+such an *unverified* attempt until a repeated prepare shows that no site has committed it.
 """
 
 import math
@@ -15,13 +18,17 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS, Links
+from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.protocol.messages import SiteEvent
 from stickystats.query.pooled import read_mechanism
 
 DRAIN_TIMEOUT_MS = 5000.0
 ACTIVATION_INTERVAL_MS = 1000.0  # Between proposals of `ActivateRosters`.
+
+_RequestIndex = dict[bytes, OrderedDict[int, Request]]  # By roster id, then attempt.
 
 
 @dataclass(slots=True)
@@ -30,6 +37,7 @@ class _Drain:
     start_ms: float
     update_ms: float
     deadline_ms: float
+    awaited_sites: frozenset[str] = frozenset()  # Those of `remaining_sites` that delay it.
 
     def is_expired(self, now_ms: float) -> bool:
         """The proposal was withdrawn, or the approving site has stopped repeating its event."""
@@ -49,20 +57,29 @@ class PooledDrain:
         self._get_links = get_links
         self._get_unanswered_sites = get_unanswered_sites
         self._drains: dict[str, _Drain] = {}  # By dataset.
-        self._committed: dict[bytes, OrderedDict[int, Request]] = {}  # By roster id, then attempt.
+        self._committed: _RequestIndex = {}
+        self._unverified: _RequestIndex = {}
         self._next_activation_ms = -math.inf
 
     def add_request(self, request: Request) -> None:
         """Call once the votes on `request` are proposed, since a site can then be sent a commit."""
-        if read_mechanism(request.definitions[0]):
-            requests = self._committed.setdefault(self._get_roster_id(request), OrderedDict())
-            requests[request.attempt] = request
+        self._add_to_index(self._committed, request)
+
+    def add_unverified_request(self, request: Request) -> None:
+        """Call in order of attempt number, for each inherited request without logged votes."""
+        self._add_to_index(self._unverified, request)
+
+    def remove_unverified_request(self, request: Request) -> None:
+        self._remove_from_index(self._unverified, request)
 
     def remove_request(self, request: Request) -> None:
-        if requests := self._committed.get(roster_id := self._get_roster_id(request)):
-            requests.pop(request.attempt, None)
-            if not requests:
-                del self._committed[roster_id]
+        self._remove_from_index(self._committed, request)
+        self.remove_unverified_request(request)
+
+    def list_awaited_sites(self, dataset: str, now_ms: float) -> list[str]:
+        """Return the sites that stay, and for which the dataset's drain waits without a timeout."""
+        drain = self._drains.get(dataset)
+        return [] if drain is None or drain.is_expired(now_ms) else sorted(drain.awaited_sites)
 
     def drain_for_event(
         self, event: SiteEvent, unlogged_sites: set[str], now_ms: float
@@ -119,19 +136,42 @@ class PooledDrain:
             drain = self._drains[dataset] = _Drain(sites, now_ms, now_ms, now_ms + DRAIN_TIMEOUT_MS)
         elapsed_ms, drain.update_ms = now_ms - drain.update_ms, now_ms
         # A late site delays every attempt of its roster, so the oldest one stands for all.
-        oldest = (next(iter(requests.values())) for requests in self._committed.values())
+        oldest = _list_oldest_requests(self._committed)
+        oldest += filter(self._needs_verification, _list_oldest_requests(self._unverified))
         requests = [it for it in oldest if it.dataset == dataset and self._loses_site(it, sites)]
         links = {link for request in requests for link in self._get_links(request)}
         down_sites = {link.name for link in links if not link.is_up(now_ms)}
         late_sites = down_sites.union(*(self._get_unanswered_sites(it) or () for it in requests))
+        drain.awaited_sites = sites & late_sites
         if not sites.isdisjoint(down_sites):
             drain.deadline_ms = now_ms + DRAIN_TIMEOUT_MS
-        elif not sites.isdisjoint(late_sites):
+        elif drain.awaited_sites:
             drain.deadline_ms += elapsed_ms
         return not requests or now_ms >= drain.deadline_ms
+
+    def _needs_verification(self, request: Request) -> bool:
+        state = self._machine.state
+        if has_lost_outcome(state, self._machine.archive, request):
+            return False  # A site has unpinned its roster, so it can never finish.
+        is_uncertain = request.attempt <= get_last_uncertain_attempt(state)
+        return is_uncertain or state.may_have_sent_commit(request)
+
+    def _add_to_index(self, index: _RequestIndex, request: Request) -> None:
+        if read_mechanism(request.definitions[0]):
+            index.setdefault(self._get_roster_id(request), OrderedDict())[request.attempt] = request
+
+    def _remove_from_index(self, index: _RequestIndex, request: Request) -> None:
+        if requests := index.get(roster_id := self._get_roster_id(request)):
+            requests.pop(request.attempt, None)
+            if not requests:
+                del index[roster_id]
 
     def _loses_site(self, request: Request, remaining_sites: frozenset[str]) -> bool:
         return not remaining_sites.issuperset(link.name for link in self._get_links(request))
 
     def _get_roster_id(self, request: Request) -> bytes:
         return self._machine.archive.get_network(request.network_snapshot_id).record.roster_id
+
+
+def _list_oldest_requests(index: _RequestIndex) -> list[Request]:
+    return [next(iter(requests.values())) for requests in index.values()]

@@ -76,6 +76,12 @@ class CoordinatorHealth:
                 f"schema of {', '.join(item.awaited_sites)}; each must connect and run "
                 "`stickystats cluster reconcile --repair`"
             )
+        for name, dataset in state.datasets.items():
+            if dataset.is_draining and (sites := coordinator.driver.list_sites_delaying_drop(name)):
+                yield (
+                    f"the drop of a site from {name!r} is inactive until committed pooled releases "
+                    f"have finished; waiting for {', '.join(sites)}"
+                )
         archive = coordinator.machine.archive
         for name, dataset in state.datasets.items() if state.rollback_id else ():
             if sites := list_sites_without_roster(state, archive, dataset.roster_id):

@@ -281,7 +281,7 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
 def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
     if dataset is None:
         return messages.Votes(dict.fromkeys(call.attempts, UNKNOWN_DATASET_REFUSAL))
-    refusals, postponed, void_predecessors = {}, [], []
+    refusals, postponed, void_predecessors, committed = {}, [], [], []
     signatures = [bytes(messages.VOTE_SIGNATURE_BYTES)] * len(call.requests)
     for index, request in enumerate(call.requests):
         attempt = dataset.attempts.get(number := request.attempt)
@@ -296,10 +296,16 @@ def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messag
                 refusals[number] = attempt.refusal
             else:
                 signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
+            if attempt.state == "committed" or number in dataset.in_doubt_draws:
+                committed.append(number)
             if request.supersedes and dataset.are_attempts_void(request.supersedes, number):
                 void_predecessors.append(number)
     return messages.Votes(
-        refusals, tuple(postponed), tuple(void_predecessors), signatures=b"".join(signatures)
+        refusals,
+        tuple(postponed),
+        tuple(void_predecessors),
+        signatures=b"".join(signatures),
+        committed=tuple(committed),
     )
 
 
