@@ -18,7 +18,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.normal_form import Normalizer
 from stickystats.query.predicate import CategorySet, Or, Predicate, iterate_leaves
-from stickystats.query.schema import Schema, decode_schema
+from stickystats.query.schema import Schema, decode_cached_schema
 from stickystats.query.simplify import Simplifier
 from stickystats.query.statistic import CasesAxis, Statistic, get_columns
 from stickystats.query.statistic_codec import decode_statistic, encode_statistic
@@ -89,7 +89,7 @@ def restrict_definitions(
     statistic_ids, result = tuple(map(get_statistic_id, definitions)), {}
     tested_names = [_get_tested_categories(item) for item in definitions] if older_schemas else []
     for key, older_schema in older_schemas.items():
-        restrictor = Restrictor(_decode_cached_schema(older_schema), max_step_count)
+        restrictor = Restrictor(decode_cached_schema(older_schema), max_step_count)
         extended_names = _get_extended_categories(older_schema, schema)
         try:
             restricted_ids = tuple(
@@ -108,13 +108,10 @@ def restrict_definitions(
     return result
 
 
-_decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
-
-
 @lru_cache(maxsize=16)
 def _get_extended_categories(older_schema: bytes, schema: bytes) -> frozenset[str]:
-    values = {column.name: column.values for column in _decode_cached_schema(schema).columns}
-    columns = _decode_cached_schema(older_schema).columns
+    values = {column.name: column.values for column in decode_cached_schema(schema).columns}
+    columns = decode_cached_schema(older_schema).columns
     return frozenset(column.name for column in columns if column.values != values.get(column.name))
 
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Iterable
 from decimal import Decimal
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any, Literal
 from unicodedata import ucd_3_2_0
@@ -188,6 +188,9 @@ def decode_schema(encoded: bytes) -> Schema:
     return _read_schema(
         lambda: msgspec.json.Decoder(float_hook=Decimal).decode(encoded), is_encoded=True
     )
+
+
+decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 
 
 def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:

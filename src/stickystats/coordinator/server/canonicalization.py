@@ -1,7 +1,7 @@
 """Converts a request body to definitions, and decides whether an event loop may do that."""
 
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from stickystats.query.request import (
     define_statistics,
     read_expected_count,
 )
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema import decode_cached_schema
 from stickystats.query.statistic import get_columns
 from stickystats.runtime.memory import pause_garbage_collection
 
@@ -34,7 +34,6 @@ MAX_INLINE_STEPS = 10_000
 MAX_BOUNDED_STEPS = 50_000
 MAX_BOUNDED_MARGIN_SITES = 1000  # The number of margins times the number of sites.
 
-decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 _encode_source = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
 
 

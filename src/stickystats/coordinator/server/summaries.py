@@ -4,7 +4,7 @@ from fractions import Fraction
 
 import msgspec
 
-from stickystats.coordinator.server.canonicalization import CanonicalRequest, decode_cached_schema
+from stickystats.coordinator.server.canonicalization import CanonicalRequest
 from stickystats.coordinator.server.search import (
     SchemaVersion,
     Search,
@@ -18,6 +18,7 @@ from stickystats.query.empty_cells import EmptyCellFinder
 from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.query.margins import get_margin
 from stickystats.query.request_format import format_statistic
+from stickystats.query.schema import decode_cached_schema
 from stickystats.query.statistic_codec import decode_statistic
 from stickystats.query.warnings import StatisticWarning, iterate_warnings
 

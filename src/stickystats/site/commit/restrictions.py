@@ -1,16 +1,12 @@
 """Checks the restricted statistic ids that the coordinator names; see `query.restriction`."""
 
-from functools import lru_cache
-
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import TooLarge, check_limit
 from stickystats.query.restriction import MAX_RESTRICTION_STEPS, Restrictor
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema import decode_cached_schema
 
 MAX_INLINE_STEPS = 500  # A step takes about a microsecond.
 MAX_INLINE_DEFINITION_BYTES = 4096
-
-_decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 
 
 def check_restricted_ids(
@@ -24,7 +20,7 @@ def check_restricted_ids(
         size_bytes = sum(len(definition) for definition, _ in pairs)
         check_limit("the definitions' size in bytes", size_bytes, MAX_INLINE_DEFINITION_BYTES)
     max_step_count = MAX_INLINE_STEPS if is_inline else MAX_RESTRICTION_STEPS
-    restrictor = Restrictor(_decode_cached_schema(schema), max_step_count)
+    restrictor = Restrictor(decode_cached_schema(schema), max_step_count)
     try:
         if all(restrictor.get_restricted_id(item) == expected_id for item, expected_id in pairs):
             return None
