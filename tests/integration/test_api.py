@@ -238,6 +238,20 @@ def test_errors_below_the_handlers_are_problems(network):
         check_problem(send_raw_request(network, (head + tail).encode()), status, code)
 
 
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"GET /healthz HTTP/1.1\r\nHost: x\r\nno colon\r\n\r\n",
+        b"GET /healthz HTTP/1.1\r\n\r\n",
+        b"\x16\x03\x01 x\r\n\r\n",  # A TLS handshake.
+    ],
+)
+def test_malformed_request_is_not_logged(network, data):
+    check_problem(send_raw_request(network, data), 400, "invalid_request")
+    logs = [path.read_text() for path in network.directory.glob("coordinator/*/node.log")]
+    assert logs and not any("Error handling request" in log for log in logs)
+
+
 def test_idempotency_key_is_per_analyst_and_request(network):
     headers = {"Idempotency-Key": uuid.uuid4().hex}
     first = network.request_release([build_count(5)], headers=headers)

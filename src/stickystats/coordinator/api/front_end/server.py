@@ -6,8 +6,10 @@ import os
 import socket
 import ssl
 from collections.abc import Sequence
+from typing import Any
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from stickystats.coordinator.api.front_end.listener import IDLE_TIMEOUT_S, Listener, bind_sockets
 from stickystats.coordinator.api.messages import ApiResponse
@@ -74,15 +76,10 @@ class _ConnectionHandler(web.RequestHandler):
         self.guard.restart_timer()
         return result
 
-    def handle_error(
-        self,
-        request: web.BaseRequest,
-        status: int = 500,
-        exc: BaseException | None = None,
-        message: str | None = None,
-    ) -> web.StreamResponse:
-        # A parser error quotes the offending header, which can be a token, so it is not logged.
-        return super().handle_error(request, status, exc if status >= 500 else None, message)
+    def log_exception(self, *args: Any, **kwargs: Any) -> None:
+        # A parser error needs no token to cause, and quotes the offending header, which can be one.
+        if not isinstance(kwargs.get("exc_info"), (HttpProcessingError, web.RequestPayloadError)):
+            super().log_exception(*args, **kwargs)
 
 
 def set_authenticated(request: web.BaseRequest, is_authenticated: bool) -> None:
