@@ -9,6 +9,9 @@
 **Fix.** So does the recipe, if the export has that column. With neither value the exposure ends on the next day,
 as in Circe. The first fix omitted that case.
 
+Circe also ends a condition, device, procedure or measurement without an end date on the next day. The recipe does not:
+only the `_365d` columns read those dates, no translated definition uses them, and they would gain the events of day 366.
+
 **Test.** `tests/client/test_omop_observation.py`.
 
 **Cost.** To publish an earlier snapshot again under its id, use the recipe of its first load.

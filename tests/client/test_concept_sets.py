@@ -119,7 +119,10 @@ def vocabulary(export_directory):
 @pytest.fixture(scope="module")
 def select_persons(export_directory, tmp_path_factory):
     directory = tmp_path_factory.mktemp("store")
-    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql", date_order="dmy")
+    # As in a download from Athena, CONCEPT has quotes in unquoted fields.
+    options = LoadOptions(
+        sql_file=RECIPE_DIRECTORY / "persons.sql", date_order="dmy", quoting="none"
+    )
     build_store(SCHEMA, [export_directory], directory, options)
 
     def select_persons(where):
