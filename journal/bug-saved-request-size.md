@@ -27,6 +27,8 @@ the columns' own bounds. If it is still too large, `/request` returns the statis
 keeps them, without the purpose, for each release with over 64 KiB of definitions. That costs up to 1 MiB of disk each.
 `tests/coordinator/test_saved_sources.py` shows it.
 
-**What cannot be fixed.** A release that an earlier version saved, or that a repair recovered from the sites, has no
-stored body, so it has only the terser writer. A body of minimal length within 78 bytes of the limit has no room for
-its `snapshot`.
+**Without a stored body.** A release that an earlier version saved, or that a repair recovered from the sites, has only the
+terser writer. That wrote `x<>7` as two ranges, which doubled the column's name. It now writes `<>` and `NOT IN`, and omits
+the column's bounds in every range. If no body fits even so, `/request` returns 413 instead of a body that the API would
+refuse. The same holds for a stored body within 78 bytes of the limit, which has no room for its `snapshot`. Such a release
+is still readable by its id. `tests/query/test_request_format.py` shows the refusal, and round-trips every set of a small domain.

@@ -14,20 +14,10 @@ from tests.support.rollbacks import RestorableCoordinator
 
 
 @pytest.mark.parametrize(
-    "has_source",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a release from before 0.6.0, or a recovered one, has no stored source",
-            ),
-        ),
-    ],
+    ("has_source", "condition"),
+    [(True, "<>{}"), (False, "<>{}"), (True, " NOT BETWEEN {} AND 500")],
 )
-def test_request_falls_back_to_the_admitted_statistics(monkeypatch, has_source):
+def test_request_falls_back_to_the_admitted_statistics(monkeypatch, has_source, condition):
     monkeypatch.setattr(
         fixtures.Table, "evaluate", lambda _, items: [np.zeros(1, np.int64) for _ in items]
     )
@@ -43,7 +33,9 @@ def test_request_falls_back_to_the_admitted_statistics(monkeypatch, has_source):
         command = build_admit_command(coordinator, {"dataset": fixtures.DATASET, **body})
         return archive.get_release(coordinator.apply_command(command).release_id).number
 
-    where = " OR ".join(f"age={index % 100} AND {name}<>{index + 2}" for index in range(200))
+    where = " OR ".join(
+        f"age={index % 100} AND {name}{condition.format(index + 2)}" for index in range(200)
+    )
     count = {"kind": "count", "epsilon": 0.001}
     number = save_release(
         {"purpose": "confidential", "statistics": [count | {"where": where}] * 50}

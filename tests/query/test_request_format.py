@@ -9,6 +9,7 @@ import pytest
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.server.summaries import format_request
 from stickystats.coordinator.state.archive import CatalogueEntry
+from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES, MAX_WHERE_BYTES
 from stickystats.query.request import Pooling
 from stickystats.query.request_format import format_statistic
@@ -74,3 +75,31 @@ def test_request_near_the_body_limit_round_trips():
     body = format_request(entry, encode_schema(SCHEMA), b"")
     result = canonicalize_body(body, encode_schema(SCHEMA), Pooling("rho", 1))
     assert result.definitions == entry.definitions
+
+
+def test_request_above_the_body_limit_is_refused():
+    where = " OR ".join(f"size={i} AND day>'{DAYS[i]}'" for i in range(1200))
+    definition = encode_statistic(build_statistic(SCHEMA, where=where))
+    entry = CatalogueEntry(b"", "patients", bytes(32), (definition,) * 50)
+    with pytest.raises(TooLarge, match="read the release by its id"):
+        format_request(entry, encode_schema(SCHEMA), b"")
+
+
+@pytest.mark.parametrize(
+    ("declaration", "literals"),
+    [
+        ('"integer", min = -2, max = 2', range(-2, 3)),
+        ('"decimal", scale = 1, min = 0, max = 0.4', [index / 10 for index in range(5)]),
+        ('"date", min = "2000-01-01", max = "2000-01-05"', [f"'2000-01-0{it}'" for it in "12345"]),
+    ],
+)
+def test_terse_form_of_every_set_round_trips(declaration, literals):
+    schema = parse_schema(
+        f'dataset = "d"\nkey = "id"\ncolumns.x = {{ type = {declaration}, nullable = true }}'
+    )
+    terms = ["x IS NULL", *(f"x = {it}" for it in literals)]
+    for mask in range(1, 1 << len(terms)):
+        where = " OR ".join(term for index, term in enumerate(terms) if mask >> index & 1)
+        statistic = build_statistic(schema, where=where)
+        fields = format_statistic(statistic, schema, is_terse=True)
+        assert build_statistic(schema, **fields) == statistic

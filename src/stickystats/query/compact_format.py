@@ -16,7 +16,7 @@ from stickystats.query.predicate import (
     quote_string,
 )
 from stickystats.query.schema import Schema
-from stickystats.query.sets import build_range_set
+from stickystats.query.sets import build_range_set, complement_values
 from stickystats.query.units import format_units
 
 # A leaf up to this length is written as in descriptions.
@@ -66,22 +66,33 @@ def format_compact_leaf(schema: Schema, leaf: RangeSet | CategorySet | HasCode) 
 
 
 def format_terse_leaf(schema: Schema, leaf: RangeSet | CategorySet | HasCode) -> list[str]:
-    """As `format_compact_leaf`, but a single range omits the column's own bounds, and spaces."""
+    """As `format_compact_leaf`, but ranges omit the column's own bounds, and spaces."""
     conditions = format_compact_leaf(schema, leaf)
-    if not isinstance(leaf, RangeSet) or leaf.type == "boolean" or leaf.includes_null:
+    if not isinstance(leaf, RangeSet) or leaf.type == "boolean" or not leaf.ranges:
         return conditions
-    if len(leaf.ranges) != 1 or not schema.has_column(leaf.column):
+    if not schema.has_column(leaf.column):
         return conditions
-    column, (low, high) = schema.get_column(leaf.column), leaf.ranges[0]
-    if low == high or high == column.maximum:
-        operator, units = "=" if low == high else ">=", low
-    elif low == column.minimum:
-        operator, units = "<=", high
+    column, name = schema.get_column(leaf.column), format_column_name(leaf.column)
+
+    def format_literal(units: int) -> str:
+        text = format_units(units, column.type, column.scale)
+        return quote_string(text) if column.type == "date" else text
+
+    def format_range(low: int, high: int) -> str:
+        if low == high or high == column.maximum:
+            return name + ("=" if low == high else ">=") + format_literal(low)
+        if low == column.minimum:
+            return f"{name}<={format_literal(high)}"
+        return f"{name} BETWEEN {format_literal(low)} AND {format_literal(high)}"
+
+    gaps = complement_values(column, leaf, includes_null=False).ranges
+    if gaps and all(low == high for low, high in gaps):
+        literals = ",".join(format_literal(low) for low, _ in gaps)
+        terse = [f"{name}<>{literals}" if len(gaps) == 1 else f"{name} NOT IN({literals})"]
     else:
-        return conditions
-    text = format_units(units, leaf.type, leaf.scale)
-    literal = quote_string(text) if leaf.type == "date" else text
-    return [format_column_name(leaf.column) + operator + literal]
+        terse = [format_range(low, high) for low, high in leaf.ranges]
+    terse += [f"{name} IS NULL"] * leaf.includes_null
+    return min(conditions, terse, key=_measure_conditions)
 
 
 def _measure_conditions(conditions: Sequence[str]) -> int:

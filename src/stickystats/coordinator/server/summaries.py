@@ -15,6 +15,7 @@ from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.description import describe_statistic
 from stickystats.query.empty_cells import EmptyCellFinder
+from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.query.margins import get_margin
 from stickystats.query.request_format import format_statistic
@@ -101,9 +102,10 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
 
 
 def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes:
-    """Return a body that is equivalent to the saved release, within `MAX_BODY_BYTES` if possible.
+    """Return a body that is equivalent to the saved release.
 
-    `source` is a body that was admitted for the release, or empty.
+    `source` is a body that was admitted for the release, or empty. Raises `TooLarge` instead of
+    returning a body above `MAX_BODY_BYTES`, which the API would refuse.
     """
     statistics = list(map(decode_statistic, entry.definitions))
     fields = {
@@ -115,7 +117,12 @@ def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes
         items = [format_statistic(it, decode_cached_schema(schema), is_terse) for it in statistics]
         if len(body := msgspec.json.encode(fields | {"statistics": items})) <= MAX_BODY_BYTES:
             return body
-    if not source:
-        return body
-    source_fields = msgspec.json.decode(source, type=dict[str, msgspec.Raw])
-    return msgspec.json.encode(fields | {"statistics": source_fields["statistics"]})
+    if source:
+        source_fields = msgspec.json.decode(source, type=dict[str, msgspec.Raw])
+        body = msgspec.json.encode(fields | {"statistics": source_fields["statistics"]})
+    if len(body) > MAX_BODY_BYTES:
+        raise TooLarge(
+            f"an equivalent request has {len(body):,} bytes, and the limit is {MAX_BODY_BYTES:,}; "
+            "read the release by its id, or send the original request"
+        )
+    return body
