@@ -192,3 +192,39 @@ def test_filter_with_the_point_does_not_miss_an_older_snapshot_without_it(tmp_pa
 def test_pattern_that_allows_the_point_is_not_extended_for_icd(tmp_path):
     with pytest.raises(LoadError, match=r"export the point\. Only if the codes are not ICD"):
         load_column(tmp_path, PLAIN + ', pattern = "[0-9A-Z.]+"', ["E119"])
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("procedures", "icd9_proc", "surgeries"),
+        pytest.param(
+            "history",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="470 is also a diagnosis"
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("pattern", [None, "[0-9A-Z.]+", "[0-9]{2}[.][0-9]{1,2}|[0-9]{3,4}"])
+def test_three_digits_do_not_miss_an_icd_9_procedure(name, pattern):
+    column = Column(name, "codes", pattern=pattern)
+    for argument, dotted_argument in (("470*", "47.0*"), ("470", "47.0")):
+        with pytest.raises(InvalidRequest) as error:
+            build_code_test(column, [argument])
+        assert f"{dotted_argument!r}, {argument!r}" in str(error.value)
+        build_code_test(column, [argument, dotted_argument])
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern"),
+    [
+        ("procedures", "[0-9A-Z]+"),
+        ("procedures", "[0-9]{2}[.][0-9]{1,2}|[0-9]{4}[0-9FTU]"),
+        ("diagnoses_and_procedures", "[0-9A-Z.]+"),
+        ("processed_codes", None),
+    ],
+)
+def test_three_digits_are_a_prefix_of_other_codes(name, pattern):
+    leaf = build_code_test(Column(name, "codes", pattern=pattern), ["250*"]).when_true
+    assert leaf.prefixes == ("250",)

@@ -122,6 +122,12 @@ def test_draft_declares_the_normalization_of_codes(tmp_path, codes, expected):
     assert (column.ignore_characters, column.ignore_case) == expected
 
 
+def test_draft_declares_the_spelling_of_short_procedure_codes(tmp_path):
+    path = write_table(tmp_path, "id,procedures", lambda i: f"{i},470|{500 + i % 5}")
+    (column,) = parse_schema(draft_schema([path]).text).columns
+    assert column.ignore_characters == "."
+
+
 @pytest.mark.parametrize("key", [None, "encounter_id"])
 def test_table_of_encounters_publishes_nothing_about_one_patient(tmp_path, key):
     def create_row(index):

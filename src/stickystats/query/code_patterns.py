@@ -180,7 +180,7 @@ def _find_valid_spelling(column: Column, pattern: str, is_invalid: bool = False)
         pattern = re.sub(r"\.0+$", "", pattern)
     pattern = _FOREIGN_WILDCARD.sub("*", pattern)
     stem, star, rest = pattern.upper().partition("*")
-    dotted = [it + star + rest for it in list_point_insertions(stem)]
+    dotted = [it + star + rest for it in list_point_insertions(column, stem)]
     spellings = [pattern, pattern.replace(".", ""), *dotted]
     texts = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
     candidates = (text for text in dict.fromkeys(texts) if text != excluded)

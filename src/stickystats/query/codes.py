@@ -81,6 +81,9 @@ _ATC_SUBSTANCE = re.compile(r".\d\d[A-Z]{2}\d+")
 _ATC_CLASS = re.compile(rf"{_ATC_GROUP}\d\d[A-Z]{{1,2}}|.\d\d(?!XX)[A-Z]{{2}}")
 _DOTTED_ATC_CLASS = re.compile(rf"({_ATC_GROUP}\d\d)\.([A-Z])")
 _DIAGNOSIS_COLUMN_NAME = re.compile(r"diagnos|icd|(?<![a-z])dx", re.IGNORECASE)
+# 470 is an ICD-9 diagnosis, and the procedure 47.0 without its point. The column's name decides.
+_SHORT_PROCEDURE = re.compile(r"(\d\d)\d")
+_PROCEDURE_COLUMN_NAME = re.compile(r"procedur|(?<![a-z])procs?(?![a-z])|surger", re.IGNORECASE)
 _CODE_WITH_FILLER = re.compile(r".\d\dX")  # Such as I10X.
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. The prefix e or e1 could also start a name, so only the
@@ -188,7 +191,7 @@ def _declares_both_spellings(column: Column, dotted_code: str, is_prefix: bool) 
         return any(_declares_both_spellings(column, dotted_code + it, True) for it in digits)
     for suffix_length in range(_MAX_ICD_SUFFIX_LENGTH + 1 if is_prefix else 1):
         example, template = (dotted_code + it * suffix_length for it in ("0", _WILDCARD))
-        if example not in list_point_insertions(example.replace(".", "")):
+        if example not in list_point_insertions(column, example.replace(".", "")):
             continue
         others = [it for it in alternatives if not is_valid_code(it, template)]
         if len(others) < len(alternatives) and any(
@@ -215,13 +218,19 @@ def _insert_points(column: Column, code: str, is_prefix: bool) -> list[str]:
         return []
     if not is_prefix and _CODE_WITH_FILLER.fullmatch(code):
         return []
-    return list_point_insertions(code)
+    return list_point_insertions(column, code)
 
 
-def list_point_insertions(code: str) -> list[str]:
+def list_point_insertions(column: Column, code: str) -> list[str]:
     """Return `code` with a point, at each index where ICD can have one."""
-    matches = filter(None, (expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES))
-    return [f"{match[1]}.{code[match.end(1) :]}" for match in matches]
+    matches = [expression.fullmatch(code) for expression in _UNDOTTED_ICD_CODES]
+    if (match := _SHORT_PROCEDURE.fullmatch(code)) and _has_only_procedures(column):
+        matches.append(match)
+    return [f"{it[1]}.{code[it.end(1) :]}" for it in matches if it]
+
+
+def _has_only_procedures(column: Column) -> bool:
+    return bool(_PROCEDURE_COLUMN_NAME.search(column.name)) and "diagnos" not in column.name.lower()
 
 
 @lru_cache(maxsize=256)

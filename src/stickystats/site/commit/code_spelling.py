@@ -23,7 +23,7 @@ from stickystats.site.commit.requests import get_snapshot_schema
 from stickystats.site.state.model import Dataset
 
 MAX_INLINE_PATTERNS = 16
-_ICD_PATTERN = re.compile(r"(?:[A-Za-z]\d[\dABab][\w.]{0,5}|\d{4,5}|\d{2,3}\.\d{0,2})\*?")
+_ICD_PATTERN = re.compile(r"(?:[A-Za-z]\d[\dABab][\w.]{0,5}|\d{3,5}|\d{2,3}\.\d{0,2})\*?")
 
 
 def check_code_spelling(

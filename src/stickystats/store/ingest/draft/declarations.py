@@ -43,12 +43,12 @@ def quote_string(text: str) -> str:
     return json.dumps(text, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
-def declare_codes(vocabulary: Collection[str]) -> str:
+def declare_codes(vocabulary: Collection[str], column_name: str = "") -> str:
     ignored, ignore_case = codes.get_normalization(codes.find_spelling_variants(vocabulary))
     # Hospitals and analysts write ICD both with and without the point.
     is_icd_10 = 2 * sum(map(bool, map(_ICD_10_CODE.fullmatch, vocabulary))) > len(vocabulary)
     ignore_case |= any(map(_ICD_10_CODE.fullmatch, vocabulary))
-    if is_icd_10 or codes.find_ambiguous_codes(vocabulary, Column("", "codes")):
+    if is_icd_10 or codes.find_ambiguous_codes(vocabulary, Column(column_name, "codes")):
         ignored = "".join(sorted({".", *ignored}))
     fields = ['type = "codes"']
     dotted = {code.upper() for code in vocabulary if "." in code}
