@@ -865,7 +865,6 @@ def test_result_can_be_ordered_after_a_common_table_expression(load_query):
         load_query(f"{sql} LIMIT 1", files)
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="the guard does not follow nullif")
 def test_dates_can_be_ordered_after_nullif_removes_the_invalid_one(load_query):
     sql = "SELECT id, (nullif(v, '0000-00-00') < '2024-01-01')::INT AS x FROM t"
     assert load_query(sql, create_table(["2023-01-31", "0000-00-00"])) == [10, None]

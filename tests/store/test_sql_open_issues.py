@@ -1,4 +1,4 @@
-"""Queries that give wrong rows with no error, and unambiguous inputs that are refused."""
+"""Ambiguous queries that must not give wrong rows, and similar ones that must load."""
 
 import datetime
 from contextlib import suppress
@@ -94,6 +94,61 @@ MISREAD_CASES = {
         (),
         [3, 4],
     ),
+    "replace_misses_a_spelling": (
+        FLAG_QUERY.format("replace(v, 'E11.9', 'diabetes') = 'diabetes'"),
+        {"t.csv": "id,v\n1,E11.9\n2,E119\n"},
+        (),
+        [1, 1],
+    ),
+    "count_beside_an_aggregate_that_excludes_the_label": (
+        "SELECT id, count(*) AS x, max(v::INT) FILTER (ward <> 'Total') AS y FROM t GROUP BY id",
+        {"t.csv": "id,ward,v\n1,north,2\n1,south,7\n1,Total,9\n"},
+        (),
+        [2],
+    ),
+    "outdated_subtotal_of_each_ward": (
+        SUM_QUERY,
+        {"t.csv": "id,ward,v\n1,North,20\n1,North,7\n1,North Total,24\n"},
+        (),
+        [27],
+    ),
+    "second_trailing_column_with_empty_header": (
+        "SELECT id, count(*) AS x FROM (SELECT DISTINCT * FROM t) GROUP BY id",
+        {"t.csv": "id,code,v,,\n1,I10,5,,1\n1,I10,5,,2\n"},
+        (),
+        [2],
+    ),
+    "unnamed_index_below_a_nested_star": (
+        "SELECT id, count(*) AS x FROM (SELECT DISTINCT * FROM (SELECT 1 AS y, t.* FROM t)) "
+        "GROUP BY id",
+        {"t.csv": "#,id,v\n0,1,5\n1,1,5\n"},
+        (),
+        [2],
+    ),
+    "distinct_structs_that_differ_in_an_unused_field": (
+        "SELECT id, count(DISTINCT v) AS x FROM t GROUP BY id",
+        {"t.parquet": {"id": [1, 1], "v": [{"a": 1, "b": b"\xff"}, {"a": 1, "b": b"\xfe"}]}},
+        (),
+        [2],
+    ),
+    "selected_duration_field": (
+        "SELECT id, (v['b'] > 7200)::INT AS x FROM t",
+        {"t.parquet": {"id": [1], "v": [{"a": 1, "b": datetime.timedelta(hours=1)}]}},
+        (),
+        [0],
+    ),
+    "invalid_date_that_nullif_does_not_name": (
+        FLAG_QUERY.format("nullif(v, '9999-12-31') < '2024-01-01'"),
+        {"t.csv": "id,v\n1,2023-01-31\n2,0000-00-00\n"},
+        (),
+        [1, 0],
+    ),
+    "invalid_date_that_coalesce_restores": (
+        FLAG_QUERY.format("coalesce(nullif(v, '0000-00-00'), v) < '2024-01-01'"),
+        {"t.csv": "id,v\n1,2023-01-31\n2,0000-00-00\n"},
+        (),
+        [1, 0],
+    ),
 }
 REFUSED_CASES = {
     "unused_binary_field": (
@@ -116,12 +171,6 @@ REFUSED_CASES = {
         },
         (),
         [1, 2, 1, 1, 2],
-    ),
-    "systolic_pressure_is_no_subtotal": (
-        COUNT_QUERY,
-        {"t.csv": "id,kind,v\n1,systolic,130\n1,diastolic,80\n1,pulse pressure,50\n"},
-        (),
-        [3],
     ),
     "named_part_with_unused_column": (
         COUNT_QUERY,
@@ -151,7 +200,6 @@ def load_query(directory, sql, files, null_tokens):
     return read_values(export_directory, SCHEMA, options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check detects the ambiguity")
 @pytest.mark.parametrize("name", MISREAD_CASES)
 def test_ambiguous_input_is_refused_or_read_correctly(tmp_path, name):
     *arguments, expected = MISREAD_CASES[name]
@@ -159,8 +207,99 @@ def test_ambiguous_input_is_refused_or_read_correctly(tmp_path, name):
         assert load_query(tmp_path, *arguments) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="a check has a false positive")
 @pytest.mark.parametrize("name", REFUSED_CASES)
 def test_unambiguous_input_loads(tmp_path, name):
     *arguments, expected = REFUSED_CASES[name]
     assert load_query(tmp_path, *arguments) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the rows equal a subtotal and its events")
+def test_systolic_pressure_is_no_subtotal(tmp_path):
+    files = {"t.csv": "id,kind,v\n1,systolic,130\n1,diastolic,80\n1,pulse pressure,50\n"}
+    assert load_query(tmp_path, COUNT_QUERY, files, ()) == [3]
+
+
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("v = (SELECT max(v) FROM t)", "Ward 23|Ward 14"),
+        ("v = (SELECT max(v) FROM t)", "Metformin 500|Lisinopril 10"),
+        ("v = (SELECT max(v) FROM t)", "ICU12|CCU14"),
+        ("v LIKE 'N%'", "NB|NA"),
+        ("v NOT LIKE 'NA'", "CL|NA"),
+        ("NOT (v LIKE 'NA')", "CL|NA"),
+        ("v IS NULL OR v LIKE 'NA'", "NA|CL"),
+        ("v ILIKE 'na'", "Na|CL"),
+        ("upper(t.v) = 'E11.9' OR 'E119' = upper(v) OR upper(v) IN ('I10')", "E119|J45"),
+        ("v = 'I10' OR v IN ('E11.9', 'J45') OR t.v = 'E119'", "E119|J44"),
+        (r"regexp_replace(v, '\.', '') LIKE 'E119'", "E11.9|I10"),
+        (r"regexp_replace(v, '^E119$', 'E11.9') = 'E11.9'", "E11.9|I10"),
+        (r"regexp_replace(v, '^(E11)(\d)', '\1.\2') = 'E11.9'", "E11.9|I10"),
+        (r"regexp_replace(v, '^E11\.?9$', 'diabetes') = 'diabetes'", "E119|I10"),
+        ("regexp_replace(v, '^ICD10:', '') = 'E11.9'", "ICD10:E11.9|I10"),
+        ("replace(v, ' 00:00:00.000', '') = '2024-01-31'", "2024-01-31 00:00:00.000|2024-01-30"),
+        ("replace(v, '1900-01-01', '') <> ''", "2024-01-31|1900-01-01"),
+        ("replace(v, '999', '') <> ''", "99.9|999"),
+        ("replace(v, '>100', '101')::DOUBLE > 50", ">100|10.0"),
+        ("replace(v, '/100 ml', '')::DOUBLE > 50", "70/100 ml|10.0"),
+        ("replace(v, '/100ml', '')::DOUBLE > 50", "70/100ml|10.0"),
+        ("nullif(nullif(v, '0000-00-00'), '9999-99-99') < '2024'", "2023-01-31|0000-00-00"),
+        ("left(nullif(v, '0000-00-00'), 4) < '2024'", "2023-01-31|0000-00-00"),
+        ("v = (SELECT min(nullif(v, '0000-00-00')) FROM t)", "2023-01-31|0000-00-00"),
+        ("nullif(v, '1900-01-01') IS NULL OR v = ''", "1900-01-01|2023-01-31"),
+    ],
+)
+def test_ordinary_condition_loads(tmp_path, condition, values):
+    files = {"t.csv": "id,v\n1,{}\n2,{}\n".format(*values.split("|"))}
+    assert load_query(tmp_path, FLAG_QUERY.format(condition), files, ("NA",)) == [1, 0]
+
+
+@pytest.mark.parametrize(
+    ("items", "rows", "expected"),
+    [
+        ("count(*) AS x, max(v::INT) FILTER (name = 'Total')", "HDL,50|LDL,120|Total,200", 3),
+        (
+            "max(v::INT) FILTER (name = 'Total') AS x, count(*) FILTER (name = 'Direct'), min(name)",
+            "Direct,3|Indirect,7|Total,10",
+            10,
+        ),
+        ("count(*) AS x", "Protein,1|Sodium,140|Potassium,4|Protein Total,70", 4),
+        ("count(*) AS x", "Mood,often|Sleep,never|Total score,5", 3),
+        ("sum(v::INT) AS x", "first,1|second,2|booster,3", 6),
+        ("count(*) AS x", "first,10|second,20|booster,30", 3),
+    ],
+)
+def test_ordinary_events_are_no_subtotals(tmp_path, items, rows, expected):
+    text = "id,name,v\n" + "".join(f"{key},{it}\n" for key in range(12) for it in rows.split("|"))
+    sql = f"SELECT id, {items} FROM t GROUP BY id"
+    assert load_query(tmp_path, sql, {"t.csv": text}, ()) == [expected] * 12
+
+
+@pytest.mark.parametrize(
+    ("sql", "text"),
+    [
+        ("SELECT DISTINCT * FROM t", "id,x,\n1,5,\n1,5, \n"),
+        ("SELECT DISTINCT * FROM t", "id,x,\n--,--,--\n1,5,\nid,x,\n1,5,\n"),
+        ("WITH u AS (SELECT t.id, max(t.x::INT) AS x FROM t GROUP BY 1) SELECT DISTINCT * FROM u",
+         ",id,x\n0,1,5\n1,1,5\n"),
+        ("SET VARIABLE p = '(?i)^dx'; SELECT id, COLUMNS(getvariable('p')) AS x FROM t",
+         "id,Dx 1\n1,5\n"),
+    ],
+)  # fmt: skip
+def test_ordinary_selection_of_columns_loads(tmp_path, sql, text):
+    assert load_query(tmp_path, sql, {"t.csv": text}, ()) == [5]
+
+
+def test_codes_can_be_joined_with_a_vocabulary_that_has_similar_ones(tmp_path):
+    files = {
+        "t.csv": "id,code\n1,I10\n2,A010\n3,E119\n",
+        "d.csv": "code,v\n" + "".join(f"{it},1\n" for it in ("I10", "I010", "A010", "A10", "J010")),
+    }
+    sql = "SELECT id, count(v) AS x FROM t LEFT JOIN d USING (code) GROUP BY id"
+    assert load_query(tmp_path, sql, files, ()) == [1, 1, 0]
+
+
+def test_direct_load_refuses_a_total_with_a_shorter_key(tmp_path):
+    path = write_csv(tmp_path, "ward,id,x\nnorth,1000,3\nnorth,2000,4\nClinic Total,150,7\n")
+    with pytest.raises(LoadError, match="summary row"):
+        read_values(path, SCHEMA, LoadOptions())

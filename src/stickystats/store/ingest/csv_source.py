@@ -105,6 +105,11 @@ class CsvSource(Source):
                 f"{footer_counts[-1]:,}; export it again, or remove the footer"
             )
 
+    def has_fields(self, first_index: int) -> bool:
+        """Return whether a row has text in the column at `first_index` or in a later one."""
+        records = self._iterate_records(strict=False)
+        return any("".join(fields[first_index:]).strip(" \t-") for _, fields in records)
+
     def locate_records(self, record_indexes: Collection[int]) -> dict[int, str]:
         locations = super().locate_records(record_indexes)
         lines = (

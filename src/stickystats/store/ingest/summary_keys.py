@@ -62,6 +62,8 @@ def find_summary_labels(
         if is_consecutive and keys.minimum < others.maximum and others.minimum < keys.maximum:
             return True  # A count would repeat another row's key.
         is_small = keys.minimum < min(2 * row_count, others.minimum - 5 * mean_gap)
+        # A count of visits or of distinct values is unrelated to `row_count`.
+        is_small |= others.integer_count > 1 and len(str(keys.maximum)) < len(str(others.minimum))
         # The counts of each level of groups add up to the number of rows.
         may_be_count = is_small or keys.total <= min(3, keys.row_count + 1) * row_count
         may_be_sum = keys.maximum > 2 * others.maximum or keys.maximum == others.total

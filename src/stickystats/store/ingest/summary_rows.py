@@ -33,6 +33,7 @@ LABEL_PATTERN = rf"(?i)^[^\pL\pN]*(\S+ )?{_TOTAL}(\s*[:(=].*|\s+(\d|for |of ).*|
 LABEL_PATTERN += "|(?-i: Total)$"
 # A superset, which also has `Total charges` and `Total hip replacement`.
 PHRASE_PATTERN = rf"(?i)(^|\PL){_TOTAL}(\PL|$)|^[^\pL\pN]*({_AGGREGATE}(\PL|$)|(mean|count):?\s*$)"
+AFFIX_PATTERN = rf"(?i)^{_TOTAL}[-:, ]+|[-:, ]+{_TOTAL}$"  # Of `Total North` and `North Total`.
 # These name no clinical concept, as `Total cholesterol` and `ALL` do.
 PLAIN_PATTERN = (
     rf"(?i)^[^\pL\pN]*(grand |overall )?({_TOTAL}|sum|average|mean|count)"

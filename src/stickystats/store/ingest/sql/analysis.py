@@ -47,6 +47,7 @@ class QueryAnalysis:
         options: LoadOptions,
     ) -> None:
         self._constants: dict[InputColumn, set[str]] = defaultdict(set)
+        self._complete_constants: dict[InputColumn, set[str]] = defaultdict(set)
         self._joins: list[list[InputColumn]] = []
         self._null_tested_texts = self._null_tested_values = Origins()
         self._views = views
@@ -106,25 +107,29 @@ class QueryAnalysis:
         """Return the error of an input that the result's column at `index` depends on."""
         return self._find_input_error(self._dependency_tracer.get_result_origins(index))
 
-    def get_constants(self, view: str) -> dict[str, set[str]]:
+    def get_constants(self, view: str, includes_partial: bool = True) -> dict[str, set[str]]:
         """Return, by the name of a column of `view`, the texts that the query compares it with."""
-        return {it.name: texts for it, texts in self._constants.items() if it.view == view}
+        constants = self._constants if includes_partial else self._complete_constants
+        return {it.name: texts for it, texts in constants.items() if it.view == view}
+
+    def list_summed_names(self, view: str) -> list[str]:
+        columns = get_input_columns(self._dependency_tracer.summed_columns)
+        return [it.name for it in columns if it.view == view]
 
     def list_input_names(self, index: int) -> list[str]:
         """Return the names of the inputs that the result's column at `index` depends on."""
         origins = self._dependency_tracer.get_result_origins(index)
         return [it.name for it in get_input_columns(origins)]
 
-    def list_joined_names(self, view: str, key_names: Sequence[str]) -> list[str]:
-        """Return the columns of `view` that the query joins, first those joined with a key."""
-        key_joins = [join for join in self._joins if any(it.name in key_names for it in join)]
-        names = (
-            name
-            for joins in (key_joins, self._joins)
-            for name in self._views[view].types
-            if any(InputColumn(view, name) in join for join in joins)
-        )
-        return list(dict.fromkeys(names))
+    def list_joined_names(self, view: str, key_names: Sequence[str] = ()) -> list[str]:
+        """Return the columns of `view` that the query joins with `key_names`, or else with any."""
+        joins = [
+            join
+            for join in self._joins
+            if not key_names or any(it.name in key_names for it in join)
+        ]
+        names = self._views[view].types
+        return [name for name in names if any(InputColumn(view, name) in join for join in joins)]
 
     def list_key_tokens(self, index: int) -> set[str]:
         """Return the tokens that can reach the result's key at `index`, and are unlike a key.
@@ -285,6 +290,8 @@ class QueryAnalysis:
             self._null_tested_values |= use.origins
         for column in columns if use.is_comparison or use.kind == "pattern" else ():
             self._constants[column] |= {""} if use.kind == "null" else use.literals
+            if not use.is_partial:
+                self._complete_constants[column] |= use.literals
         if use.is_comparison and use.kind == "equality" and len({it.view for it in columns}) > 1:
             self._joins.append(columns)
 

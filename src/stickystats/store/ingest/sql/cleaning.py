@@ -1,6 +1,6 @@
 """Preparing one column of one file for a query: its type, its spaces and its `--null` tokens."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -50,12 +50,14 @@ class ColumnCleaner:
         tokens: NullTokens,
         schema: Schema | None,
         options: LoadOptions,
+        field_names: Collection[str],
     ) -> None:
+        """`field_names` has the folded name of each struct field that the query may select."""
         self.source = source
         self.header = header
         self.column = column  # The schema's column of the same name.
         self.tokens = tokens
-        self.data_type = _get_staged_type(source, header)
+        self.data_type = _get_staged_type(source, header, field_names)
         self.common_type: pa.DataType | None = None  # Set if the view's files differ in type.
         self.error: str | None = None
         self.null_texts: set[str] = set()  # The values that were empty or matched a token.
@@ -65,6 +67,7 @@ class ColumnCleaner:
         self.precision_error: str | None = None  # Applies if the values are read as integers.
         self._schema = schema
         self._options = options
+        self._field_names = field_names
         self._parsers: dict[Conventions, CodeParser | ValueParser] = {}
 
     def clean_batch(self, batch: SourceBatch) -> pa.Array:
@@ -111,7 +114,12 @@ class ColumnCleaner:
             offsets = pa.array(np.append(0, np.cumsum(lengths)), pa.int32())
             return pa.ListArray.from_arrays(offsets, elements, mask=array.is_null())
         if pa.types.is_struct(array.type):
-            fields = [self._clean_array(it, record_indexes) for it in array.flatten()]
+            fields = [
+                values.cast(opaque_type, safe=False)
+                if (opaque_type := _get_opaque_type(field, self._field_names))
+                else self._clean_array(values, record_indexes)
+                for field, values in zip(array.type, array.flatten(), strict=True)
+            ]
             return pa.StructArray.from_arrays(fields, array.type.names, mask=array.is_null())
         if pa.types.is_map(array.type):
             return self._clean_map(array, record_indexes)
@@ -302,20 +310,33 @@ def _get_type_family(data_type: pa.DataType) -> Hashable:
     return "integer" if pa.types.is_integer(data_type) else str(data_type)
 
 
-def _get_staged_type(source: Source, header: str) -> pa.DataType:
+def _get_staged_type(source: Source, header: str, field_names: Collection[str]) -> pa.DataType:
     data_type = source.get_column_type(header)
     if data_type in BINARY_TYPES and _has_binary_identifiers(source, header):
         return pa.binary()
-    return _normalize_type(data_type)
+    return _normalize_type(data_type, field_names)
 
 
-def _normalize_type(data_type: pa.DataType) -> pa.DataType:
+def _get_opaque_type(field: pa.Field, field_names: Collection[str]) -> pa.DataType | None:
+    """A binary or duration field outside `field_names` is not converted, but still compares."""
+    if spelling.fold_name(field.name) in field_names:
+        return None
+    if pa.types.is_duration(field.type):
+        return pa.duration("us")
+    data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+    return pa.binary() if data_type in BINARY_TYPES else None
+
+
+def _normalize_type(data_type: pa.DataType, field_names: Collection[str]) -> pa.DataType:
     if is_list_type(data_type):
-        return pa.list_(_normalize_type(data_type.value_type))
+        return pa.list_(_normalize_type(data_type.value_type, field_names))
     if pa.types.is_struct(data_type):
-        return pa.struct([(it.name, _normalize_type(it.type)) for it in data_type])
+        return pa.struct(
+            (it.name, _get_opaque_type(it, field_names) or _normalize_type(it.type, field_names))
+            for it in data_type
+        )
     if pa.types.is_map(data_type):
-        return pa.map_(data_type.key_type, _normalize_type(data_type.item_type))
+        return pa.map_(data_type.key_type, _normalize_type(data_type.item_type, field_names))
     if pa.types.is_duration(data_type):
         return pa.duration("us")
     if pa.types.is_timestamp(data_type):

@@ -3,14 +3,18 @@
 import re
 from pathlib import Path
 
+from stickystats.store.ingest.csv_source import CsvSource
 from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.spelling import convert_to_identifier, fold_name
 from stickystats.store.ingest.sql.staging import StagedView
+from stickystats.store.ingest.sql.text_formats import MONTH_NAME
 from stickystats.store.ingest.sql.tokens import Query
 from stickystats.store.ingest.sql.views import get_column_names
 from stickystats.store.options import LoadError
 
-_PART_NUMBER = re.compile(r"part|[a-f]*\d[\da-f]*|\b[a-f]{4}\b|[\W_]")  # Also a UUID's groups.
+_PART_NUMBER = re.compile(  # Also a month's name, and a UUID's groups.
+    rf"(?i:(?<![a-z]){MONTH_NAME}(?![a-z]))|part|[a-f]*\d[\da-f]*|\b[a-f]{{4}}\b|[\W_]"
+)
 
 
 def check_columns(name: str, view: StagedView, query: Query, required_names: list[str]) -> None:
@@ -45,7 +49,10 @@ def _check_parts(name: str, view: StagedView, required_names: list[str]) -> None
 def _check_unnamed_columns(source: Source) -> None:
     headers = source.column_names
     for index, header in enumerate(headers):
-        if not fold_name(header) and any(headers[index:]):  # A trailing delimiter is no column.
+        if not fold_name(header):
+            is_trailing = not any(headers[index:])
+            if is_trailing and isinstance(source, CsvSource) and not source.has_fields(index):
+                return  # A trailing delimiter is no column.
             raise LoadError(
                 f"{source.name}: a query cannot read column {index + 1}, whose header {header!r} "
                 "has no letter or digit, and this one uses columns by index or compares whole "

@@ -156,6 +156,22 @@ class InputFacts:
         )
         return (row[0], row[1]) if row else None
 
+    def has_padded_keys(self, columns: Sequence[InputColumn]) -> bool:
+        """Return whether more values of `columns` match without leading zeros than as they are."""
+        union = " UNION ".join(
+            f"SELECT {index} AS index, value FROM ({self._select_values(column)})"
+            for index, column in enumerate(columns)
+        )
+        query = rf"""
+            WITH texts AS (
+                SELECT value, min(index) AS index, count(*) > 1 AS is_matched
+                FROM ({union}) GROUP BY value)
+            SELECT count(*) > greatest(1, (SELECT count_if(is_matched) FROM texts)) FROM (
+                SELECT 1 FROM texts WHERE NOT is_matched AND NOT contains(value, '.')
+                GROUP BY regexp_replace(value, '^(\pL)0+', '\1') HAVING min(index) < max(index))
+            """
+        return bool(self._cursor.execute(query).fetchall()[0][0])
+
     def _select_values(self, column: InputColumn, includes_typed: bool = False) -> str:
         """Return a query with the columns `part` and `value`, and one row per non-empty text."""
         view = self._views[column.view]
@@ -178,7 +194,8 @@ class InputFacts:
                 return "SELECT 0 AS part, '' AS value LIMIT 0"
         part, value = map(quote_identifier, (PART_COLUMN, column.name))
         query = f"SELECT {part} AS part, {value} AS value FROM {view.scan}"
-        for step in (*steps, "value::VARCHAR", *column.steps):
+        exclusions = (f"nullif(value, {format_argument(it)})" for it in column.excluded_texts)
+        for step in (*steps, "value::VARCHAR", *exclusions, *column.steps):
             query = f"SELECT part, {step} AS value FROM ({query})"
         return f"FROM ({query}) WHERE value <> ''"
 

@@ -1,6 +1,7 @@
 """Where a text value of a query comes from, and how a function of a bound plan changes that."""
 
 import enum
+import json
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -36,6 +37,7 @@ class InputColumn:
     name: str
     steps: tuple[str, ...] = ()  # SQL expressions of `value` that the query applies, in order.
     field_names: tuple[str, ...] = ()  # The fields of structs that the query selects.
+    excluded_texts: tuple[str, ...] = ()  # The query replaces these with NULL before `steps`.
 
     def remove_steps(self) -> "InputColumn":
         return replace(self, steps=())
@@ -143,6 +145,30 @@ def derive_origins(node: Node, operands: list[Origins], origins: Origins) -> Ori
             origins |= {Computed.EDITED_FRACTION}
         return origins | _apply_step(texts, step)
     return origins if PRESERVING_FUNCTION.fullmatch(function) else origins | {Computed.TEXT}
+
+
+def exclude_texts(origins: Origins, texts: list[str]) -> Origins:
+    """Return the origins of `nullif(value, text)`, for each of `texts`."""
+    if not texts or is_computed(origins):
+        return origins
+    return Origins(
+        replace(it, excluded_texts=(*it.excluded_texts, *texts))
+        if isinstance(it, InputColumn) and not it.steps
+        else it
+        for it in origins
+    )
+
+
+def format_expression(node: Node) -> str:
+    """Return a text that is equal for equal expressions, wherever the query has them."""
+    return json.dumps(_remove_locations(node))
+
+
+def _remove_locations(value: Any) -> Any:
+    if isinstance(value, dict):
+        names = (it for it in value if it != "alias" and not it.startswith("query_location"))
+        return {name: _remove_locations(value[name]) for name in names}
+    return list(map(_remove_locations, value)) if isinstance(value, list) else value
 
 
 def apply_steps(column: InputColumn, text: str) -> frozenset[str]:

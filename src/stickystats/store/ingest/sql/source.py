@@ -89,7 +89,7 @@ class SqlSource(Source):
         )
         self._input_directory = work_directory.absolute() / "inputs"
         self._input_directory.mkdir()
-        self._stager = Stager(names, schema, options, self._input_directory)
+        self._stager = Stager(query, schema, options, self._input_directory)
         self._functions = ParseFunctions(options)
         self._conventions: dict[Column, Conventions] = {}
         self._key_tokens: dict[str, set[str]] = {}  # By the name of the result's key.
@@ -189,11 +189,16 @@ class SqlSource(Source):
             staged = self._stager.views[view]
             names = {fold_name(it): it for it in staged.types}
             group_names = list(filter(None, map(names.get, map(fold_name, key_names))))[:1]
+            joined_keys = group_names or analysis.list_joined_names(view, key_names)
+            joined_names = group_names or analysis.list_joined_names(view)
             errors += SubtotalChecker(
                 self._facts_cursor,
                 staged,
-                group_names or analysis.list_joined_names(view, key_names),
+                joined_keys,
+                list(dict.fromkeys(joined_keys + joined_names)),
                 analysis.get_constants(view),
+                analysis.get_constants(view, includes_partial=False),
+                analysis.list_summed_names(view),
                 self._schema,
                 self._options,
             ).list_errors()

@@ -5,7 +5,7 @@ DuckDB opens only the copies, so it never guesses a type, a date format or an en
 
 import glob
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,7 +26,7 @@ from stickystats.store.ingest.source import (
 )
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, unify_types
-from stickystats.store.ingest.sql.tokens import quote_identifier
+from stickystats.store.ingest.sql.tokens import Query, quote_identifier
 from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
 from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import map_in_order
@@ -64,21 +64,22 @@ class StagedView:
 class Stager:
     def __init__(
         self,
-        query_names: Collection[str],
+        query: Query,
         schema: Schema | None,
         options: LoadOptions,
         directory: Path,
     ) -> None:
         self.views: dict[str, StagedView] = {}
-        self._query_names = query_names
+        self._query_names = query.names
         self._schema = schema
         self._options = options
         self._directory = directory
         self._schema_names = get_required_names(schema) if schema else []
         self._columns = {fold_name(it.name): it for it in (schema.columns if schema else ())}
         self._used_names = {
-            fold_name(name): name for name in (*self._schema_names, *sorted(query_names))
+            fold_name(name): name for name in (*self._schema_names, *sorted(query.names))
         }
+        self._field_names = query.words | self._used_names.keys()
 
     def stage_view(
         self, view_name: str, sources: Sequence[Source], allows_missing: bool
@@ -194,7 +195,9 @@ class Stager:
         column = self._columns.get(name)
         if schema and schema.has_column(header):
             column = schema.get_column(header)
-        return ColumnCleaner(source, header, column, tokens, schema, self._options)
+        return ColumnCleaner(
+            source, header, column, tokens, schema, self._options, self._field_names
+        )
 
     def _name_columns(self, source: Source) -> dict[str, list[str]]:
         """Name each column as the query spells it, so that `last_visit` finds `Last Visit`."""

@@ -4,7 +4,7 @@ A value marks such a row if it is a label, or if its rows have the sums of the o
 """
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
 
@@ -33,8 +33,11 @@ MAX_SAMPLE_FIELDS = 50_000  # For the comparison of sums. Labels are searched in
 class SubtotalChecker:
     cursor: duckdb.DuckDBPyConnection
     view: StagedView
+    key_names: Sequence[str]  # The key, or else the columns that the query joins with it.
     group_names: Sequence[str]  # The key, or else the columns by which the query joins `view`.
     constants: Mapping[str, set[str]]  # What the query compares each column with. NULL is "".
+    complete_constants: Mapping[str, set[str]]  # Without those of a use that `is_partial`.
+    summed_names: Sequence[str]
     schema: Schema
     options: LoadOptions
 
@@ -78,19 +81,34 @@ class SubtotalChecker:
             )
             if self._find_value(name, condition) and (label := self._find_label(name, condition)):
                 yield name, label
-        for name in self.group_names:  # The query may change a key, as `md5(id)` does.
+            elif label := self._find_partially_named_label(name):
+                yield name, label
+        for name in self.key_names:  # The query may change a key, as `md5(id)` does.
             if self.view.types[name] == pa.string():
                 condition = _format_match(name, rf"{PLAIN_PATTERN}|^\S*\d\S* Total$")
                 condition += f" AND NOT {self._format_stated_test(name)}"
                 if label := self._find_value(name, condition):
                     yield name, label
 
+    def _find_partially_named_label(self, name: str) -> str | None:
+        """`count(*)` includes the rows that `sum(v) FILTER (ward <> 'Total')` excludes."""
+        constants = self.constants.get(name, set()) - self.complete_constants.get(name, set())
+        if not constants or self._unique_name:
+            return None
+        condition = (
+            f"{_format_match(name, PHRASE_PATTERN)} AND {self._format_named_test(name)} "
+            f"AND NOT {replace(self, constants=self.complete_constants)._format_stated_test(name)}"
+        )
+        return self._find_value(name, condition) and find_summary_phrase(
+            self.cursor, self.view, name, condition, self.group_names
+        )
+
     def _find_label(self, name: str, condition: str) -> str | None:
         """Return a text that satisfies the SQL `condition`, unless its rows are records."""
         field, is_plain = quote_identifier(name), _format_match(name, PLAIN_PATTERN)
         if not (key_name := self._unique_name):
             return self._find_value(name, f"{is_plain} AND {condition}") or find_summary_phrase(
-                self.cursor, self.view, f"if({condition}, {field}, NULL)", self.group_names
+                self.cursor, self.view, name, condition, self.group_names
             )
         # The rules of a direct load apply.
         pattern = summary_rows.choose_label_pattern(list(self.view.types), name, key_name)
@@ -129,12 +147,10 @@ class SubtotalChecker:
         max_row_count = max(1, MAX_SAMPLE_FIELDS // len(self.view.types))
         ((row_count,),) = self.cursor.execute(f"SELECT count(*) FROM {scan}").fetchall()
         # Each column is read with both decimal separators, and without a currency or a unit.
-        numbers = ", ".join(
-            format_number(name, separator)
-            for name, data_type in self.view.types.items()
-            if name != group_name and not pa.types.is_nested(data_type)
-            for separator in ".,"
-        )
+        types = self.view.types
+        names = [it for it in types if it != group_name and not pa.types.is_nested(types[it])]
+        numbers = ", ".join(format_number(name, separator) for name in names for separator in ".,")
+        flags = [name in self.summed_names for name in names for _ in ".,"]
         texts = ", ".join(map(quote_identifier, self._text_names))
         query = f"""
             CREATE OR REPLACE TEMP TABLE _sample AS
@@ -142,7 +158,8 @@ class SubtotalChecker:
                 FROM (FROM {scan} WHERE hash({key}) % {1 + 2 * row_count // max_row_count} = 0
                       AND {key} IS NOT NULL LIMIT {max_row_count})
                 QUALIFY count(*) OVER (PARTITION BY {key}) >= 3)
-            SELECT {texts}, {key} AS "#key", [{numbers}] AS "#numbers" FROM events
+            SELECT {texts}, {key} AS "#key", [{numbers}] AS "#numbers", {flags} AS "#summed"
+            FROM events
             """
         return int(self.cursor.execute(query).fetchall()[0][0])
 
@@ -151,7 +168,8 @@ class SubtotalChecker:
         query = f"""
             WITH numbers AS (
                 SELECT "#key", coalesce({field}, '') AS label, unnest("#numbers") AS number,
-                       generate_subscripts("#numbers", 1) AS index
+                       generate_subscripts("#numbers", 1) AS index,
+                       unnest("#summed") AS is_summed
                 FROM _sample
             ), matches AS (
                 SELECT label, index, sum(number) AS total, count(*) AS row_count,
@@ -161,8 +179,10 @@ class SubtotalChecker:
                 QUALIFY 2 * row_count < sum(row_count) OVER key_rows
                     AND abs(sum(total) OVER key_rows - 2 * total)  -- At most a rounding error.
                         <= least(0.005 * sum(row_count) OVER key_rows, 0.001 * abs(total))
-                    AND 4 * total <> sum(row_count) OVER key_rows  -- No sequence such as 1, 2, 3.
-                        * (min(minimum) OVER key_rows + max(maximum) OVER key_rows)
+                    AND (4 * total <> sum(row_count) OVER key_rows  -- No sequence such as 1, 2, 3.
+                            * (min(minimum) OVER key_rows + max(maximum) OVER key_rows)
+                         -- 10, 20, 30 are no line numbers if the query adds them.
+                         OR bool_or(is_summed) AND min(minimum) OVER key_rows <> 1)
             )
             SELECT {field}, {self._format_stated_test(name)} FROM (
                 SELECT DISTINCT label AS {field} FROM matches

@@ -6,8 +6,10 @@ from collections.abc import Sequence
 import duckdb
 import pyarrow as pa
 
+from stickystats.store.ingest.sql.origins import format_argument
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
+from stickystats.store.ingest.summary_rows import AFFIX_PATTERN
 
 MIN_PHRASE_KEYS = 10  # A rarer phrase can match by chance, so it counts only with all the others.
 
@@ -43,6 +45,26 @@ _AGGREGATE_QUERY = f"""
         AND other.row_count > 2 AND abs(phrase.total - other.total) < 1e-6 * abs(phrase.total)
     ORDER BY 1 LIMIT 1
 """
+# Most rows have a value such as `North` for which their key also has the phrase `North Total`.
+_GROUP_LABEL_QUERY = """
+    WITH texts AS MATERIALIZED (
+        SELECT {key} AS key, {label} AS label, {field} AS value, count(*) AS row_count
+        FROM {scan} GROUP BY 1, 2, 3
+    ), phrases AS (
+        SELECT key, regexp_replace(label, {affix}, '') AS value, min(label) AS label
+        FROM texts WHERE label IS NOT NULL GROUP BY 1, 2)
+    SELECT min(phrases.label) FROM texts LEFT JOIN phrases USING (key, value)
+    WHERE texts.label IS NULL
+    HAVING 2 * sum(row_count) FILTER (phrases.label IS NOT NULL) > sum(row_count)
+"""
+# In a column whose other rows have no number, most phrases have the count of those rows.
+_COUNT_QUERY = """
+    SELECT min(label) FROM (
+        SELECT min({label}) AS label, count(*) - count({label}) AS row_count,
+               max(try_cast({field}::VARCHAR AS DOUBLE)) AS number
+        FROM {scan} GROUP BY {key})
+    WHERE label IS NOT NULL HAVING 2 * count_if(number = row_count AND number > 0) > count(*)
+"""
 
 
 def format_number(name: str, separator: str) -> str:
@@ -54,12 +76,19 @@ def format_number(name: str, separator: str) -> str:
 
 
 def find_summary_phrase(
-    cursor: duckdb.DuckDBPyConnection, view: StagedView, label: str, key_names: Sequence[str]
+    cursor: duckdb.DuckDBPyConnection,
+    view: StagedView,
+    label_name: str,
+    condition: str,
+    key_names: Sequence[str],
 ) -> str | None:
     """Return a phrase whose rows lack a number or date of all others, or have their aggregates.
 
-    `label` is SQL for the row's phrase, and is NULL in other rows.
+    The column `label_name` has a phrase in the rows that satisfy the SQL `condition`.
     """
+    label_field = quote_identifier(label_name)
+    label = f"if({condition}, {label_field}, NULL)"
+    keys = [quote_identifier(it) for it in key_names] or ["true"]
     names = [name for name, it in view.types.items() if not pa.types.is_nested(it)]
     fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
     tests = [rf"coalesce(regexp_matches({it}, '^([A-Z]{{3}} )?\W*\d'), false)" for it in fields]
@@ -70,23 +99,36 @@ def find_summary_phrase(
                    bool_and(list_contains([{", ".join(fields)}], 'All')) AS has_second_label,
                    [{examples}] AS texts
             FROM {view.scan} GROUP BY 1)
-        SELECT other.shares, other.texts, min(phrase.label) FILTER (
+        SELECT other.shares, other.texts, list(phrase.shares), min(phrase.label) FILTER (
             phrase.has_second_label OR list_bool_or(list_transform(
                 list_zip(phrase.shares, other.shares), lambda pair: pair[2] - pair[1] = 1)))
         FROM labels AS phrase, labels AS other WHERE other.label IS NULL GROUP BY ALL
         """
-    for shares, comma_texts, incomplete in cursor.execute(query).fetchall():
+    for shares, comma_texts, phrase_shares, incomplete in cursor.execute(query).fetchall():
         if incomplete:
             return str(incomplete)
-        queries = (
+        queries = [
             _AGGREGATE_QUERY.format(
                 key=key, label=label, number=format_number(name, separator), scan=view.scan
             )
-            for key in list(map(quote_identifier, key_names)) or ["0"]
+            for key in keys
             for name, share, text in zip(names, shares, comma_texts, strict=True)
             if share and quote_identifier(name) != key
             for separator in (".," if re.search(r"\d", text or "") else ".")
-        )
+        ]
+        queries += [
+            _COUNT_QUERY.format(key=key, label=label, field=quote_identifier(name), scan=view.scan)
+            for key in keys
+            for index, name in enumerate(names)
+            if not shares[index] and any(it[index] for it in phrase_shares)
+        ]
+        affix = format_argument(AFFIX_PATTERN)
+        queries += [
+            _GROUP_LABEL_QUERY.format(
+                key=key, label=label, field=label_field, affix=affix, scan=view.scan
+            )
+            for key in keys
+        ]
         for query in queries:
             for (phrase,) in cursor.execute(query).fetchall():
                 return str(phrase)

@@ -256,7 +256,10 @@ class TextChecker:
             or (  # The key I010 is a spelling of I10, but ICD-10's I010 is another code.
                 use.is_comparison
                 and len(columns) > 1
-                and not self._facts.query_texts(_ICD_10_QUERY, columns)
+                and (
+                    not self._facts.query_texts(_ICD_10_QUERY, columns)
+                    or self._facts.has_padded_keys(columns)
+                )
             ),
             "words": use.is_comparison,
         }

@@ -8,11 +8,14 @@ from stickystats.store.ingest import spelling
 ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:[\d:.]+Z?)?")
 ISO_TIME = re.compile(r"\d\d:\d\d(:\d\d(\.\d+)?)?")
 YEAR_AND_PERIOD = re.compile(r"(19|20)\d\d([-/]|[- ]?[QWMqwm])\d\d?")
+MONTH_NAME = (
+    r"(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    r"|oct(ober)?|(nov|dec)(ember)?)"
+)
 # Dates, months and times that the parsers need not read. Also valid in RE2.
 CALENDAR_TEXT = re.compile(
     r"(?i)^\d\d?[-/.](\d\d?[-/.]\d\d(\d\d)?|(19|20)\d\d)\b|^\d:\d\d|:\d\d ?[ap]m$"
-    r"|\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
-    r"|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d"
+    rf"|\b{MONTH_NAME}[-/., ]*\d"
     r"|^\d\d?-(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)$"
     r"|^\d\d/\d\d$|^(19|20)\d\d[-/m]\d$|^q[1-4][-/ ]\d"
 )

@@ -33,6 +33,7 @@ _AMOUNT_OR_MONTH = (
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
 # with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
 # has no number to compare with that of `M10`, but only a subcategory shows that it is a code.
+# If every text is one of 2 to 12 words before two digits, they may be months of any language.
 _UNORDERED_NAME_QUERY = r"""
     WITH names AS (
         SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
@@ -40,6 +41,7 @@ _UNORDERED_NAME_QUERY = r"""
                    regexp_replace(value, '(^|\D\.|[^.\d])(\d)',
                                   '\1' || repeat('0', 30) || '\2', 'g'),
                    '0*(\d{30})', '\1', 'g') AS padded,
+               lower(regexp_extract(value, '^([\pL\pM]{3,})[-/., '']+\d\d$', 1)) AS word,
                CASE WHEN NOT regexp_full_match(value, '\pL\d[\dAB][\w.]{0,5}')
                    THEN regexp_extract(value, '^\D*([\d.]+)[^\d.]+\d', 1) END AS first_number
         FROM texts
@@ -50,6 +52,7 @@ _UNORDERED_NAME_QUERY = r"""
     QUALIFY NOT regexp_matches(value, '^(\d+(,\d+)*-)?\pL')
         OR regexp_matches(value, $calendar_text)
         OR regexp_matches(value, $amount_or_month)
+        OR min(word) OVER () <> '' AND (SELECT count(DISTINCT word) FROM names) BETWEEN 2 AND 12
         OR padded < lag(padded) OVER (ORDER BY value)
             AND NOT (bool_and(regexp_full_match(value, $icd_10_code)) OVER ()
                      AND bool_or(contains(value, '.')) OVER ())

@@ -14,6 +14,8 @@ from stickystats.store.ingest.sql.origins import (
     Node,
     Origins,
     derive_origins,
+    exclude_texts,
+    format_expression,
     get_constant,
     get_element_type,
     get_function_name,
@@ -22,6 +24,7 @@ from stickystats.store.ingest.sql.origins import (
     iterate_operands,
     list_text_constants,
 )
+from stickystats.store.ingest.sql.text_formats import ISO_DATE
 from stickystats.store.ingest.sql.tokens import get_input_name
 
 PARSED_TYPES: dict[str, ColumnType] = {
@@ -72,6 +75,9 @@ _PERIOD_START_INDEXES = {
 _MATCHING_NODES = ("COMPARE_EQUAL", "COMPARE_IN", "COMPARE_NOT_DISTINCT_FROM")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
+# `E11` or `250.0`, but not the missing-value code `9999`.
+_CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|(?!999)[1-9]\d\d(\\?\.\??)?\d)")
+_ROW_SENSITIVE_AGGREGATE = re.compile(r"f?sum|count(_star)?|f?avg|mean|median")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
@@ -94,6 +100,7 @@ class TextUse:
     literals: frozenset[str] = frozenset()  # Set if one operand is compared with constants only.
     has_period_start: bool = False  # The comparison is `operand >= constant`, or its negation.
     function: str = ""  # For "pattern" and "other".
+    is_partial: bool = False  # It is within an aggregate, and another one counts every row.
 
 
 class PlanTracer:
@@ -155,10 +162,11 @@ class PlanTracer:
             order_by["orders"] = [
                 it for it in order_by["orders"] if it["expression"].get("index") not in keys
             ]
-        groups, targets, expressions = (
+        groups, targets = (
             [self._trace_expression(it, inputs) for it in node.pop(field, ())]
-            for field in ("groups", "distinct_targets", "expressions")
+            for field in ("groups", "distinct_targets")
         )
+        expressions = self._trace_expressions(node.pop("expressions", ()), inputs)
         self._uses += [TextUse("equality", it) for it in groups + targets]
         self._trace_expression(
             [it for name, it in node.items() if name not in ("children", "info")], inputs
@@ -167,6 +175,22 @@ class PlanTracer:
             if node.get(field) and (columns := children[side]):
                 children[side] = [self._get_origins(columns, index) for index in node[field]]
         return self._get_outputs(kind, node, children, groups + expressions)
+
+    def _trace_expressions(self, nodes: Sequence[Node], inputs: Columns) -> list[Origins]:
+        """Trace an operator's expressions, and set `is_partial` in their uses."""
+        outputs, first_index, is_partial = [], len(self._uses), False
+        for node in nodes:
+            use_count = len(self._uses)
+            outputs.append(self._trace_expression(node, inputs))
+            if isinstance(node, dict) and node.get("aggregate_type") == "NON_DISTINCT":
+                # A parse macro compares its argument's type with 'VARCHAR'.
+                is_conditional = any(it.literals - {"VARCHAR"} for it in self._uses[use_count:])
+                is_sensitive = _ROW_SENSITIVE_AGGREGATE.fullmatch(get_function_name(node))
+                is_partial |= bool(is_sensitive) and not is_conditional
+        if is_partial:
+            uses = self._uses[first_index:]
+            self._uses[first_index:] = [replace(it, is_partial=True) for it in uses]
+        return outputs
 
     def _get_outputs(
         self, kind: str, node: Node, children: list[Columns], expressions: list[Origins]
@@ -279,7 +303,7 @@ class PlanTracer:
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
         """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
         origins, null_tested, first_index = Origins(), Origins(), len(self._uses)
-        literals_by_use: dict[tuple[str, str, Origins], frozenset[str]] = {}
+        literals_by_use: dict[tuple[str, str, Origins, str], frozenset[str]] = {}
         for child in node["children"]:
             use_count = len(self._uses)
             origins |= self._trace_expression(child, inputs)
@@ -289,7 +313,10 @@ class PlanTracer:
             is_mergeable = any(map(_MERGEABLE_TESTS[node["type"]].fullmatch, names))
             if is_mergeable and len(self._uses) > use_count and self._uses[-1].literals:
                 use = self._uses.pop()
-                key = (use.kind, use.function, use.origins - use.literals)
+                # Equal origins do not imply equal values, as `x` and `if(y, x, NULL)` show.
+                texts = map(format_expression, iterate_operands(child))
+                expression = "".join(it for it in texts if "_REF" in it)
+                key = (use.kind, use.function, use.origins - use.literals, expression)
                 literals_by_use[key] = use.literals.union(literals_by_use.get(key, ()))
         uses = self._uses[first_index:]
         if node["type"] == "CONJUNCTION_OR":  # `x IS NULL OR x = ''` misses no row.
@@ -304,7 +331,7 @@ class PlanTracer:
                     ]
                 )
             ]
-        for (kind, function, operand), literals in literals_by_use.items():
+        for (kind, function, operand, _), literals in literals_by_use.items():
             use = TextUse(kind, operand, literals=literals, function=function)
             if kind == "equality":
                 use = replace(use, origins=operand | literals, is_comparison=True)
@@ -321,7 +348,9 @@ class PlanTracer:
     def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
         if "return_type" not in node:
             return Origins() if _PREDICATE_NODE.match(str(node.get("type"))) else origins
-        return derive_origins(node, operands, origins) if _has_text(node) else Origins()
+        if not _has_text(node):
+            return Origins()
+        return exclude_texts(derive_origins(node, operands, origins), _list_nulled_dates(node))
 
     def _add_uses(self, node: Node, operands: list[Origins]) -> None:
         kind, function = str(node.get("type")), get_function_name(node)
@@ -350,7 +379,13 @@ class PlanTracer:
         elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
             self._uses.append(TextUse("null", origins, is_comparison=kind != "OPERATOR_COALESCE"))
         elif _PATTERN_FUNCTION.fullmatch(function):
+            if function in ("~~", "~~*") and not node.get("excludes_matches"):
+                exact = (it for it in operands[1] if isinstance(it, str) and "%" not in it)
+                self._uses.append(TextUse("constant", operands[0], literals=frozenset(exact)))
             self._add_pattern(function, operands)
+        elif function in ("replace", "regexp_replace") and _replaces_code(node):
+            matcher = "contains" if function == "replace" else "regexp_matches"
+            self._add_pattern(matcher, operands[:2] + operands[3:])
         elif kind == "OPERATOR_CAST":
             type_name = get_element_type(get_type(node))["id"]
             if _CONVERTED_TYPE.fullmatch(type_name):
@@ -399,6 +434,7 @@ class DependencyTracer(PlanTracer):
     def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
         super().__init__(columns_by_view)
         self.used_columns = Origins()  # To filter, join, group, aggregate or order rows.
+        self.summed_columns = Origins()
 
     def find_text_uses(self, plan: Node) -> list[TextUse]:
         uses = super().find_text_uses(plan)
@@ -408,6 +444,8 @@ class DependencyTracer(PlanTracer):
     def _derive_origins(self, node: Node, operands: list[Origins], origins: Origins) -> Origins:
         if self._operator_kind != "PROJECTION":
             self.used_columns |= origins
+        if get_function_name(node) == "sum":
+            self.summed_columns = self.summed_columns.union(*operands)
         if get_function_name(node) in PARSED_TYPES:
             origins = operands[0] | (origins - {Computed.DERIVED})
         elif node.get("type") not in _NULL_PRESERVING_NODES and get_input_columns(origins):
@@ -442,6 +480,25 @@ def _list_excluding_tests(node: Node) -> list[Node]:
             ):
                 tests.append(test)
     return tests
+
+
+def _list_nulled_dates(node: Node) -> list[str]:
+    """Return the ISO dates that `node` replaces with NULL, as `nullif(x, '0000-00-00')` does."""
+    checks = node.get("case_checks", ())
+    dates: list[str] = []
+    for check in checks if all(_is_null(it["then_expr"]) for it in checks) else ():
+        if check["when_expr"]["type"] in ("COMPARE_EQUAL", "COMPARE_IN"):
+            operand, *others = iterate_operands(check["when_expr"])
+            if format_expression(operand) == format_expression(node["else_expr"]):
+                dates += filter(ISO_DATE.fullmatch, map(str, map(get_constant, others)))
+    return dates
+
+
+def _replaces_code(call: Node) -> bool:
+    """Return whether `call` replaces a constant code with other text than a spelling of it."""
+    pattern, replacement = (str(get_constant(it)) for it in call["children"][1:3])
+    code = _CODE_LITERAL.search(pattern)
+    return code is not None and code[0][:2] not in replacement and "\\" not in replacement
 
 
 def _list_alternatives(node: Node) -> list[Node]:

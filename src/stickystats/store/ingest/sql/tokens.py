@@ -7,6 +7,7 @@ from pathlib import Path
 
 import duckdb
 
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.source_listing import list_matching_files
 
 _STRING = r"'(?:[^']|'')*'|\"(?:[^\"]|\"\")*\""
@@ -29,7 +30,7 @@ _POSITIONAL_USE = re.compile(  # An alias list, and `*` in a set operation that 
     r"(?=[FJ,]([ns])A?n\(|(?:S\*|^|[(;)])F([ns])(?:U(?!L)|E)|(?:U|EL?)(?:S\*)?F([ns]))"
 )
 _UNATTRIBUTED_POSITIONAL_USE = re.compile(
-    r"D\(?(n\.|C\()?\*|#0"  # `DISTINCT *` and `#1`.
+    r"D\(?(n\.|C\()?\*"  # `DISTINCT *`.
     r"|n\([n,]+\)A(\(|\(?S\*)F"  # `WITH name (a, b) AS (SELECT * FROM ...)`.
     r"|\((S\*)?F[^()]*\)A?n\("  # `(SELECT * FROM ...) AS name (a, b)`.
 )
@@ -54,6 +55,7 @@ class Query:
     fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
     positional_names: set[str]  # Of tables whose columns it uses by index, or as a whole row.
     column_patterns: set[str]  # The strings in `COLUMNS(...)` and in `* LIKE ...`.
+    words: set[str]  # Every name and string, folded. One of them selects a struct's field.
 
 
 def quote_identifier(name: str) -> str:
@@ -100,8 +102,10 @@ def analyze_query(sql: str) -> Query:
     positional_names = {
         words[it.start(it.lastindex or 0)].lower() for it in _POSITIONAL_USE.finditer(codes)
     }
-    if _UNATTRIBUTED_POSITIONAL_USE.search(codes):
+    if "#0" in codes:
         positional_names = set(map(str.lower, words))
+    elif _UNATTRIBUTED_POSITIONAL_USE.search(codes):
+        positional_names |= _find_expanded_names(codes, words)
     return Query(
         sql,
         names,
@@ -112,6 +116,7 @@ def analyze_query(sql: str) -> Query:
         fallback_names,
         positional_names,
         _find_column_patterns(codes, words),
+        set(map(fold_name, words)),
     )
 
 
@@ -148,6 +153,29 @@ def _list_reserved_keywords() -> set[str]:
         return {name for (name,) in cursor.execute(query).fetchall()}
 
 
+def _find_expanded_names(codes: str, words: list[str]) -> set[str]:
+    """Return the words that occur outside every SELECT whose list has no `*` or COLUMNS."""
+    names, has_named_list = set(), [False]  # Per level of parentheses.
+    for index, code in enumerate(codes):
+        if code == "(":
+            has_named_list.append(False)
+        elif code == ")":
+            has_named_list = has_named_list[:-1] or [False]
+        elif code == "C":  # It also expands within a function's arguments.
+            has_named_list = [False] * len(has_named_list)
+        elif code in "S*UE;":
+            has_named_list[-1] = code == "S"
+        elif not has_named_list[-1] and not codes.startswith(".", index + 1):
+            names.add(words[index].lower())
+    return names
+
+
+def _list_variable_strings(codes: str, words: list[str]) -> list[str]:
+    """Return the strings in the statements that start with SET."""
+    statements = (it for it in re.finditer("[^;]+", codes) if words[it.start()].lower() == "set")
+    return [words[index] for it in statements for index in range(*it.span()) if codes[index] == "s"]
+
+
 def _find_column_patterns(codes: str, words: list[str]) -> set[str]:
     patterns = set()
     for match in _PATTERN_SELECTION.finditer(codes):
@@ -156,6 +184,8 @@ def _find_column_patterns(codes: str, words: list[str]) -> set[str]:
             depth += (codes[index] == "(") - (codes[index] == ")")
             if codes[index] == "s":
                 patterns.add(words[index])
+            elif words[index].lower() == "getvariable":
+                patterns.update(_list_variable_strings(codes, words))
             if depth == 0:
                 break
     return patterns
