@@ -15,4 +15,4 @@
 **Test.** `tests/store/test_sql_misreads.py`, and `test_misreads.py` for the padded title `Exported on,2024-01-31,,`.
 
 **Still refused.** In the regular expression `^250.[13]`, the point may be a wildcard or ICD's point, so `25010` has two
-readings. Ordering after `nullif(day, '0000-00-00')` needs `--null` instead, since the guard does not follow `nullif`.
+readings.

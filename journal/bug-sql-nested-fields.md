@@ -10,4 +10,4 @@
 
 **Test.** `tests/store/test_sql_inputs.py`.
 
-**Cost.** A query cannot use a nested column that has a duration, or binary data other than UTF-8.
+**Cost.** A query cannot use a nested duration, or nested binary data other than UTF-8.

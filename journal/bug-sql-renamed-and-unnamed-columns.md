@@ -12,5 +12,5 @@ column shifted positional aliases and changed `DISTINCT *`.
 
 **Test.** `tests/store/test_sql_inputs.py`.
 
-**Cost.** A bound plan has no `*`, so the check reads the query's tokens. It refuses `DISTINCT *` over any table if one
-in use has an unnamed column, and it cannot see a computed pattern or trailing columns with empty headers.
+**Cost.** A bound plan has no `*`, so the check reads the query's tokens. It cannot see a pattern that a macro or
+a concatenation computes. [Later fixes](bug-sql-unchecked-expressions.md) cover variables and trailing columns.

@@ -12,4 +12,4 @@
 **Test.** `tests/store/test_sql_inputs.py`.
 
 **Cost.** Month names are known only in English, German, French, Spanish, Italian, Dutch and Portuguese, mostly as
-abbreviations. Others have the form of `Ward 23`.
+abbreviations. Others have the form of `Ward 23`, and are [refused by that form](bug-sql-unchecked-expressions.md).

@@ -259,8 +259,8 @@ def test_ordinary_condition_loads(tmp_path, condition, values):
     [
         ("count(*) AS x, max(v::INT) FILTER (name = 'Total')", "HDL,50|LDL,120|Total,200", 3),
         (
-            "max(v::INT) FILTER (name = 'Total') AS x, count(*) FILTER (name = 'Direct'), min(name)",
-            "Direct,3|Indirect,7|Total,10",
+            "max(v::INT) FILTER (name = 'Total') AS x, count(*) FILTER (name = 'HDL'), min(name)",
+            "HDL,3|LDL,7|Total,10",
             10,
         ),
         ("count(*) AS x", "Protein,1|Sodium,140|Potassium,4|Protein Total,70", 4),

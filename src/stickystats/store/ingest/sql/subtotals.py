@@ -79,9 +79,8 @@ class SubtotalChecker:
                 f"{_format_match(name, PHRASE_PATTERN)} AND NOT {self._format_stated_test(name)} "
                 f"AND ({_format_match(name, LABEL_PATTERN)} OR ({has_named_total}) IS NOT TRUE)"
             )
-            if self._find_value(name, condition) and (label := self._find_label(name, condition)):
-                yield name, label
-            elif label := self._find_partially_named_label(name):
+            label = self._find_value(name, condition) and self._find_label(name, condition)
+            if label := label or self._find_partially_named_label(name):
                 yield name, label
         for name in self.key_names:  # The query may change a key, as `md5(id)` does.
             if self.view.types[name] == pa.string():

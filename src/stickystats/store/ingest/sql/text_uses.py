@@ -379,7 +379,8 @@ class PlanTracer:
         elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
             self._uses.append(TextUse("null", origins, is_comparison=kind != "OPERATOR_COALESCE"))
         elif _PATTERN_FUNCTION.fullmatch(function):
-            if function in ("~~", "~~*") and not node.get("excludes_matches"):
+            is_constant_like = function in ("~~", "~~*") and not get_input_columns(operands[1])
+            if is_constant_like and not node.get("excludes_matches"):
                 exact = (it for it in operands[1] if isinstance(it, str) and "%" not in it)
                 self._uses.append(TextUse("constant", operands[0], literals=frozenset(exact)))
             self._add_pattern(function, operands)
