@@ -1,5 +1,7 @@
 """A divergence that is planted in stopped replicas' databases, on real processes."""
 
+from functools import partial
+
 import pytest
 import uvloop
 from msgspec.structs import replace
@@ -37,6 +39,11 @@ def change_checkpoint(network, name, change, running_count=3):
 
 def get_status_text(network):
     return run_command("cluster", "status", network.directory, check=False).stdout
+
+
+def get_details(network, name):
+    statuses = get_cluster_status(network.directory / network.nodes[name].config.group)
+    return next(status.details for status in statuses if status.name == name)
 
 
 def remove_charges(checkpoint):
@@ -100,21 +107,17 @@ def test_copy_of_a_disputed_state_decides_no_dispute(create_network, tmp_path):
     ages.request_new_counts(network)
     names, budgets = network.get_names("site-01"), ages.get_settled_budgets(network)
 
-    def get_details(name):
-        statuses = get_cluster_status(network.directory / "site-01")
-        return next(status.details for status in statuses if status.name == name)
-
     # A checkpoint makes a restarted leader drop its log, so an empty replica needs its state.
     change_checkpoint(network, names[1], remove_charges, running_count=2)
-    wait_until(lambda: all(get_details(name)["is_disputed"] for name in names[:2]))
+    wait_until(lambda: all(get_details(network, name)["is_disputed"] for name in names[:2]))
     arguments = (network.directory, "--node", names[1], "--yes")
     result = run_command("cluster", "override-quorum", *arguments, check=False)
     assert result.returncode == 1 and "has a quorum" in result.stderr
     network.wipe_node(names[2])
     network.start_node(names[2])
-    wait_until(lambda: get_details(names[2])["leader"])
+    wait_until(lambda: get_details(network, names[2])["leader"])
     with pytest.raises(TimeoutError):
-        wait_until(lambda: get_details(names[2])["state_transfer_count"], timeout_s=3)
+        wait_until(lambda: get_details(network, names[2])["state_transfer_count"], timeout_s=3)
     wait_until(lambda: run_command("cluster", "resync", *arguments, check=False).returncode == 0)
     network.start_all()
     assert ages.get_settled_budgets(network) == budgets
@@ -145,3 +148,61 @@ def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, t
     run_command(*arguments, name, "--yes")
     network.start_all()
     assert ages.request_new_counts(network, node=name) == {"site-01": ("s1", 10)}
+
+
+def test_resync_that_decides_a_dispute_lists_what_every_follower_holds(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    ages.request_new_counts(network)
+    names = network.get_names("site-01")
+
+    def add_revocation(name, checkpoint):
+        state = decode_state(checkpoint.state, SiteState)
+        state.revocation_ids.append(name.encode())
+        return replace(checkpoint, state=encode_state(state)), []
+
+    change_checkpoint(network, names[1], remove_charges, running_count=2)
+    wait_until(lambda: all(get_details(network, name)["is_disputed"] for name in names[:2]))
+    network.wipe_node(names[2])
+    for name in names:
+        network.reboot_node(name)
+    for name in names[:2]:
+        rewrite_checkpoint(network, name, partial(add_revocation, name))
+    network.start_node(*names)
+    leader = wait_until(lambda: get_details(network, names[2])["leader"])
+    (follower,) = set(names[:2]) - {leader}
+    assert "override-quorum" not in get_status_text(network)
+
+    arguments = ("cluster", "resync", network.directory, "--node", names[2])
+    result = run_command(*arguments, check=False)
+    assert result.returncode == 1
+    assert f"the revocation {follower.encode().hex()}" in result.stdout
+    assert leader.encode().hex() not in result.stdout
+    assert not get_details(network, names[2])["state_transfer_count"]
+    run_command(*arguments, "--yes")
+    wait_until(lambda: f"{follower}: its state has diverged" in get_status_text(network))
+
+
+@pytest.mark.parametrize(
+    ("group", "state_type"), [("coordinator", CoordinatorState), ("site-01", SiteState)]
+)
+def test_replica_that_differs_only_in_a_revocation_is_stopped(
+    create_network, tmp_path, group, state_type
+):
+    network = start_ages_network(create_network, tmp_path, site_count=1)
+    name = network.get_names(group)[2]
+
+    def add_revocation(checkpoint):
+        state = decode_state(checkpoint.state, state_type)
+        state.revocation_ids.append(b"invitation")
+        return replace(checkpoint, state=encode_state(state)), []
+
+    change_checkpoint(network, name, add_revocation)
+    # Only a resync ends a divergence, so the command must not wait for its timeout.
+    result = run_command("cluster", "up", network.directory, "--timeout", 3600, check=False)
+    assert result.returncode == 1 and f"{name} has diverged" in result.stderr
+
+    network.kill_node(*network.get_names(group)[:2])
+    result = run_command(
+        "cluster", "override-quorum", network.directory, "--node", name, check=False
+    )
+    assert result.returncode == 1 and f"{name} has diverged" in result.stdout

@@ -152,9 +152,8 @@ def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> N
 def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
     if status.state == "down" and status.pid:
         return [status.details["error"]]
-    is_suspended = status.details.get("is_diverged") or status.details.get("is_disputed")
-    if status.state == "recovering" and not status.is_trusted and not is_suspended:
-        if has_leader:
+    if status.state == "recovering" and not status.is_trusted and not status.is_suspended:
+        if has_leader or status.details.get("leader"):  # A disputed leader is "recovering".
             return ["not caught up yet; replace no other disk of its group until it is a follower"]
         if status.details.get("term") == 0:
             return [_WAITING_FOR_PEERS]

@@ -64,12 +64,14 @@ def override_quorum(
 ) -> None:
     """Let a halted group resume, by trusting one recovering replica's disk. Can lose data."""
     from stickystats.cluster import override, restart
-    from stickystats.cluster.status import list_members
+    from stickystats.cluster.status import describe_recovery, list_members
     from stickystats.cluster.tokens import read_token_hash
 
     for status in restart.check_quorum_override(directory, node):
         last_index = status.details.get("last_index", "unknown")
         print(f"{status.name}: {status.state}, last log index {last_index}")
+        if status.is_suspended:
+            print(describe_recovery(status))
     print(OVERRIDE_RISK.format(name=node))
     (replica,) = (item for item in list_members(directory) if item.name == node)
     group_directory, token_hash = replica.config_path.parents[1], None
@@ -94,8 +96,10 @@ def resync_replica(
     """Replace a diverged replica's state with the leader's. Its old files stay in damaged/."""
     from stickystats.cluster import resync
 
-    def confirm_loss(commitments: list[str]) -> None:
-        print(f"Only {node} has:", *map(escape_controls, commitments), sep="\n  ")
+    def confirm_loss(commitments_by_replica: dict[str, list[str]]) -> None:
+        for name, commitments in commitments_by_replica.items():
+            heading = f"{name} has, and the leader lacks:"
+            print(heading, *map(escape_controls, commitments), sep="\n  ")
         print(RESYNC_ADVICE)
         confirm_action("Continue without these?", is_confirmed)
 

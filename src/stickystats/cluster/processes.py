@@ -172,8 +172,11 @@ async def _start_nodes(
                 reasons = await client.find_unready_reasons(all_nodes, statuses)
             if not reasons:
                 return list(started)
+            summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
+            diverged = [it for it in statuses if it.details.get("is_diverged")]
+            if reasons == list(map(describe_recovery, diverged)):  # Only a resync ends these.
+                raise ClusterError(f"the cluster is not ready: {summary}")
             if time.monotonic() > deadline_s:
-                summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
                 raise ClusterError(f"the cluster is not ready after {timeout_s:g} s: {summary}")
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(statuses) / 20))
 

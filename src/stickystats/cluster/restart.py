@@ -66,7 +66,7 @@ def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
     for status in statuses:
         if status.state == "leader":
             raise ValueError(f"{status.name} leads {status.group}, so no override is needed")
-        if status.details.get("is_disputed") and status.details["leader"] == status.name:
+        if status.is_disputed_leader:
             raise ValueError(f"{status.group} has a quorum, but {describe_recovery(status)}")
         if status.name == name and status.is_trusted:
             raise ValueError(f"{name} is trusted already; override a replica that is recovering")

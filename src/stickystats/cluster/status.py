@@ -64,6 +64,16 @@ class NodeStatus(msgspec.Struct, frozen=True):
     is_trusted: bool = False  # Whether it counts towards a majority.
     pending_stores: tuple[str, ...] = ()  # Those that it has yet to verify or copy.
 
+    @property
+    def is_suspended(self) -> bool:
+        """Whether it neither answers nor leads, because its state differs from a peer's."""
+        return bool(self.details.get("is_diverged") or self.details.get("is_disputed"))
+
+    @property
+    def is_disputed_leader(self) -> bool:
+        """A disputed replica can lead the log, although it does no work for the application."""
+        return bool(self.details.get("is_disputed")) and self.details["leader"] == self.name
+
 
 def list_nodes(directory: Path) -> list[Node]:
     """Return the replicas of a cluster's or of one group's `directory`, coordinators first."""

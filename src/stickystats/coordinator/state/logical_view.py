@@ -43,6 +43,7 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
         "the pending releases": sorted((key, it.attempt) for key, it in state.requests.items()),
         "the attempt numbers": state.last_attempt,
         "the invitations": state.invitations,
+        "the revocations": sorted(state.revocation_ids),
     }
     for name, analyst in state.analysts.items():
         parts[f"the token of {name}"] = (

@@ -55,7 +55,7 @@ class AuditServer:
         register_method(transport, ReadReleasedValues, self._read_values)
 
     async def _read_machine(self, allows_divergence: bool = False) -> SiteMachine:
-        if not (allows_divergence and self._replica.is_diverged):
+        if not (allows_divergence and self._replica.is_suspended):
             await self._replica.wait_for_read_index()
         return self._replica.machine
 

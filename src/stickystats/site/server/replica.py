@@ -31,7 +31,7 @@ class SiteReplica:
         return self._host.application.reporter is not None
 
     @property
-    def is_diverged(self) -> bool:
+    def is_suspended(self) -> bool:
         return self._host.comparison.is_suspended
 
     @property

@@ -34,7 +34,10 @@ def _list_commitments(state: SiteState) -> list[str]:
 
 
 def _describe_state(state: SiteState) -> dict[str, object]:
-    parts: dict[str, object] = {"the audit trail": (state.sequence, state.chain_hash)}
+    parts: dict[str, object] = {
+        "the audit trail": (state.sequence, state.chain_hash),
+        "the revocations": sorted(state.revocation_ids),
+    }
     for name, dataset in state.datasets.items():
         snapshots = {key: (it.binding, it.is_retired) for key, it in dataset.snapshots.items()}
         parts[f"the budget of {name}"] = dataset.get_budget()

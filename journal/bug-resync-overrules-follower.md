@@ -1,0 +1,27 @@
+# A resync of an empty replica overruled a follower without asking
+
+**Found by** a reviewer (a model), by reading.
+
+**How it showed.** Two replicas differed, the third was empty, and all were rebooted. `cluster resync` of the third
+exited 0 without a question. The copy gave the leader's state a majority, although only the follower held a revocation.
+
+**Cause.** The command listed the commitments of the replica that it empties. In a dispute it also decides against
+every other replica, which applies to three different states too.
+
+**Fix.** If the leader is disputed, the command lists what each other replica has and the leader lacks. It refuses
+while one of them is down.
+
+**Test.** `test_resync_that_decides_a_dispute_lists_what_every_follower_holds` in `tests/recovery/test_divergence.py`.
+
+**Limit.** After a reboot no follower is trusted, so the leadership cannot move, and the operator cannot choose the
+follower's state. The follower keeps its files.
+
+**Related faults,** from the same review. That test and `test_replica_that_differs_only_in_a_revocation_is_stopped`
+cover them.
+
+| How it showed | Fix |
+|---|---|
+| A replica that differed only in its revocation ids was never noticed. A resync did list them. | The digest of both roles covers them. |
+| `cluster status` advised a quorum override for an empty replica whose leader was disputed. The override itself refused. | A replica that knows a leader is "not caught up yet". |
+| `override-quorum` did not say that a replica had diverged, although it clears that mark. | It names each diverged or disputed replica before it asks. |
+| `cluster up` waited for its whole timeout, although only a resync ends a divergence. | It fails once nothing else is pending. It still waits in a dispute, which a starting replica can end. |
