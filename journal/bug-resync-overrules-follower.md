@@ -22,6 +22,6 @@ cover them.
 | How it showed | Fix |
 |---|---|
 | A replica that differed only in its revocation ids was never noticed. A resync did list them. | The digest of both roles covers them. |
-| `cluster status` advised a quorum override for an empty replica whose leader was disputed. The override itself refused. | A replica that knows a leader is "not caught up yet". |
+| `cluster status` advised a quorum override for an empty replica whose leader was disputed. The override itself refused. | A disputed leader counts as a leader there. |
 | `override-quorum` did not say that a replica had diverged, although it clears that mark. | It names each diverged or disputed replica before it asks. |
 | `cluster up` waited for its whole timeout, although only a resync ends a divergence. | It fails once nothing else is pending. It still waits in a dispute, which a starting replica can end. |

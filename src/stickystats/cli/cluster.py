@@ -142,6 +142,7 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
 
 def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:
     replicas_by_problem: dict[str, list[str]] = {}
+    led_groups = led_groups | {status.group for status in statuses if status.is_disputed_leader}
     for status in statuses:
         for problem in _list_problems(status, status.group in led_groups):
             replicas_by_problem.setdefault(problem, []).append(status.name)
@@ -153,7 +154,7 @@ def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
     if status.state == "down" and status.pid:
         return [status.details["error"]]
     if status.state == "recovering" and not status.is_trusted and not status.is_suspended:
-        if has_leader or status.details.get("leader"):  # A disputed leader is "recovering".
+        if has_leader:
             return ["not caught up yet; replace no other disk of its group until it is a follower"]
         if status.details.get("term") == 0:
             return [_WAITING_FOR_PEERS]
