@@ -9,7 +9,8 @@ exited 0 without a question. The copy gave the leader's state a majority, althou
 every other replica, which applies to three different states too.
 
 **Fix.** If the leader is disputed, the command lists what each other replica has and the leader lacks. It refuses
-while one of them is down.
+while one of them is down. It also refuses until a leader that differs has recorded the dispute: in 1 of 16 runs of
+`test_two_differing_replicas_answer_nothing_until_a_remedy`, the leader did so just after the resync, and then withheld its state.
 
 **Test.** `test_resync_that_decides_a_dispute_lists_what_every_follower_holds` in `tests/recovery/test_divergence.py`.
 

@@ -58,9 +58,11 @@ async def _plan_resync(node: Node, members: list[Node]) -> tuple[Node, dict[str,
             for it in statuses.values()
             if it.name != leader.name
         )
-        is_differing = details["is_diverged"] or leader.name in details["differing_replicas"]
-        if not (is_differing or is_comparison_missing):
+        is_differing = leader.name in details["differing_replicas"]
+        if not (details["is_diverged"] or is_differing or is_comparison_missing):
             raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
+        if not (details["is_diverged"] or is_disputed):
+            raise ValueError(f"{leader.name} is still comparing the states; run this again")
         down_names = [name for name, status in statuses.items() if status.state == "down"]
         if down_names and 2 * (len(down_names) + 1) >= len(members):
             raise ValueError(

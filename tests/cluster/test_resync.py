@@ -1,0 +1,34 @@
+"""The states in which `cluster resync` must not discard a replica's state."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from stickystats.cluster import resync
+from stickystats.cluster.status import NodeStatus
+
+
+def create_status(name, state="recovering", **details):
+    defaults = {"is_diverged": False, "is_disputed": True, "leader": "a", "differing_replicas": []}
+    return NodeStatus(name, "site-01", 1, state, "", "", "", defaults | details)
+
+
+@pytest.mark.parametrize(
+    ("other_statuses", "message"),
+    [
+        ([create_status("a", "leader", is_disputed=False), create_status("c")], "still comparing"),
+        ([*map(create_status, "acd"), create_status("e", "down")], "e, which is down"),
+    ],
+)
+def test_resync_refuses_while_a_dispute_is_incomplete(monkeypatch, other_statuses, message):
+    statuses = [create_status("b", differing_replicas=["a"]), *other_statuses]
+    members, client = [Mock(status=status) for status in statuses], AsyncMock()
+    for member in members:
+        member.name = member.status.name
+    client.__aenter__.return_value, client.__aexit__.return_value = client, False
+    client.get_statuses.side_effect = lambda nodes: [node.status for node in nodes]
+    monkeypatch.setattr(resync, "StatusClient", lambda: client)
+    with pytest.raises(ValueError, match=message):
+        asyncio.run(resync._plan_resync(members[0], members))
+    client.call.assert_not_called()
