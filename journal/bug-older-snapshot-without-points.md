@@ -24,9 +24,22 @@ D has `E11.9` in its rows, and U has `E119`. Only the rows differ. After the upg
 Case 2 is the only one that costs no privacy. It cannot be narrowed to the snapshots at most risk, those of 0.4.0
 and before: neither the ledger nor a store that 0.5.0 has rewritten records the version that loaded it.
 
-The proof covers only fixes that need no steward. In case 2, a steward could instead confirm the spelling of a
-snapshot under its old id, which would draw nothing again. That is not built: it would still stop every such filter of
-every upgraded network until the last steward has confirmed.
+**Failed attempt.** The proof covers only fixes that need no steward, so case 2 was built with a confirmation. A snapshot had
+the flag `is_spelling_checked`, false for those of earlier versions. Without it, a site refused a new statistic with a dotted
+ICD code, unless the filter listed both spellings. Publishing the same id again set the flag if the current rules accepted the
+source. No rotation was needed. It ran on four upgraded clusters, each with 100 rows:
+
+| Loaded by | Rows | `E11.9` before the upgrade | A new such statistic | After publishing again |
+|---|---|---|---|---|
+| 0.4.0 | `E119` | 0, wrong | 409 | 409 |
+| 0.4.0 | `E11.9` | 100 | 409 | 100 |
+| 0.5.0 | `E11.9` | 100 | 409 | 100 |
+| 0.5.0, source since deleted | `E11.9` | 100 | 409 | The command fails, and 409 remains. |
+
+It removed the wrong count, and saved releases still repeated. But it refused all three correct sites, as it would every
+network that uses the reference schema, until its last steward has acted. An upgrade promises to need no such step. The
+filter with both spellings, which an analyst would use meanwhile, drew and charged the same count of 100 a second time at
+each of them. The patch was not kept.
 
 The same gap lets `N02A` miss `N02.A` in an older snapshot, in a column whose name does not mark it as diagnoses.
 

@@ -14,3 +14,10 @@ older schemas. The refusal suggests both spellings.
 **Test.** `test_three_digits_do_not_miss_an_icd_9_procedure` in `tests/store/test_code_spelling.py`.
 
 **Cost.** In such a column with no declared spelling, CPT's `992*` is refused, as `9921*` already was.
+
+**Open.** In a column with another name, `470*` is still read as a diagnosis, as a strict expected failure shows. Refusing it
+there would also refuse `250*`, the usual filter for diabetes.
+
+**Failed attempt.** The load refused `47.01` wherever the pattern allows `4701` and a filter accepts `470*` alone. That broke
+2 of 340 related tests: a column with both `25.00` and `250.0` could no longer be drafted, or loaded under a permissive
+pattern. An existing dataset cannot narrow its pattern, so its steward would pass `--exact-spelling`, with the same counts.

@@ -19,3 +19,9 @@ The load advises a separate column.
 **Open.** `E11.65` still needs `E1165` beside it if the pattern also allows HCPCS, as a strict expected failure shows.
 That schema is the same whether `E1165` is a wheelchair or ICD without its point, so accepting `E11.65` alone would bring
 back the wrong count. Only the rows could tell the two apart, and no refusal may depend on them.
+
+**Failed attempt.** An alternative counted as ICD without the point only if it also allowed the code with one character after
+the point, as `E119`, which HCPCS's does not. `E11.65` was then accepted alone. But two of three exports without points still
+loaded under that pattern: one with only `E1165` and `I10`, and one with `E119` too under `--invalid null`. In both, `E11.65`
+missed the row. Three cases of `test_accepted_filter_matches_each_spelling_that_loads` failed likewise. That exchanges a free
+refusal for a charged wrong count, so it was not kept.
