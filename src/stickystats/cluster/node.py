@@ -36,6 +36,7 @@ from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.revocations import LIST_SUFFIX, check_file_content
 from stickystats.runtime.scheduling import disable_wakeup_preemption
+from stickystats.runtime.tasks import set_callback_error_handler
 from stickystats.store.presence import is_present, list_matches
 
 if TYPE_CHECKING:
@@ -160,15 +161,12 @@ async def _run_service(
         check_node_files(load_node_config(config_path))
         loop.call_later(RESPONSE_DELAY_S, stop_service, override)
 
-    def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """The loop only logs a callback's exception, and nothing would finish its work."""
-        if "handle" in context and task.done():
-            return  # The service failed to start, and reports its own error.
-        loop.default_exception_handler(context)
-        if "handle" in context:
+    def restart_after_error(context: dict[str, Any]) -> None:
+        if not task.done():  # Otherwise the service failed to start, and reports its own error.
+            loop.default_exception_handler(context)
             stop_service(False)
 
-    loop.set_exception_handler(handle_exception)
+    set_callback_error_handler(restart_after_error)
     service = _create_service(config, Lifecycle(overrides_quorum, request_restart, config_path))
     gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)

@@ -5,21 +5,30 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 
-async def run_until_callback_error(coroutine: Coroutine[Any, Any, None]) -> None:
-    """Run a child process's main coroutine, and raise the first exception of any callback.
+def set_callback_error_handler(on_error: Callable[[dict[str, Any]], None]) -> None:
+    """Pass the context of each callback's exception in the running loop to `on_error`.
 
     The loop would only log it, and nothing would finish that callback's work.
     """
+
+    def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        (on_error if "handle" in context else loop.default_exception_handler)(context)
+
+    asyncio.get_running_loop().set_exception_handler(handle_exception)
+
+
+async def run_until_callback_error(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run a child process's main coroutine, and raise the first exception of any callback."""
     loop = asyncio.get_running_loop()
     failure: asyncio.Future[None] = loop.create_future()
 
-    def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        if "handle" in context and not failure.done():
-            failure.set_exception(context["exception"])
-        else:
+    def record_failure(context: dict[str, Any]) -> None:
+        if failure.done():
             loop.default_exception_handler(context)
+        else:
+            failure.set_exception(context["exception"])
 
-    loop.set_exception_handler(handle_exception)
+    set_callback_error_handler(record_failure)
     futures = (asyncio.create_task(coroutine), failure)
     finished, _ = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
     for future in finished:
