@@ -52,6 +52,23 @@ Two copies of one wrong migration were scanned if they started while the third r
 because different bytes counted as independent evidence. A store that an earlier version migrated now needs every
 peer's answer once. The cost: its releases wait if a replica is down at the first start after the upgrade.
 
-No fix is possible where every copy that still exists has the same wrong rows, as at a site of one replica. The old file
-is deleted, and the fingerprint covers the keys, which no store holds. So the files equal those of a correct migration
-of another table, except for a hash that only the source can reproduce. Publishing the source again replaces the store.
+## Without a copy to compare
+
+A wrong store was scanned at a site of one replica, or if every copy descended from it. But a short read usually
+leaves a store that no load can build: its vocabulary has a repeated code or one that no row has, or it has fewer rows
+than its manifest. Every loader since 0.1.0 lists only codes that occur. Such a store now counts as damaged, and
+contradicts no peer. The cost: a site of one replica also decodes a migrated store once before its first scan.
+
+The released versions migrated 100,000 synthetic rows, with reads that stop at one of 60 pages:
+
+| Versions | Wrong stores | Not scanned | Still scanned | Correct stores refused |
+|---|---|---|---|---|
+| 0.4.0, 0.5.0 | 31 | 31 | 0 | 0 of 4 |
+| 0.3.0, 0.5.0 | 30 | 19 | 11 | 0 of 5 |
+| 0.3.0, 0.4.0 | 30 | 24 | 6 | 0 of 5 |
+| 0.3.0, 0.4.0, 0.5.0 | 31 | 19 | 12 | 0 of 5 |
+
+The rest is open, and no check of the replica's files can find it. Changed values of a scalar column, or lost codes
+that other rows have too, give the rows of another valid table. The old file is deleted, and the fingerprint covers
+the keys, which no store holds. Refusing every such store would break the promise that an upgrade needs no source.
+Publishing the source again replaces the store. `tests/site/test_inconsistent_store.py` shows both cases.

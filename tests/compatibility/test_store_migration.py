@@ -16,7 +16,11 @@ from stickystats.site.server.stores import StoreDirectory
 from stickystats.store.build import migration
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
 from stickystats.store.build.output import StoreOutput
-from stickystats.store.build.row_checksum import get_file_checksum
+from stickystats.store.build.row_checksum import (
+    INCONSISTENT_ROWS,
+    get_file_checksum,
+    read_row_checksum,
+)
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
@@ -78,6 +82,7 @@ def test_migrated_store_has_the_same_rows(stores_directory, encoding):
     assert verify_store(directory).format == STORE_FORMAT
     assert store.fingerprint == old_manifest.fingerprint
     assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
+    assert read_row_checksum(directory, store.manifest).rows != INCONSISTENT_ROWS
     histogram = {"kind": "histogram", "by": [create_axis("medium", 251)], "rho": "1"}
     by_code = [histogram | {"where": f"has_code(codes, '{code}')"} for code in CODES]
     write_rows(source := stores_directory / "rows.parquet")

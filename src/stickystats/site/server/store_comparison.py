@@ -1,9 +1,9 @@
 """Compares the rows of a migrated store with those of the peers' copies.
 
 Versions 0.4.0 and 0.5.0 could lose data in a migration, and give the result a valid checksum. Each
-replica migrated its own copy, so only a comparison between them can find that. Two copies with
+replica migrated its own copy, so a comparison between them can find that. Two copies with
 equal rows may descend from one migration, whatever their bytes, so no majority of migrated copies
-confirms a store or decides a dispute.
+confirms a store or decides a dispute. A copy that no load can build refutes itself.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.methods import Channel, GetRowChecksum, call_method, register_method
 from stickystats.site.server.stores import StoreDirectory, Verdict
-from stickystats.store.build.row_checksum import RowChecksum
+from stickystats.store.build.row_checksum import INCONSISTENT_ROWS, RowChecksum
 
 CHECKSUM_TIMEOUT_S = 10.0
 
@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 def compare_checksums(
     own: RowChecksum, others: Collection[RowChecksum], peer_count: int
 ) -> Verdict:
+    if own.rows == INCONSISTENT_ROWS:
+        return "refuted"
     if source_rows := {item.rows for item in (own, *others) if not item.is_migrated}:
         return "confirmed" if own.rows in source_rows else "refuted"
     if any(item.rows != own.rows for item in others):
@@ -53,7 +55,7 @@ class StoreComparison:
     def __init__(self, stores: StoreDirectory, peers: Mapping[str, Channel]) -> None:
         self._stores = stores
         self._peers = peers
-        stores.initial_verdict = "pending" if peers else "confirmed"
+        stores.initial_verdict = "pending"
         self._lock = asyncio.Lock()  # Computing a checksum holds a whole store in memory.
 
     def register_methods(self, transport: Transport) -> None:
@@ -73,7 +75,7 @@ class StoreComparison:
                 return
             is_trusted = await asyncio.to_thread(self._stores.has_trust_marker, key, own.file)
             responses = await _fetch_checksums(key, available_peers)
-            others = [item for item in responses if item]
+            others = [item for item in responses if item and item.rows != INCONSISTENT_ROWS]
             verdict = compare_checksums(own, others, len(self._peers))
             if verdict == "confirmed" or (verdict == "unknown" and len(others) == len(self._peers)):
                 await asyncio.to_thread(self._stores.write_trust_marker, key, own.file)

@@ -35,6 +35,20 @@ def check_equal_rows(
         raise ValueError("the rows differ")
 
 
+def check_invariants(table: Format4Table, row_count: int) -> None:
+    """Raise ValueError unless `table` has the properties that every version's load gives it."""
+    if table.row_counts.sum() != row_count:
+        raise ValueError(f"the zones do not hold {row_count} rows")
+    for name, codes in table.vocabularies.items():
+        if codes != sorted(set(codes)):
+            raise ValueError(f"the vocabulary of {name} has a repeated or unsorted code")
+        is_used = np.zeros(len(codes), np.bool_)
+        for run in table.runs:
+            is_used[run.get_local_ids(name)] = True
+        if not is_used.all():
+            raise ValueError(f"the vocabulary of {name} has a code that no row has")
+
+
 def hash_rows(table: Table) -> bytes:
     """Return a checksum that is equal for every store of the same rows."""
     fields = (sorted(table.vocabularies.items()), _sum_row_hashes(table, thread_count=1))
