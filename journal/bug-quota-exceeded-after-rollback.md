@@ -2,11 +2,41 @@
 
 **Found by** an independent tester (a model), on running clusters. Site budgets held.
 
-**A free release was charged.** A rolled-back, dropped site kept a charge and returned. Another analyst got that release
-for free, and had spent 0.1 of 0.05 after the coordinator's restore and repair. Every settlement deferred a quota charge.
-Now only one after a known rollback does, or that of an attempt from before a cold start. Those two cases remain open.
+## A quota was spent again before the repair
 
-**Open: a quota is spent again before the repair.** Old coordinator disks lost a release. Its analyst got another, and had
-spent 0.2 of 0.1 after the repair, for which admission does not wait. No fix was tried.
+**How it showed.** Old coordinator disks lost a release. Its analyst got another, and had spent 0.2 of 0.1 after the repair.
 
-**Tests.** `tests/coordinator/test_quotas_after_rollback.py`. Those of the open cases are expected to fail.
+**Cause.** Admission trusted quota accounts that the rollback had lowered.
+
+**Fix.** The entry that confirms a site's view after a rollback also logs by how much the site's charges exceed its account.
+Admission counts that amount against every quota, and reserves no quota before the report. Later reports can only lower it,
+and the repair brings it to zero. A report that a publication has overtaken is ignored, since it would hide a lost charge.
+
+**Cost.** Until the repair, an analyst who lost nothing can get `quota_exceeded`, also for a repeat of a lost release. If the
+lost charges exceed the default quota, every new release under that quota is refused. Administrators have no quota.
+
+**What failed.** Exempting requests that may use only charged draws. Such a request can pay for another analyst's lost draw,
+and 2 of 200 seeds ended above a quota.
+
+**Why the simulator missed it.** It compared each quota with its limit only at a publication. The audit now does so after the
+repair too, and the preset `lost_quotas` has tight quotas.
+
+## A free release was charged
+
+**How it showed.** A rolled-back, dropped site kept a charge and returned. Another analyst got that release for free, and had
+spent 0.1 of 0.05 after the coordinator's restore and repair.
+
+**Cause.** A charge without a release defers its quota, since a rollback may have lost that release. Any later recovery
+that used the draw paid it.
+
+**Fix.** A deferral stores the log's last attempt number. A recovered release whose attempt is later does not pay it.
+
+## Open: a deferred charge holds no quota
+
+A pooled release is pending at the backup, and the lost entries publish it. After the restore a site fails and is dropped.
+The settlement records the charges and defers their quota, which the successor then spends. If the site returns, a repair
+recovers the first release too, and the analyst has spent 2 of 1. No fix was built. Holding the quota until a repair
+would not suffice, since that release is recovered only once the dropped site has returned, which may be never.
+The simulator's audit allows exactly the deferred charges above a quota.
+
+**Tests.** `tests/coordinator/test_quotas_after_rollback.py`. That of the open case is expected to fail.

@@ -3,31 +3,90 @@
 import pytest
 
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.numbering import create_incarnation_entry
 from stickystats.coordinator.state.rollback import record_rollback
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
+from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.messages import encode
+from tests.coordinator.test_unpublished_commits import settle_attempt
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
 
-DEFERRAL_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a deferred quota charge names no attempt"
-)
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission does not await the repair")
-def test_lost_quota_charge_cannot_be_spent_again_before_the_repair():
+def create_coordinator_with_lost_charge(quota, is_restore=True):
+    """A rollback has lost ada's release, which cost 0.1 of her `quota`."""
     coordinator = RestorableCoordinator()
     coordinator.apply_command(commands.CreateAnalyst("ada", b"ada"))
-    coordinator.apply_command(commands.SetQuota("ada", {DATASET: "0.1"}))
-    with coordinator.roll_back_on_exit():
+    coordinator.apply_command(commands.SetQuota("ada", {DATASET: quota}))
+    with coordinator.roll_back_on_exit(is_restore):
         coordinator.apply_command(create_admit_command("ada", PROBE_QUERIES[:1]))
-    coordinator.submit(create_admit_command("ada", PROBE_QUERIES[1:2]))
+    if not is_restore:  # The boot of the old disks, whose new attempt numbers skip the lost one.
+        state = coordinator.machine.state
+        coordinator.propose(encode(commands.RecordColdStart(b"id")))
+        coordinator.flush()
+        state.cold_start.skipped_ranges.append((0, state.last_attempt))
+        coordinator.settle_messages()
+    return coordinator
+
+
+def request_count(coordinator, index, analyst="ada"):
+    outcome = coordinator.submit(create_admit_command(analyst, [PROBE_QUERIES[index]]))
     coordinator.settle_messages()
-    coordinator.recover_history()
+    return outcome
+
+
+def get_charged_quota(coordinator):
     quotas = coordinator.machine.admission.ledger.quotas
-    assert quotas.get_account("ada", DATASET).charged == quotas.get_total("ada", DATASET)
+    return format_amount(quotas.get_account("ada", DATASET).charged)
 
 
-@pytest.mark.parametrize("has_earlier_rollback", [False, pytest.param(True, marks=DEFERRAL_XFAIL)])
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_lost_quota_charge_cannot_be_spent_again_before_the_repair(is_restore):
+    coordinator = create_coordinator_with_lost_charge("0.2", is_restore)
+    coordinator.restart()
+    assert coordinator.read_document(request_count(coordinator, 1).release_id)
+    refusal = request_count(coordinator, 2).refusal
+    assert refusal.code == "quota_exceeded" and "reconcile --repair" in refusal.detail
+    assert coordinator.read_document(request_count(coordinator, 3, ADMINISTRATOR).release_id)
+    assert coordinator.recover_history() == []
+    assert get_charged_quota(coordinator) == "0.2"
+    assert "repair" not in request_count(coordinator, 2).refusal.detail
+
+
+def test_repair_frees_the_quota_of_an_analyst_who_lost_no_charge():
+    coordinator = create_coordinator_with_lost_charge("0.1")
+    coordinator.apply_command(commands.CreateAnalyst("ben", b"ben"))
+    coordinator.apply_command(commands.SetQuota("ben", {DATASET: "0.1"}))
+    assert request_count(coordinator, 1, "ben").refusal.code == "quota_exceeded"
+    assert coordinator.recover_history() == []
+    assert coordinator.read_document(request_count(coordinator, 1, "ben").release_id)
+
+
+def test_status_that_a_publication_has_overtaken_does_not_hide_a_lost_charge():
+    coordinator = create_coordinator_with_lost_charge("0.1")
+    statuses = {site: coordinator.application.get_link(site).last_status for site in SITES}
+    request_count(coordinator, 1, ADMINISTRATOR)
+    for site, status in statuses.items():
+        coordinator.receive(site, status)
+    assert request_count(coordinator, 2).refusal.code == "quota_exceeded"
+
+
+def test_request_that_waits_in_the_backup_is_not_reserved_before_the_sites_report():
+    log = CoordinatorLog()
+    log.create_analyst("ada", "1")
+    log.machine.state.datasets[DATASET].is_settling = True
+    release_id = log.admit_count({"rho": 1}, "ada").release_id
+    record_rollback(state := log.machine.state)
+    log.apply_entry(create_incarnation_entry(state.incarnation_term + 1, 0, b"nonce"))
+    state.datasets[DATASET].is_settling = False
+    for site in SITES:
+        assert not log.requests[release_id].attempt
+        charges = {DATASET: "0.5"} if site == SITES[-1] else {}
+        log.apply_entry(commands.ConfirmView(state.rollback_id, site, 0, charges))
+    assert log.machine.get_release(release_id).refusal.code == "quota_exceeded"
+
+
+@pytest.mark.parametrize("has_earlier_rollback", [False, True])
 def test_free_release_stays_free_if_its_draw_was_charged_without_a_commit(has_earlier_rollback):
     log = CoordinatorLog()
     log.create_analyst("ada", "5")
@@ -41,5 +100,20 @@ def test_free_release_stays_free_if_its_draw_was_charged_without_a_commit(has_ea
     record_rollback(log.machine.state)  # The lost entries add the site again, and ben repeats.
     log.start_incarnation()
     fields = (old.network_snapshot_id, old.definitions * 2, ("1", "1"), "ben", b"x")
-    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+    release = commands.RecoveredRelease(*fields, attempt=log.machine.state.last_attempt)
+    log.submit_command(commands.RecoverReleases({}, (release,)))
     assert log.machine.admission.ledger.quotas.get_account("ben", old.dataset).charged == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred charge holds no quota")
+def test_recovery_of_a_pooled_release_that_a_drop_has_superseded_stays_within_the_quota():
+    log = CoordinatorLog()
+    log.create_analyst("ada", "1")
+    old = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
+    record_rollback(log.machine.state)  # The lost entries have published `old`.
+    log.start_incarnation()
+    settle_attempt(log, old)
+    fields = (old.network_snapshot_id, old.definitions, ("1",), "ada", b"x")
+    log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
+    quotas = log.machine.admission.ledger.quotas
+    assert quotas.get_account("ada", DATASET).charged <= quotas.get_total("ada", DATASET)

@@ -62,6 +62,7 @@ def test_recovered_release_costs_quota_once_although_its_attempt_has_ended(
     old = log.requests[log.admit_count({"rho": 1}, "ada", output=output).release_id]
     if is_restore:  # Otherwise the disks are old. The lost entries have published `old`.
         record_rollback(log.machine.state)
+        log.start_incarnation()
     else:
         log.apply_entry(commands.RecordColdStart(b"id"))
         for site in list(log.machine.state.sites):

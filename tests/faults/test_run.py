@@ -442,7 +442,7 @@ def refuse_pooled_request_for_the_lowest_threshold(record):
     refuse_pooled_request(record, Action("pooled", SITE, "0", LATER_S - 1, LATER_S + 1))
 
 
-def charge_superseded_request(record, site_count):
+def charge_superseded_request(record, site_count, drop_duration_s=6):
     """Append a pooled request, the drop of one of its two sites, and a charge with no release."""
     request = Request(10**6, [{"kind": "count", "rho": "0.123"}], output="pooled")
     mechanism = PooledMechanism("ab" * 32, site_count, 0)
@@ -454,8 +454,8 @@ def charge_superseded_request(record, site_count):
         PooledDefinitions([definition]),
         Action("publish", SITE, "current", LATER_S - 1, LATER_S - 1),
         Action("roster", NETWORK, f"{SITE},{OTHER_SITE}", LATER_S - 1, LATER_S - 1),
-        Action("roster", NETWORK, SITE, LATER_S + 1, LATER_S + 2),
-        Action("drop", OTHER_SITE, "", LATER_S + 1, LATER_S + 2),
+        Action("roster", NETWORK, SITE, LATER_S + 1, LATER_S + 1 + drop_duration_s),
+        Action("drop", OTHER_SITE, "", LATER_S + 1, LATER_S + 1 + drop_duration_s),
     ]
     draw = get_draw_id(History(record).lineage, "current", get_statistic_id(definition))
     sample = get_last_sample(record)
@@ -467,9 +467,14 @@ def charge_unpublished_successor(record):
     charge_superseded_request(record, site_count=1)
 
 
+def charge_request_that_a_drop_has_drained(record):
+    charge_superseded_request(record, site_count=2, drop_duration_s=1)
+
+
 EXPECTED_CHECKS = {
     refuse_pooled_request_for_a_roster_change: "P4 check_refusals_have_a_cause",
     refuse_pooled_request_for_the_lowest_threshold: "P4 check_refusals_have_a_cause",
+    charge_request_that_a_drop_has_drained: "P4 check_charges_match_documents",
     charge_unpublished_successor: "P4 check_charges_match_documents",
     redraw_pooled_noise: "P3 check_pooled_totals_are_sticky",
     ignore_max_colluding: "P8 check_pooled_thresholds",

@@ -6,10 +6,11 @@ from decimal import Decimal
 
 from stickystats.coordinator.commit.attempts import combine_refusals
 from stickystats.coordinator.commit.driver import MAX_READMISSIONS
-from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.admission import STALE_SCHEMA, UNRECOVERED_CHARGES_DETAIL
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.cold_start import INVALIDATED_REQUEST_MESSAGE
 from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
 from stickystats.coordinator.state.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
@@ -30,6 +31,7 @@ from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
 
 ANALYST_NAMES = ("ana", "ben", "cho")
+LOST_CHARGE_DETAILS = (UNRECOVERED_CHARGES_DETAIL, PERSONAL_DETAIL)  # The latter hides the cause.
 CLOSED_NUMBERS_DETAIL = combine_refusals({}).detail
 
 
@@ -342,6 +344,11 @@ class Analysts:
             case "budget_exceeded":
                 first = replace(submission, started_ms=start_ms)
                 has_cause = any(self._is_over_budget(site, first) for site in sites)
+            case "quota_exceeded" if refusal.detail.endswith(LOST_CHARGE_DETAILS):
+                self._world.counters["quota withheld for lost charges"] += (
+                    refusal.detail != PERSONAL_DETAIL
+                )
+                has_cause = any(self._is_over_quota(x, self._get_lost_cost()) for x in equals)
             case "quota_exceeded":
                 has_cause = any(map(self._is_over_quota, equals))
             case "data_drift":
@@ -527,12 +534,24 @@ class Analysts:
             for change in site.snapshot.changes
         )
 
-    def _is_over_quota(self, submission):
+    def _get_lost_cost(self):
+        """Return the most that one site can have charged beyond the coordinator's backup."""
+        model = self._model
+        if not model.rollback_count:
+            return 0
+        costs = []
+        for name, site in model.sites.items():
+            attempts = [x for x in model.attempts.values() if x.started_ms < model.rollback_ms]
+            draws = set().union(*(x.get_draws(name) for x in attempts if name in x.snapshots))
+            costs.append(site.get_cost(draws - site.recorded_draws_at_backup))
+        return max(costs)
+
+    def _is_over_quota(self, submission, lost_cost=0):
         model, analyst = self._model, submission.command.analyst
         queries = {query.definition: query for query in submission.queries}.values()
         cost = sum(query.get_cost(model.unit) for query in queries)
         quota = model.quotas.get(analyst)
-        return quota is not None and model.quota_charges[analyst] + cost > quota
+        return quota is not None and model.quota_charges[analyst] + lost_cost + cost > quota
 
     def check_releases_were_requested(self):
         """A duplicated admission would charge for a release that no analyst waits for."""

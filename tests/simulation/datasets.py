@@ -145,6 +145,10 @@ class DatasetRun:
             charged = convert_amount(account.charged if account else 0)
             expected = self.model.quota_charges[name]
             require(charged == expected, f"P4: {name} was charged {charged}, expected {expected}")
+            if (quota := self.model.quotas.get(name)) is not None:
+                # Open; see journal/bug-quota-exceeded-after-rollback.md.
+                limit = quota + self.model.deferred_quota_charges[name]
+                require(charged <= limit, f"P4: {name} ends with {charged} of the quota {quota}")
 
     def _check_releases_were_recovered(self):
         machine = self._world.coordinator.get_leader().application.machine

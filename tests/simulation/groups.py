@@ -212,6 +212,8 @@ class CoordinatorGroup(Group):
 
     def inspect_command(self, application, command):
         entry, world, machine = commands.decode_entry(command), self.world, application.machine
+        for model in world.models.values():
+            model.last_attempt = machine.state.last_attempt
         # First, because a reader may already have the document, and a damaged roster would raise.
         outcomes = entry.entries if isinstance(entry, commands.CloseBatch) else [entry]
         for item in outcomes:
@@ -268,9 +270,8 @@ class CoordinatorGroup(Group):
                 network_id, list(map(get_statistic_id, release.definitions))
             )
             if release_id not in model.releases and release_id not in machine.state.requests:
-                model.check_recovery(
-                    release_id, release.document, release.analyst, release.earlier_payers
-                )
+                payers = (release.analyst, release.earlier_payers)
+                model.check_recovery(release_id, release.document, *payers, release.attempt)
 
     def _record_settlement(self, state, archive, entry):
         for number, is_charged in entry.outcomes.items():
@@ -284,6 +285,6 @@ class CoordinatorGroup(Group):
             if is_charged:
                 # `check_recovery` independently requires every quota charge that was lost.
                 if may_have_lost_quota_charge(state, number):
-                    model.sites[entry.site].record_unpublished_charges(draws)
+                    model.sites[entry.site].record_unpublished_charges(draws, model.last_attempt)
                 model.sites[entry.site].recorded_draws |= draws
                 self.world.counters["charge of a dropped site settled"] += 1

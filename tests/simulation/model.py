@@ -91,10 +91,12 @@ class SiteModel:
         self.possible_payers = defaultdict(set)
         self.unpublished_draws = set()  # Of the attempts that were aborted after a commit call.
         self.recorded_draws = set()  # The coordinator's log charged them.
+        self.recorded_draws_at_backup = set()  # Set by the coordinator's rollback.
         self.quota_draws = set()  # It charged an analyst's quota for them too.
         self.lost_quota_draws = set()  # Only the entries that its rollback lost did so.
         # A refusal or a settlement has charged them. They cost quota only once they are recovered.
         self.deferred_draws = set()
+        self.deferral_numbers = {}  # By deferred draw: the log's last attempt at its deferral.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.
         self.undecidable_draws = set()
         self.opened_draws = set()  # Of settled attempts that every site had committed.
@@ -143,8 +145,9 @@ class SiteModel:
         """Return the draws that stay charged. A restore can refund one that stayed sealed."""
         return self.sent_draws & self.recorded_draws if self.is_rolled_back else self.sent_draws
 
-    def record_unpublished_charges(self, draws):
+    def record_unpublished_charges(self, draws, last_attempt):
         self.deferred_draws |= draws - self.recorded_draws
+        self.deferral_numbers |= dict.fromkeys(draws - self.recorded_draws, last_attempt)
         self.recorded_draws |= draws
 
     def get_cost(self, draws):
@@ -198,6 +201,7 @@ class Model:
         self._scheduler, self._counters = scheduler, counters
         self.active_rosters = []  # In order, as of the last entry of the coordinator's log.
         self.closed_numbers = set()
+        self.last_attempt = 0  # In that log.
         self.schema_version = self.restored_schema_version = 1  # In that log, and in its backup.
         self.rollback_count = 0  # Of the coordinator.
         self.backup_ms = self.rollback_ms = inf  # Of the coordinator.
@@ -219,6 +223,7 @@ class Model:
         self.has_pooled_requests = False
         self.site_quota_charges = defaultdict(Decimal)  # By analyst and site.
         self.quota_charges = defaultdict(Decimal)  # By analyst: the most at any one site.
+        self.deferred_quota_charges = defaultdict(Decimal)  # By analyst: the sum over all sites.
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self.settled_numbers = set()  # Of the attempts whose abort was sent to a dropped site.
@@ -279,6 +284,7 @@ class Model:
         for name, site in self.sites.items():
             site.lost_quota_draws = site.quota_draws - draws[name][1]
             site.recorded_draws, site.quota_draws, site.deferred_draws = draws[name]
+            site.recorded_draws_at_backup = site.recorded_draws.copy()
         for attempt in self.attempts.values():
             # A site's own abort of a closed attempt can follow a commit that was still in transit.
             for name in attempt.commit_sites - attempt.outcomes.keys():
@@ -515,8 +521,10 @@ class Model:
         is_within_quota = quota is None or charged <= quota
         require(is_within_quota, f"P4: {analyst} spent {charged} of the quota {quota}")
 
-    def check_recovery(self, release_id, stored_document, analyst, earlier_payers):
+    def check_recovery(self, release_id, stored_document, analyst, earlier_payers, number):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
+        numbers = [item.call.attempt for item in attempts]
+        require(number in (0, *numbers), f"P4: a release of {numbers} is recovered as {number}")
         commit_sites = set().union(*(item.commit_sites for item in attempts))
         attempts = [item for item in attempts if item.is_unanimous()]
         require(attempts, "P1: a release was recovered that no attempt had saved")
@@ -529,7 +537,10 @@ class Model:
         for name in attempt.snapshots:
             site = self.sites[name]
             for draw in attempt.get_draws(name) - (site.recorded_draws - site.deferred_draws):
-                payer = payers_by_draw.get((name, get_statistic_id(draw[1])), analyst)
+                payer = payers_by_draw.get(key := (name, get_statistic_id(draw[1])), analyst)
+                is_free = draw in site.deferred_draws and number > site.deferral_numbers[draw]
+                if is_free and key not in payers_by_draw:
+                    continue  # `unpaid` shows if a lost entry had charged a quota for it.
                 payers = sorted(site.possible_payers[draw])
                 require(payer in payers, f"P4: {payer!r} pays at {name} for a draw of {payers}")
                 self._charge_quota(payer, name, {draw})
@@ -576,10 +587,12 @@ class Model:
             self._charge_quota(analyst, name, draws)
             site.recorded_draws |= draws
         else:
-            site.record_unpublished_charges(draws)
+            site.record_unpublished_charges(draws, self.last_attempt)
 
     def _charge_quota(self, analyst, site, draws):
         self._counters["deferred quota charged"] += bool(draws & self.sites[site].deferred_draws)
+        cost = self.sites[site].get_cost(draws & self.sites[site].deferred_draws)
+        self.deferred_quota_charges[analyst] += cost
         self.sites[site].deferred_draws -= draws
         self.sites[site].quota_draws |= draws
         for draw in draws:  # A recovery may repeat this charge.
@@ -632,7 +645,7 @@ class Model:
         self._counters["charge kept after a refusal"] += bool(charged_sites)
         for site in charged_sites:
             new_draws = attempt.get_draws(site) - self.sites[site].recorded_draws
-            self.sites[site].record_unpublished_charges(new_draws)
+            self.sites[site].record_unpublished_charges(new_draws, self.last_attempt)
             if is_readmitted:  # The request stays open, so it pays now.
                 self._charge_quota(attempt.call.analyst, site, new_draws)
 
@@ -652,7 +665,7 @@ class Model:
             is_paid = attempt.in_doubt_sites <= set(charged_sites)
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
         if any(map(self._are_lost_rows_withdrawn, saved_attempts)):
-            return
+            return self._check_charged_sites(attempt, charged_sites)
         # With no record and no other site to ask, a site must assume that its values were read.
         is_undecidable = not self.are_commits_recorded and all(
             self.sites[site].is_rolled_back for site in attempt.snapshots
@@ -660,13 +673,17 @@ class Model:
         is_free = not charged_sites or is_undecidable
         require(is_free, f"P4: the refused attempt {number} cost {charged_sites}")
         for other in saved_attempts:
-            has_rollback = any(self.sites[site].is_rolled_back for site in other.snapshots)
+            has_rollback = any(self._may_have_lost(site, other) for site in other.snapshots)
             is_vote_lost = has_rollback and not other.is_commit_sent
             require(is_vote_lost, f"P2: attempt {number} was refused after every yes")
 
     def _are_lost_rows_withdrawn(self, attempt):
         """Return whether a site lost its draws in a rollback, and may not compute them again."""
-        return any(self.sites[site].is_rolled_back for site in attempt.retired_sites)
+        return any(self._may_have_lost(site, attempt) for site in attempt.retired_sites)
+
+    def _may_have_lost(self, name, attempt):
+        """A rollback loses nothing of an attempt that started after the site's restore."""
+        return not self.sites[name].is_complete(attempt.started_ms)
 
     def check_settlement(self, site, number, roster, draws, is_charged):
         """A dropped site pays if its values could be opened, and is refunded if another site of

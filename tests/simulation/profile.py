@@ -261,6 +261,8 @@ PRESETS = {
     },
     "lost_charges": _PROTOCOL
     | {"rollback_target": "coordinator", "query_count": 36, "reports_charges_first": True},
+    "lost_quotas": _PROTOCOL
+    | {"rollback_target": "coordinator", "query_count": 36, "quota_count": 4},
     "incarnations": _PROTOCOL
     | {
         "rollback_target": "coordinator",

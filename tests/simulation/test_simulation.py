@@ -111,6 +111,10 @@ def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
     assert run_passing_seeds(range(60), "coordinator_restores")["charge repaired"]
 
 
+def test_no_quota_is_overspent_between_a_rollback_and_its_repair():
+    assert run_passing_seeds(range(40), "lost_quotas")["quota withheld for lost charges"]
+
+
 @pytest.mark.parametrize("sites_per_slice", [1, followers.SITES_PER_SLICE])
 def test_swarm_keeps_every_promise_on_the_paths_of_a_large_network(monkeypatch, sites_per_slice):
     monkeypatch.setattr(followers, "MIN_DELEGATED_LOAD", 0)

@@ -338,6 +338,7 @@ class Status(Message, frozen=True, tag=2):
     rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
     is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
     confirmed_event_number: Number = 0  # The latest that any coordinator has acknowledged.
+    ledger_sequence: Number = 0  # Of the position at which `charged` was read.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

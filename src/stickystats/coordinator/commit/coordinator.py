@@ -35,6 +35,11 @@ from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
 from stickystats.coordinator.state.rollback import is_override_unrecorded
+from stickystats.coordinator.state.unrecovered_charges import (
+    measure_unrecovered_charges,
+    select_lower_amounts,
+)
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
@@ -402,14 +407,23 @@ class Coordinator:
 
     def _confirm_view(self, link: Link, status: messages.Status) -> None:
         """A status with the current rollback id was created after the rollback."""
-        state = self.machine.state
+        state, site = self.machine.state, link.name
+        is_outdated, logged = site in state.outdated_sites, state.unrecovered_charges.get(site, {})
+        position = state.sites[site].position
         if (
-            link.name in state.outdated_sites
-            and status.rollback_id == state.rollback_id
-            and status.is_position_checked
-            and link.take_log_credit(0, self._now_ms)
+            not (is_outdated or logged)
+            or status.rollback_id != state.rollback_id
+            or not status.is_position_checked
+            # The account can have later charges than `status`, which would hide lost ones.
+            or (position is not None and status.ledger_sequence < position.sequence)
         ):
-            self._propose(commands.ConfirmView(state.rollback_id, link.name, status.event_number))
+            return
+        amounts = measure_unrecovered_charges(state, site, status.charged)
+        if is_outdated or select_lower_amounts(logged, amounts) != logged:
+            charges = {name: format_amount(amount) for name, amount in amounts.items()}
+            entry = commands.ConfirmView(state.rollback_id, site, status.event_number, charges)
+            if link.take_log_credit(len(encode(entry)), self._now_ms):
+                self._propose(entry)
 
     def _acknowledge_all_sites(self) -> None:
         self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
@@ -436,6 +450,9 @@ class Coordinator:
                 page = replace(page, rollback_id=self.machine.state.rollback_id)
                 self._history_pages.append((peer, encode(page)))
 
+        # A repair ends with a query, and quotas are then exact before the site's next status.
+        if link.last_status is not None and link.name not in self.machine.state.outdated_sites:
+            self._confirm_view(link, link.last_status)
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1

@@ -57,6 +57,7 @@ class Link:
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
+    last_status: Status | None = None
     drifted_datasets: tuple[str, ...] = ()
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
     min_round_trip_ms: float = math.inf
@@ -110,7 +111,7 @@ class Link:
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
-        self.replicas[peer] = None
+        self.replicas[peer], self.last_status = None, status
         return True
 
     def get_status_delay_ms(self, now_ms: float) -> int:

@@ -368,6 +368,7 @@ class ReleaseRecovery:
                 lost.list_restrictions(),
                 inherited_contexts=self._list_possible_contexts(lost),
                 earlier_payers=self._list_earlier_payers(lost),
+                attempt=min(commit.attempt for commit in lost.commits.values()),
             )
             for lost, document in zip(batch, documents, strict=True)
             if document

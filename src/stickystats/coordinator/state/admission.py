@@ -50,6 +50,10 @@ from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
 from stickystats.coordinator.state.settlement import record_void_attempts
 from stickystats.coordinator.state.supersession import Supersession
+from stickystats.coordinator.state.unrecovered_charges import (
+    get_unrecovered_amount,
+    is_report_missing,
+)
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
@@ -63,6 +67,10 @@ LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
 STALE_SCHEMA = "stale_schema"
 # The same call is sent again after these, and must then be decided again.
 RETRYABLE_CODES = (STALE_SCHEMA, "rate_limited", "unavailable")
+UNRECOVERED_CHARGES_DETAIL = (
+    ", but releases that the coordinator's rollback lost may have spent that; send the request "
+    "again once the stewards have run `stickystats cluster reconcile --repair`"
+)
 
 
 class Admission:
@@ -227,8 +235,8 @@ class Admission:
                 self._refuse_request(request, entry.refusal)
         self.retry_waiting(request.dataset)
 
-    def save_recovered_release(self, request: Request, document: bytes) -> None:
-        """Save a release that every site had committed, and that a rollback lost here."""
+    def save_recovered_release(self, request: Request, document: bytes, attempt: int) -> None:
+        """Save a release that every site had committed in `attempt`, and that a rollback lost."""
         pending = self._state.requests.get(request.release_id)
         if pending is not None and has_lost_outcome(self._state, self._archive, pending):
             if pending.attempt:
@@ -236,7 +244,7 @@ class Admission:
             self.queue.remove_request(pending)
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if not is_saved and request.release_id not in self._state.requests:
-            self.ledger.charge_deferred_quota(request)
+            self.ledger.charge_deferred_quota(request, attempt)
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
@@ -327,15 +335,20 @@ class Admission:
         """Return the first requester whose quota fits now. Raise `Refused` if none ever can."""
         quotas, dataset, shortfalls = self.ledger.quotas, request.dataset, []
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
+        sites = demand.quota.sites
+        is_unreported = is_report_missing(self._state, sites)
+        unrecovered = 0 if is_unreported else get_unrecovered_amount(self._state, dataset, sites)
         for requester in request.requesters:
             analyst = requester.analyst
             total = quotas.get_total(analyst, dataset)
             if total is None or not demand.quota.get_maximum():
                 return requester
             charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
-            if cost <= total - charged - quotas.get_account(analyst, dataset).reserved:
+            remaining = total - charged - unrecovered
+            reserved = quotas.get_account(analyst, dataset).reserved
+            if cost <= remaining - reserved and not is_unreported:
                 return requester
-            if cost > total - charged:
+            if cost > remaining:
                 shortfalls.append((max(0, total - charged), cost, analyst))
         if len(shortfalls) < len(request.requesters):
             return None
@@ -343,6 +356,7 @@ class Admission:
             {
                 analyst: f"needs {self._state.datasets[dataset].unit} {format_amount(cost)}, "
                 f"the analyst's quota has {format_amount(remaining)} left"
+                + (UNRECOVERED_CHARGES_DETAIL if cost <= remaining else "")
                 for remaining, cost, analyst in sorted(shortfalls, reverse=True)
             }
         )

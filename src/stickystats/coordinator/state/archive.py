@@ -346,13 +346,14 @@ class Archive:
     def put_quota_charges(self, analyst: str, dataset: str, charges: dict[str, int]) -> None:
         self._records.put(_get_quota_charges_key(analyst, dataset), msgspec.json.encode(charges))
 
-    def put_deferred_quota(self, draw: tuple[str, str, str, bytes]) -> None:
+    def put_deferred_quota(self, draw: tuple[str, str, str, bytes], last_attempt: int) -> None:
         """Mark a charge that cost no quota. `draw` is (dataset, site, snapshot, statistic id)."""
-        self._records.put(_get_deferred_quota_key(*draw), b"\x01")
+        self._records.put(_get_deferred_quota_key(*draw), last_attempt.to_bytes(8))
 
-    def clear_deferred_quota(self, draw: tuple[str, str, str, bytes]) -> bool:
-        """Return whether `draw` was marked."""
-        if is_marked := bool(self._records.get(key := _get_deferred_quota_key(*draw))):
+    def clear_deferred_quota(self, draw: tuple[str, str, str, bytes], attempt: int = 0) -> bool:
+        """Return whether `draw` had a mark whose `last_attempt` is at least `attempt`."""
+        record = self._records.get(key := _get_deferred_quota_key(*draw)) or b""
+        if is_marked := bool(record) and attempt <= int.from_bytes(record):
             self._records.put(key, b"")
         return is_marked
 

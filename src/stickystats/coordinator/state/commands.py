@@ -280,6 +280,7 @@ class RecoveredRelease(Message, frozen=True):
     inherited_contexts: tuple[tuple[int, int], ...] = ()  # As in `Archive`.
     # The site, drawn statistic id and analyst of each draw that another analyst committed first.
     earlier_payers: tuple[tuple[str, bytes, str], ...] = ()
+    attempt: int = 0  # The lowest number under which a site has committed it, or 0 if unknown.
 
 
 class RecoverReleases(Message, frozen=True, tag=45):
@@ -448,11 +449,15 @@ class CheckSite(Message, frozen=True, tag=51):
 
 
 class ConfirmView(Message, frozen=True, tag=58):
-    """The site's latest event was `event_number` after it had learned of `rollback_id`."""
+    """The site's latest event was `event_number` after it had learned of `rollback_id`.
+
+    Further entries for the same site and `rollback_id` can only lower its `unrecovered_charges`.
+    """
 
     rollback_id: bytes
     site: str
     event_number: int
+    unrecovered_charges: dict[str, str] = msgspec.field(default_factory=dict)  # By dataset.
 
 
 class ContinueSweeps(Message, frozen=True, tag=60):

@@ -163,10 +163,15 @@ class Ledger:
         for key, (sites, _) in self._list_uncharged_costs(request, network).items():
             for site in sites:
                 snapshot = network.snapshots_by_site[site]
-                self._archive.put_deferred_quota((request.dataset, site, snapshot, key))
+                self._archive.put_deferred_quota(
+                    (request.dataset, site, snapshot, key), self._state.last_attempt
+                )
 
-    def charge_deferred_quota(self, request: Request) -> None:
-        """Call for a recovered or republished release, before its other draws are charged."""
+    def charge_deferred_quota(self, request: Request, attempt: int = 0) -> None:
+        """Call for a recovered or republished release, before its other draws are charged.
+
+        If its lost `attempt` started after a deferral, that draw was free for it, and stays so.
+        """
         network = self._archive.get_network(request.network_snapshot_id)
         costs: Counter[str] = Counter()
         for key, (sites, cost) in list_draws(request, network.record.sites).items():
@@ -174,7 +179,8 @@ class Ledger:
                 continue  # Avoids one read per site.
             for site in sites:
                 snapshot = network.snapshots_by_site[site]
-                if self._archive.clear_deferred_quota((request.dataset, site, snapshot, key)):
+                draw = (request.dataset, site, snapshot, key)
+                if self._archive.clear_deferred_quota(draw, attempt):
                     costs[site] += cost
         if costs:
             self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))

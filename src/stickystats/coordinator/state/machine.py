@@ -144,6 +144,7 @@ class CoordinatorMachine:
                 cold_start.check_site(self.state, entry)
             case commands.ConfirmView():
                 confirm_view(self.state, entry)
+                self.admission.retry_waiting()
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)
@@ -287,7 +288,7 @@ class CoordinatorMachine:
             ):
                 self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
             self.admission.ledger.charge_earlier_payers(request, release.earlier_payers)
-            self.admission.save_recovered_release(request, release.document)
+            self.admission.save_recovered_release(request, release.document, release.attempt)
 
     def _list_drained_names(
         self, entry: commands.RecordSiteEvent | commands.ActivateRosters

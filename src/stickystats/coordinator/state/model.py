@@ -341,6 +341,7 @@ class CoordinatorState(msgspec.Struct):
     last_cold_start_attempt: int = 0
     # Those that were open at a rollback or a cold start. Lost entries can have published them.
     reopened_attempts: dict[int, None] = {}
+    unrecovered_charges: dict[str, dict[str, int]] = {}  # By site, then dataset; see that module.
 
     def predates_rollback(self, request: Request) -> bool:
         """Return whether entries that a rollback lost can have ended `request`."""

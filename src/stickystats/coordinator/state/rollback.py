@@ -11,6 +11,8 @@ from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.revocations import track_revocations
 from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.coordinator.state.sites import remove_site
+from stickystats.coordinator.state.unrecovered_charges import select_lower_amounts
+from stickystats.privacy.amounts import parse_amount
 from stickystats.query.identity import hash_fields
 
 
@@ -101,12 +103,18 @@ def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
 
 
 def confirm_view(state: CoordinatorState, entry: ConfirmView) -> None:
-    if (
-        entry.rollback_id == state.rollback_id
-        and entry.site in state.outdated_sites
-        and entry.event_number <= state.sites[entry.site].event_number
-    ):
+    if entry.rollback_id != state.rollback_id:
+        return
+    amounts = {name: parse_amount(item) for name, item in entry.unrecovered_charges.items()}
+    if entry.site not in state.outdated_sites:
+        amounts = select_lower_amounts(state.unrecovered_charges.get(entry.site, {}), amounts)
+    elif entry.event_number <= state.sites[entry.site].event_number:
         state.outdated_sites.remove(entry.site)
+    else:
+        return
+    state.unrecovered_charges[entry.site] = amounts
+    if not amounts:
+        del state.unrecovered_charges[entry.site]
 
 
 def get_last_uncertain_attempt(state: CoordinatorState) -> int:

@@ -78,6 +78,7 @@ class Reporter:
             cold_start_id=self._cold_start_id,
             rollback_id=state.coordinator_rollback_id,
             is_position_checked=is_checked,
+            ledger_sequence=machine.audit.get_position().sequence,
             confirmed_event_number=state.confirmed_event_number,
             drifted_datasets=tuple(
                 name for name, item in state.datasets.items() if item.drifted_hosts
