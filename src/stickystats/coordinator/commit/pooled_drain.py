@@ -137,7 +137,8 @@ class PooledDrain:
         elapsed_ms, drain.update_ms = now_ms - drain.update_ms, now_ms
         # A late site delays every attempt of its roster, so the oldest one stands for all.
         oldest = _list_oldest_requests(self._committed)
-        oldest += filter(self._needs_verification, _list_oldest_requests(self._unverified))
+        unverified = _list_oldest_requests(self._unverified)
+        oldest += [it for it in unverified if self._needs_verification(it, sites)]
         requests = [it for it in oldest if it.dataset == dataset and self._loses_site(it, sites)]
         links = {link for request in requests for link in self._get_links(request)}
         down_sites = {link.name for link in links if not link.is_up(now_ms)}
@@ -149,8 +150,10 @@ class PooledDrain:
             drain.deadline_ms += elapsed_ms
         return not requests or now_ms >= drain.deadline_ms
 
-    def _needs_verification(self, request: Request) -> bool:
+    def _needs_verification(self, request: Request, remaining_sites: frozenset[str]) -> bool:
         state = self._machine.state
+        if remaining_sites.isdisjoint(link.name for link in self._get_links(request)):
+            return False  # No site would be charged for both it and its successor.
         if has_lost_outcome(state, self._machine.archive, request):
             return False  # A site has unpinned its roster, so it can never finish.
         is_uncertain = request.attempt <= get_last_uncertain_attempt(state)
