@@ -232,3 +232,19 @@ def test_order_of_amounts_and_translated_months_is_refused(load_query, values):
     sql = "SELECT id, v = max(v) OVER () AS x FROM t"
     with pytest.raises(LoadError, match="compares or sorts it"):
         load_query(sql, test_sql_misreads.create_table(values), FLAG)
+
+
+@pytest.mark.parametrize(
+    ("template", "time_format"),
+    [
+        ("3/13/2024 {}:30", "%m/%d/%Y %H:%M"),
+        ("2024-03-13 {:02}:30:00+00", "%Y-%m-%d %H:%M:%S%z"),
+        ("13MAR2024:{:02}:30:00", "%d%b%Y:%H:%M:%S"),
+    ],
+)
+def test_advice_for_timestamps_keeps_the_time_of_day(load_query, template, time_format):
+    files = {"t.csv": f"id,taken,v\n1,{template.format(8)},250\n1,{template.format(17)},100\n"}
+    sql = "SELECT id, arg_max(v, {}) AS x FROM t GROUP BY id"
+    with pytest.raises(LoadError, match=r"; use strptime\(taken, FORMAT\)"):
+        load_query(sql.format("taken"), files, INTEGER)
+    assert load_query(sql.format(f"strptime(taken, '{time_format}')"), files, INTEGER) == [100]

@@ -15,6 +15,7 @@ from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_dig
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser, describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
+from stickystats.store.ingest.sql.null_markers import MarkerChecker
 from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
@@ -63,6 +64,7 @@ class QueryAnalysis:
         self._checker = TextChecker(
             facts, QueryInference(facts, options), schema.key if schema else ""
         )
+        self._marker_checker = MarkerChecker(views, facts, options)
         self._parsed_origins: dict[Column, Origins] = {}
 
     @property
@@ -86,6 +88,7 @@ class QueryAnalysis:
         self._check_precision(self._value_tracer.integer_origins)
         for use in () if self._options.rebinding_markers else uses:
             self._checker.check_use(use)
+            self._marker_checker.record_use(use)
             if use.kind == "null":
                 self._null_tested_texts |= use.origins
             elif use.kind == "constant":
@@ -153,12 +156,13 @@ class QueryAnalysis:
         return tokens
 
     def check_null_tests(self) -> None:
-        """No token applies to a column of the key's name, so `IS NULL` would miss it."""
+        """`IS NULL` misses a token in a column of the key's name, and an undeclared marker."""
         for cleaner, text in self._list_unnamed_tokens(self._null_tested_texts):
             raise LoadError(
                 f"{cleaner.source.name}, column {cleaner.header!r}: the query tests it for "
                 f"NULL, but {describe_key_token(text)}"
             )
+        self._marker_checker.check_uses(self.get_constants)
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""

@@ -28,6 +28,7 @@ from stickystats.store.ingest.sql.text_formats import (
     get_date_format,
     get_shape,
     has_dates,
+    has_times,
     is_number_changed,
 )
 from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_order_safe
@@ -112,6 +113,11 @@ class TextChecker:
                 function = "parse_date"
             arguments = column.name + ", FORMAT" * (function == "strptime")
             advice = f"use {function}({arguments})" if function else "extract and parse its numbers"
+            if function == "parse_date" and has_times(self._facts.get_examples(column)):
+                advice = (
+                    f"use strptime({column.name}, FORMAT) to keep its time of day, or {advice} "
+                    "to drop the time"
+                )
             if use.kind == "pattern" and not self._has_dates(columns):
                 advice = "match that spelling too, or use lower or replace to unify the spellings"
             raise LoadError(

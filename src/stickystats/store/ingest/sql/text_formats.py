@@ -43,6 +43,11 @@ def has_dates(texts: Collection[str]) -> bool:
     return 2 * sum(map(_may_be_date, numbered)) > len(numbered)
 
 
+def has_times(texts: Collection[str]) -> bool:
+    """Return whether a date in `texts` has a time of day."""
+    return any(spelling.remove_time(it) != it.lower() for it in texts)
+
+
 def _may_be_date(text: str) -> bool:
     if text.isdigit():
         return text.startswith(("19", "20")) and bool(spelling.parse_date(text))

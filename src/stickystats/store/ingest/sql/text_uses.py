@@ -21,6 +21,7 @@ from stickystats.store.ingest.sql.origins import (
     get_function_name,
     get_input_columns,
     get_type,
+    is_computed,
     iterate_operands,
     list_text_constants,
 )
@@ -73,6 +74,7 @@ _PERIOD_START_INDEXES = {
     "COMPARE_GREATERTHAN": 0,
 }
 _MATCHING_NODES = ("COMPARE_EQUAL", "COMPARE_IN", "COMPARE_NOT_DISTINCT_FROM")
+_NULL_TESTS = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
 # `E11` or `250.0`, but not the missing-value code `9999`.
@@ -93,7 +95,8 @@ Columns = list[Origins] | None  # An operator's output. With None, any input may
 
 @dataclass(frozen=True)
 class TextUse:
-    kind: str  # order, equality, cast, substring, pattern, null, constant, other, or a parsed type.
+    # order, equality, cast, substring, pattern, null, presence, constant, other, or a parsed type.
+    kind: str
     origins: Origins
     target_type: Node | None = None  # Of a cast.
     is_comparison: bool = False  # As opposed to sorting or grouping the values of one expression.
@@ -357,6 +360,7 @@ class PlanTracer:
         origins = Origins().union(*operands)
         is_list_search = function == "contains" and get_type(node["children"][0])["id"] != "VARCHAR"
         is_distinct = node.get("distinct") or node.get("aggregate_type") == "DISTINCT"
+        self._add_presence_tests(node, operands)
         if function in PARSED_TYPES:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
@@ -376,7 +380,7 @@ class PlanTracer:
             self._uses.append(TextUse("substring", operands[0]))
             if function.startswith("regexp_extract"):
                 self._add_pattern("regexp_matches", operands)
-        elif kind in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
+        elif kind in (*_NULL_TESTS, "OPERATOR_COALESCE"):
             self._uses.append(TextUse("null", origins, is_comparison=kind != "OPERATOR_COALESCE"))
         elif _PATTERN_FUNCTION.fullmatch(function):
             is_constant_like = function in ("~~", "~~*") and not get_input_columns(operands[1])
@@ -399,6 +403,17 @@ class PlanTracer:
             or PRESERVING_FUNCTION.fullmatch(function)
         ):
             self._uses.append(TextUse("other", origins, function=function))
+
+    def _add_presence_tests(self, node: Node, operands: list[Origins]) -> None:
+        """Record each text operand for which the result of `node` depends on whether it is NULL."""
+        kind = node.get("type")
+        if kind == "OPERATOR_COALESCE":
+            operands = [Origins() if is_computed(it) else it for it in operands[:-1]]
+        elif kind not in _NULL_TESTS and get_function_name(node) != "count":
+            return
+        for child, origins in zip(iterate_operands(node), operands, strict=False):
+            if get_type(child)["id"] == "VARCHAR":
+                self._uses.append(TextUse("presence", origins))
 
     def _add_pattern(self, function: str, operands: list[Origins]) -> None:
         function = function.removeprefix("!").removeprefix("not_")

@@ -1,0 +1,87 @@
+"""Refusing a query that takes a marker such as `NULL`, for which no `--null` exists, as a value."""
+
+import shlex
+from collections.abc import Callable, Mapping
+
+from stickystats.query.codes import COMMON_NULL_TOKENS, is_null_token
+from stickystats.store.ingest.spelling import fold_name, has_digit
+from stickystats.store.ingest.sql.facts import InputFacts
+from stickystats.store.ingest.sql.origins import InputColumn, apply_steps, get_input_columns
+from stickystats.store.ingest.sql.staging import StagedView
+from stickystats.store.ingest.sql.text_formats import has_dates
+from stickystats.store.ingest.sql.text_uses import TextUse
+from stickystats.store.options import LoadError, LoadOptions
+
+# Exporters write these in columns of words too, in which `None`, `-` and sodium's `Na` are values.
+_EXPORTER_MARKERS = {"NULL", "null", "(null)", "\\N", "NA", "<NA>", "NaN", "nan", "NaT", "#N/A"}
+_MARKER_QUERY = r"""
+    SELECT list(value) FILTER (list_contains($tokens, lower(value))),
+           bool_or(NOT list_contains($tokens, lower(value)) AND NOT regexp_matches(value, '\d'))
+    FROM texts
+"""
+
+
+class MarkerChecker:
+    def __init__(
+        self, views: Mapping[str, StagedView], facts: InputFacts, options: LoadOptions
+    ) -> None:
+        self._views = views
+        self._facts = facts
+        self._exact_names = set(map(fold_name, options.exact_spelling_columns))
+        self._markers: dict[InputColumn, tuple[set[str], bool]] = {}
+        self._uses: list[TextUse] = []
+
+    def record_use(self, use: TextUse) -> None:
+        is_comparison = use.kind == "equality" and use.is_comparison
+        if use.kind == "presence" or (is_comparison and (not use.literals or "" in use.literals)):
+            self._uses.append(use)
+
+    def check_uses(self, get_constants: Callable[[str], Mapping[str, set[str]]]) -> None:
+        """Raises LoadError. `get_constants` returns the texts compared with a view's columns."""
+        for use in self._uses:
+            is_join = use.kind == "equality" and not use.literals
+            columns = get_input_columns(use.origins)
+            markers = []
+            for column in () if is_join and len(columns) < 2 else columns:
+                constants = get_constants(column.view).get(column.name, set())
+                texts = self._list_markers(column, set(map(str.lower, constants)), is_join)
+                markers += [(text, column) for text in texts]
+            for text, column in markers:
+                if not is_join or [it for it, _ in markers].count(text) > 1:
+                    effect = "match with itself" if is_join else "count as present"
+                    raise LoadError(
+                        f"column {column.name!r} of {column.view} has the text {text!r}, which the "
+                        f"query would {effect}; if it marks a missing value, pass --null {text!r}, "
+                        f"and if it is a value, pass --exact-spelling {shlex.quote(column.name)}"
+                    )
+
+    def _list_markers(self, column: InputColumn, constants: set[str], is_join: bool) -> list[str]:
+        """Return the markers that reach the use, unless the query or an option has a reading."""
+        texts, has_words = self._find_markers(column.remove_steps())
+        if fold_name(column.name) in self._exact_names or (has_words and is_join):
+            return []
+        texts = texts & _EXPORTER_MARKERS if has_words else texts
+        for cleaner in self._views[column.view].cleaners[column.name]:
+            texts = texts - cleaner.key_tokens  # `QueryAnalysis` checks these.
+            if declared := cleaner.column:
+                values = set(map(str.lower, declared.values))
+                texts = {
+                    it for it in texts if is_null_token(declared, it) and it.lower() not in values
+                }
+        return [
+            text
+            for text in sorted(texts)
+            if text.lower() not in constants
+            and text.lower() in map(str.lower, apply_steps(column, text))
+        ]
+
+    def _find_markers(self, column: InputColumn) -> tuple[set[str], bool]:
+        """Return the possible markers in `column`, and whether it is a column of words."""
+        if column not in self._markers:
+            examples = self._facts.get_examples(column)
+            row = None
+            if not all(map(has_digit, examples)):
+                row = self._facts.query_texts(_MARKER_QUERY, [column], tokens=[*COMMON_NULL_TOKENS])
+            texts, has_words = row or ((), False)
+            self._markers[column] = set(texts or ()), has_words and not has_dates(examples)
+        return self._markers[column]

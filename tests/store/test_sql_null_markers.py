@@ -1,0 +1,66 @@
+"""A marker of a missing value without a `--null` option is not counted as a value."""
+
+import pytest
+
+from stickystats.store.options import LoadError
+from tests.store import test_sql_misreads
+from tests.store.test_sql_misreads import create_table
+
+load_query = test_sql_misreads.load_query
+
+FLAG_QUERY = "SELECT id, coalesce({}, false)::INT AS x FROM t"
+
+
+@pytest.mark.parametrize(
+    ("value", "marker"), [("2023-05-01", "NULL"), ("2023-05-01", "."), ("sepsis", "NA")]
+)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "v IS NOT NULL",
+        "NOT upper(trim(v)) IS NULL",
+        "v <> ''",
+        "coalesce(v, 'alive') <> 'alive'",
+        "count(v) OVER (PARTITION BY id) = 1",
+    ],
+)
+def test_undeclared_marker_is_not_present(load_query, condition, value, marker):
+    sql, files = FLAG_QUERY.format(condition), create_table([value, marker])
+    with pytest.raises(LoadError, match=f"pass --null '{marker}'.*--exact-spelling v"):
+        load_query(sql, files)
+    assert load_query(sql, files, null_tokens=(marker,)) == [10, 0]
+    assert load_query(sql, files, exact_spelling_columns=("v",)) == [10, 10]
+
+
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("v IS NOT NULL", ["None", "", "Public"]),
+        ("v IS NOT NULL", ["Na", "", "K"]),
+        ("v IS NOT NULL", ["-", "", "+"]),
+        ("v IS NOT NULL", ["negative", "", "7.5"]),
+        ("nullif(v, 'NULL') IS NOT NULL", ["2023-05-01", "NULL"]),
+        ("v IS NOT NULL AND lower(v) <> 'null'", ["2023-05-01", "NULL"]),
+        ("v NOT IN ('', 'NA')", ["2023-05-01", "NA"]),
+        ("replace(v, 'NULL', '') <> ''", ["sepsis", "NULL"]),
+        ("try_cast(v AS DATE) IS NOT NULL", ["2023-05-01", "NULL"]),
+        ("v = 'sepsis'", ["sepsis", "NULL"]),
+    ],
+)
+def test_value_or_handled_marker_needs_no_option(load_query, condition, values):
+    assert load_query(FLAG_QUERY.format(condition), create_table(values))[:2] == [10, 0]
+
+
+def test_declared_category_value_is_no_marker(load_query):
+    sql, files = "SELECT id, coalesce(x, 'EU') AS x FROM t", {"t.csv": "id,x\n1,NA\n2,\n"}
+    assert load_query(sql, files, 'type = "category", values = ["EU", "NA"]') == [1, 0]
+
+
+def test_undeclared_marker_is_not_joined_with_itself(load_query):
+    sql = "SELECT id, count(cost) AS x FROM t LEFT JOIN d USING (v) GROUP BY id"
+    files = create_table(["71", "NULL"]) | {"d.csv": "v,cost\n71,5\n"}
+    assert load_query(sql, files) == [10, 0]
+    files["d.csv"] += "NULL,6\n"
+    with pytest.raises(LoadError, match="would match with itself"):
+        load_query(sql, files)
+    assert load_query(sql, files, null_tokens=("NULL",)) == [10, 0]
