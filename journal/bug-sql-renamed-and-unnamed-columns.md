@@ -12,5 +12,5 @@ column shifted positional aliases and changed `DISTINCT *`.
 
 **Test.** `tests/store/test_sql_inputs.py`.
 
-**Cost.** A bound plan has no `*`, so the check reads the query's tokens. It cannot see a pattern that a macro or
-a concatenation computes. [Later fixes](bug-sql-unchecked-expressions.md) cover variables and trailing columns.
+**Cost.** A bound plan has no `*`, so the check reads the query's tokens. It checks each string of a computed
+pattern separately. [Later fixes](bug-sql-unchecked-expressions.md) cover variables, macros and trailing columns.

@@ -9,8 +9,8 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `sty 24` sorted after `lut 24`. | Months were recognised from a list. | A column of 2 to 12 words before two digits is not ordered. |
-| `COLUMNS(getvariable('p'))` missed a renamed column. | Only strings within `COLUMNS` were patterns. | The strings of `SET` statements then are too. |
+| `sty 24` sorted after `lut 24`. | Months were recognised from a list. | A column of 2 to 12 words before two digits is not ordered, nor is one of English months. |
+| `COLUMNS(getvariable('p'))` missed a renamed column. | Only strings within `COLUMNS` were patterns. | The strings of `SET` statements then are too, as are those of a macro that it calls. |
 | `DISTINCT *` merged rows that differ in a last column without a header. | It was taken for a trailing delimiter. | The file is read to see whether it has text there. |
 | `sum(v)` beside `max(ward = 'Total')` added the subtotal. | Any comparison stated the label's reading. | Beside an unconditional `sum`, `count` or `avg`, the label is checked as a phrase is. |
 | `regexp_replace` and `replace` missed `E119` for `E11.9`. | Their patterns were not checked. | They are, if they replace a code with other text than a spelling of it. |

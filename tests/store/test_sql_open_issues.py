@@ -94,6 +94,19 @@ MISREAD_CASES = {
         (),
         [3, 4],
     ),
+    "month_names_without_a_year": (
+        "SELECT id, arg_max(v, period) AS x FROM t GROUP BY id",
+        {"t.csv": "id,period,v\n1,January,5\n1,February,9\n"},
+        (),
+        [9],
+    ),
+    "columns_pattern_in_macro": (
+        "CREATE MACRO pattern() AS '^Dx'; SELECT 1 AS id, len([*COLUMNS(pattern())]) "
+        'AS x FROM t WHERE "Dx 1" IS NOT NULL',
+        {"t.csv": "id,Dx 1,Dx 2\n1,7,8\n"},
+        (),
+        [2],
+    ),
     "replace_misses_a_spelling": (
         FLAG_QUERY.format("replace(v, 'E11.9', 'diabetes') = 'diabetes'"),
         {"t.csv": "id,v\n1,E11.9\n2,E119\n"},
@@ -225,6 +238,8 @@ def test_systolic_pressure_is_no_subtotal(tmp_path):
         ("v = (SELECT max(v) FROM t)", "Ward 23|Ward 14"),
         ("v = (SELECT max(v) FROM t)", "Metformin 500|Lisinopril 10"),
         ("v = (SELECT max(v) FROM t)", "ICU12|CCU14"),
+        ("v = (SELECT max(v) FROM t)", "Zoe|April"),
+        ("v = (SELECT max(v) FROM t)", "May|"),
         ("v LIKE 'N%'", "NB|NA"),
         ("v NOT LIKE 'NA'", "CL|NA"),
         ("NOT (v LIKE 'NA')", "CL|NA"),

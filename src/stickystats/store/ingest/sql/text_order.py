@@ -10,6 +10,7 @@ from stickystats.store.ingest.sql.text_formats import (
     CALENDAR_TEXT,
     ISO_DATE,
     ISO_TIME,
+    MONTH_NAME,
     YEAR_AND_PERIOD,
     get_shape,
 )
@@ -66,6 +67,8 @@ def is_order_safe(
     facts: InputFacts, use: TextUse, columns: list[InputColumn], texts: set[str]
 ) -> bool:
     """`texts` has examples of every format of `columns`."""
+    if len(texts) > 1 and all(re.fullmatch(MONTH_NAME, it, re.IGNORECASE) for it in texts):
+        return False
     constants = {it for it in use.origins if isinstance(it, str) and spelling.has_digit(it)}
     if use.literals and all(map(_CODE_OR_WORD.fullmatch, use.literals)):
         # As in `code BETWEEN 'E10' AND 'E14'`. Beside V9 or V9A, V10 is no code.

@@ -170,10 +170,16 @@ def _find_expanded_names(codes: str, words: list[str]) -> set[str]:
     return names
 
 
-def _list_variable_strings(codes: str, words: list[str]) -> list[str]:
-    """Return the strings in the statements that start with SET."""
-    statements = (it for it in re.finditer("[^;]+", codes) if words[it.start()].lower() == "set")
-    return [words[index] for it in statements for index in range(*it.span()) if codes[index] == "s"]
+def _list_defining_strings(name: str, codes: str, words: list[str]) -> list[str]:
+    """Return the strings of the macro `name`, or for `getvariable`, those of every variable."""
+    keywords = ["set"] if name == "getvariable" else [f"macro {name}", f"function {name}"]
+    strings = []
+    for statement in re.finditer("[^;]+", codes):
+        indexes = range(*statement.span())
+        head = " ".join(words[index].lower() for index in indexes[:6])
+        if any(f" {it} " in f" {head} " for it in keywords):
+            strings += [words[index] for index in indexes if codes[index] == "s"]
+    return strings
 
 
 def _find_column_patterns(codes: str, words: list[str]) -> set[str]:
@@ -184,8 +190,8 @@ def _find_column_patterns(codes: str, words: list[str]) -> set[str]:
             depth += (codes[index] == "(") - (codes[index] == ")")
             if codes[index] == "s":
                 patterns.add(words[index])
-            elif words[index].lower() == "getvariable":
-                patterns.update(_list_variable_strings(codes, words))
+            elif codes.startswith("n(", index):
+                patterns.update(_list_defining_strings(words[index].lower(), codes, words))
             if depth == 0:
                 break
     return patterns
