@@ -225,6 +225,8 @@ class ReleaseRecovery:
                 yield from self._find_commits(releases, sites)
                 yield from self._read_unpublished_attempts(sites)
                 published = list(filter(self._may_be_published, releases.values()))
+                for site in sites:
+                    yield from self._read_missing_analysts(published, site)
                 ends = {
                     site: max((lost.commits[site].sequence for lost in published), default=0)
                     for site in sites
@@ -236,6 +238,28 @@ class ReleaseRecovery:
             except RecoveryError as error:
                 self._failure_counts[str(error)] += sum(map(self._is_lost, releases))
             self._add_unsaved_commits(published)
+
+    def _read_missing_analysts(self, releases: list[_LostRelease], site: str) -> Task[None]:
+        """The restored record of a release from before version 0.6.0 has no analyst."""
+        missing = {
+            lost.commits[site].sequence: lost
+            for lost in releases
+            if not lost.analyst and not lost.commits[site].is_restored
+        }
+        votes: dict[bytes, int] = {}
+        start: int | None = 0
+        while missing and start is not None:
+            query = recovery.ListCommits(start)
+            page = yield from self._run.query_site(site, query, recovery.CommitPage)
+            found = {
+                vote_sequence: missing.pop(commit.sequence)
+                for vote_sequence, commit in iterate_commits(page, votes)
+                if commit.sequence in missing
+            }
+            requests = yield from read_votes(self._run, site, tuple(found))
+            for lost, request in zip(found.values(), requests, strict=True):
+                lost.analyst, lost.purpose = request.analyst, request.purpose
+            start = page.next_sequence
 
     def _add_unsaved_commits(self, releases: Iterable[_LostRelease]) -> None:
         for lost in releases:
