@@ -5,17 +5,21 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.archive import Archive
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import HistoryQuery
+from stickystats.protocol.messages import HistoryQuery, ReleaseOrigin
 from stickystats.site.server.history_server import ReadHistory
 from stickystats.site.state import commands as site_commands
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
+from stickystats.site.state.policy_update import update_policy
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import repair_coordinator
+from tests.coordinator.test_lost_rosters import admit_count
 from tests.coordinator.test_recovery import assert_recovered, publish_documents
 from tests.coordinator.test_schemas import create_schema, extend_schema, get_current_schema
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.simulation.test_pooled import set_max_colluding
 from tests.site.test_site_restore import list_audit_records, list_problems, lose_rows
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
@@ -163,6 +167,46 @@ def test_recovered_release_costs_quota_once(coordinator, is_analyst_lost, report
     assert refusal is not None and refusal.code == "quota_exceeded"
     account = coordinator.machine.state.analysts["ada"].accounts[DATASET]
     assert format_amount(account.charged) == "0.1"
+
+
+def test_recovery_takes_a_missing_analyst_from_another_site(coordinator, site, monkeypatch):
+    coordinator.apply_command(CREATE_ANALYST)
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit(), monkeypatch.context() as patch:
+        release_id = coordinator.apply_command(create_admit_command("ada", [FIRST])).release_id
+        # Versions up to 0.5.0 recorded no origin.
+        patch.setattr(Archive, "get_origin", lambda *_: ReleaseOrigin(release_id))
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+    assert coordinator.recover_history(site.name) == []
+    account = coordinator.machine.state.analysts["ada"].accounts.get(DATASET)
+    assert account is not None and format_amount(account.charged) == "0.1"
+
+
+def test_steward_can_allow_the_pooled_release_of_an_unpinned_roster():
+    coordinator = RestorableCoordinator("rho")
+    site, roster_id = coordinator.sites["site-a"], coordinator.dataset.roster_id
+    for member in coordinator.sites.values():
+        set_max_colluding(member, 0)
+    coordinator.settle_messages()
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit():
+        release_id = admit_count(coordinator, "pooled")
+        coordinator.settle_messages()
+        assert (document := coordinator.read_document(release_id))
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+        coordinator.change_roster("site-a", "site-b")
+        set_max_colluding(site, 0)
+    [problem] = coordinator.recover_history("site-b")
+    assert "site-a has lost its values" in problem
+    command = site_commands.UpdatePolicy(DATASET, pooled_max_colluding=0, allows_older_roster=True)
+    with pytest.raises(ValueError, match="never approved"):
+        unknown_command = replace(command, confirmed_roster_id=bytes(32))
+        update_policy(site.dataset, unknown_command, site.application.machine.get_roster)
+    site.submit(replace(command, confirmed_roster_id=roster_id))
+    assert coordinator.recover_history("site-b") == []
+    assert coordinator.read_document(release_id) == document
 
 
 def test_charge_that_a_dropped_site_reports_counts_towards_the_quota(coordinator):

@@ -122,7 +122,7 @@ def _update_pooled_setting(
     dataset: Dataset, command: UpdatePolicy, get_roster: Callable[[bytes], Roster]
 ) -> tuple[int | None, bytes | None]:
     """A new number refers to the newest roster that the steward has approved."""
-    max_colluding, versions = command.pooled_max_colluding, dataset.roster_versions
+    max_colluding = command.pooled_max_colluding
     if command.confirmed_roster_id is not None and not isinstance(max_colluding, int):
         raise ValueError("--confirm-roster needs a number for --pooled-max-colluding")
     if max_colluding is None:
@@ -134,8 +134,10 @@ def _update_pooled_setting(
     roster_id = _get_newest_roster_id(dataset)
     # A confirmation clears `has_unconfirmed_roster`, so it must then be of the newest roster.
     allows_older = command.allows_older_roster and not dataset.has_unconfirmed_roster
-    if allows_older and command.confirmed_roster_id in versions:
-        roster_id = command.confirmed_roster_id
+    # It may be unpinned: a restored site votes again on the pooled releases that a repair recovers.
+    confirmed_id = command.confirmed_roster_id
+    if allows_older and confirmed_id and get_roster(confirmed_id).lineage == dataset.lineage:
+        roster_id = confirmed_id
     if command.confirmed_roster_id is None and dataset.has_unconfirmed_roster:
         raise ValueError(
             "a restore took the roster from the coordinator, and pooled output trusts its keys; "

@@ -13,6 +13,6 @@ def find_roster(records: Records, roster_id: bytes) -> Roster | None:
 
 
 def read_roster(records: Records, roster_id: bytes) -> Roster:
-    roster = find_roster(records, roster_id)
-    assert roster is not None
+    if (roster := find_roster(records, roster_id)) is None:
+        raise ValueError(f"this site has never approved roster {roster_id.hex()}")
     return roster
