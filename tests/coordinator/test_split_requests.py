@@ -8,9 +8,10 @@ import pytest
 from stickystats.coordinator.api.endpoints.releases import ReleaseHandlers
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.model import MAX_SOURCES, Refused
 from tests.coordinator.test_supersession import FEMALE, NEW_SITES, NOT_MALE, create_extended_log
-from tests.support.coordinator_log import SITES
+from tests.support.coordinator_log import DATASET, SITES, build_admit_command
 
 REWORDED = NOT_MALE | {"where": "NOT sex = 'male'"}
 
@@ -120,6 +121,28 @@ def test_reworded_repeat_follows_the_redirect(log, is_published):
     assert admit_pooled_count(log, REWORDED, "bob", None, snapshot=snapshot) == expected_id
     with pytest.raises(Refused, match="was used with another request"):
         admit_pooled_count(log, FEMALE, "ada")
+
+
+@pytest.mark.parametrize("key", ["key", None])
+def test_reworded_repeat_that_the_redirect_overtakes_is_built_again(log, key):
+    fields = {} if key else {"snapshot": log.dataset.network_snapshot_id.hex()}
+    old_id = admit_pooled_count(log, NOT_MALE, "ada")
+    log.change_roster(NEW_SITES)
+    log.finish_sweeps()
+    body = {"dataset": DATASET, "output": "pooled", "statistics": [{"kind": "count"} | REWORDED]}
+    command = build_admit_command(log, body | fields, "ada", key)
+    log.finish_roster_change()
+    assert log.submit_command(command).refusal.code == STALE_SCHEMA
+    expected_id = log.get_final_release(old_id).release_id
+    assert admit_pooled_count(log, REWORDED, "ada", key, **fields) == expected_id
+
+
+def test_pinned_request_that_differs_from_the_successor_is_refused_for_good(log):
+    snapshot = log.dataset.network_snapshot_id.hex()
+    admit_pooled_count(log, NOT_MALE, "ada")
+    replace_site(log)
+    outcome = log.admit_count(FEMALE, "bob", output="pooled", snapshot=snapshot)
+    assert outcome.refusal.code == "snapshot_retired"
 
 
 @pytest.mark.parametrize("statistic", [REWORDED, FEMALE])

@@ -134,8 +134,8 @@ def refuse_after_rollback(self, command, admit=Admission.admit):
     return admit(self, command)
 
 
-def charge_administrator(self, request, document, save=Admission.save_recovered_release):
-    save(self, replace(request, requesters=[Requester(ADMINISTRATOR, "")]), document)
+def charge_administrator(self, request, document, attempt, save=Admission.save_recovered_release):
+    save(self, replace(request, requesters=[Requester(ADMINISTRATOR, "")]), document, attempt)
 
 
 def parse_under_first_schema(

@@ -89,7 +89,7 @@ class BodyParser:
                 if not is_target:
                     raise create_conflict_error(idempotency_key)
             if not is_target or not self._backend.machine.admission.is_admitted(release_id):
-                return original
+                return replace(original[0], is_redirect_checked=True), original[1]
         request.source_digest = get_source_digest(result[0].source)
         return result
 

@@ -44,7 +44,7 @@ from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.open_requests import Observer, OpenRequests
 from stickystats.coordinator.state.policies import SitePolicies
 from stickystats.coordinator.state.pooled import PooledMechanisms
-from stickystats.coordinator.state.redirects import follow_source
+from stickystats.coordinator.state.redirects import UnknownSource, follow_source
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
@@ -186,7 +186,14 @@ class Admission:
         ):
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
         new_key = check_idempotency_key(self._archive, command)
-        request = self.create_request(command, network_id)
+        try:
+            request = self.create_request(command, network_id)
+        except UnknownSource as error:
+            is_current = network_id == self._state.datasets[command.dataset].network_snapshot_id
+            if command.is_redirect_checked or is_current or not error.redirect.network_snapshot_id:
+                raise
+            # The redirect was logged after `command` was built, and may answer it too.
+            raise Refused(STALE_SCHEMA, "the release moved to a new roster meanwhile") from None
         release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
             if release_id in self._state.requests and not self._state.rules_version:

@@ -56,6 +56,7 @@ class Admit(Message, frozen=True, tag=1):
     is_provisional: bool = False  # See `cold_start`.
     # Bound to a superseded release that had not stored `source`. It moves to this request.
     redirected_key: str | None = None
+    is_redirect_checked: bool = False  # The API found no successor that `source` can share.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
