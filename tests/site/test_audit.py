@@ -105,8 +105,8 @@ def test_records_filters_values_and_escaping(network):
 
     records = read_audit(network, "--values")
     kinds = [record["kind"] for record in records]
-    assert kinds[:3] == ["create_dataset", "publish", "release"] and "set_policy" in kinds
-    release = records[2]
+    assert kinds[:4] == ["create_dataset", "load", "publish", "release"] and "set_policy" in kinds
+    release = records[3]
     assert (release["analyst"], release["purpose"]) == ("+ada", HOSTILE_PURPOSE)
     assert (release["release"], release["cost"]) == (document["id"], "0.03")
     histogram, mean = (item["sites"]["site-01"] for item in document["statistics"])
@@ -141,7 +141,7 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
     ages.request_new_counts(network)
     records = read_audit(network)
     assert [record["sequence"] for record in records[:-1]] == list(range(1, len(records)))
-    assert len(records) == 2 * PAGE_EVENT_COUNT + 3
+    assert len(records) == 2 * PAGE_EVENT_COUNT + 4
     result = run_audit(network, "--verify")
     assert f"equal the ledger's: {records[-1]['cost']}." in result.stdout and not result.stderr
     result = run_audit(network, "--verify", "--head", "3:" + 64 * "0", check=False)

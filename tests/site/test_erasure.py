@@ -11,6 +11,7 @@ import pytest
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.steward import operations as steward
+from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import StewardClient
 from tests.support import ages
 from tests.support.network import run_command, wait_until
@@ -99,14 +100,20 @@ def test_record_of_a_build_outlasts_the_replacement_of_every_disk(network):
     assert "laptop:/site/.publish-c" in run_erasure(network).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ledger event shows the rollback")
-def test_rollback_that_loses_only_the_record_of_a_build_confirms_no_erasure(network):
+def test_rollback_that_loses_only_the_record_of_a_build_confirms_no_erasure(network, tmp_path):
     disks = save_group(network, SITE)
-    with StewardClient(network.directory / SITE) as client:
-        client.call_replicas(methods.RecordBuild(methods.Build("laptop", "/site/.publish-c")), 60)
-    roll_back_group(network, disks)
-    network.start_all()
-    assert "--erased-machine" in run_erasure(network).stdout
+    (other_directory := tmp_path / "laptop").mkdir()
+    with (
+        StewardClient(network.directory / SITE) as client,
+        create_build_directory(client, other_directory, "people") as build_directory,
+    ):
+        (build_directory / "rows").write_text("withdrawn rows")
+        roll_back_group(network, disks)
+        network.start_all()
+        result = run_erasure(network)
+        assert result.returncode == 1 and "site restore" in result.stdout
+        run_command("site", "restore", network.directory / SITE, "--yes")
+        assert "--erased-machine others" in run_erasure(network).stdout
 
 
 def test_rolled_back_site_confirms_no_erasure_and_deletes_no_unbound_store(network):

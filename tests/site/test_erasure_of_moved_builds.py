@@ -51,7 +51,7 @@ def test_erasure_reports_a_moved_build_until_it_runs_there(tmp_path, client, mov
 
 
 def test_record_of_a_finished_command_does_not_fail_an_erasure(tmp_path, client):
-    with create_build_directory(client, tmp_path) as build_directory:
+    with create_build_directory(client, tmp_path, "people") as build_directory:
         (build_directory / "store").mkdir()
         (build_directory / "store" / "rows").write_text("withdrawn rows")
         client.is_down = True

@@ -15,7 +15,8 @@ from pathlib import Path
 
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.builds import BUILD_DIRECTORY_PREFIX, list_local_builds
-from stickystats.site.server.methods import Build, RecordBuild
+from stickystats.site.server.methods import Build, RecordBuild, WaitForEvent
+from stickystats.site.state.commands import AnnounceBuild
 from stickystats.steward.client import StewardClient
 from stickystats.store.manifest import sync_path
 
@@ -24,7 +25,9 @@ TOMBSTONE_PREFIX = ".erased"
 
 
 @contextmanager
-def create_build_directory(client: StewardClient, site_directory: Path) -> Iterator[Path]:
+def create_build_directory(
+    client: StewardClient, site_directory: Path, dataset: str
+) -> Iterator[Path]:
     """Yield a directory with mode 0700, and erase the rows that a killed command left."""
     for build in list_local_builds(site_directory):
         with suppress(BlockingIOError):
@@ -35,6 +38,8 @@ def create_build_directory(client: StewardClient, site_directory: Path) -> Itera
         path.mkdir(mode=0o700)  # Before its record, which must always name a build or a tombstone.
         try:
             record_build(client, build)
+            # One poll suffices: a load needs no coordinator, and the site keeps reporting.
+            client.call_leader(WaitForEvent(client.submit_command(AnnounceBuild(dataset))))
             yield path
         finally:
             _erase_locked_build(client, build)

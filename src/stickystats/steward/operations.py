@@ -85,7 +85,7 @@ def publish_snapshot(
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
         candidates = _list_load_options(options or LoadOptions(), snapshot in status.snapshots)
-        with create_build_directory(client, Path(site_directory)) as build_directory:
+        with create_build_directory(client, Path(site_directory), dataset) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
             report = _load_accepted_rows(
@@ -158,7 +158,7 @@ def validate_snapshot(
     schema = decode_schema(get_dataset_status(site_directory, dataset, timeout_s).schemas[-1])
     with (
         StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
-        create_build_directory(client, Path(site_directory)) as build_directory,
+        create_build_directory(client, Path(site_directory), dataset) as build_directory,
     ):
         return validate_sources(schema, sources, options, on_load_progress, build_directory)
 

@@ -132,6 +132,8 @@ class Administration:
                 kind, detail = "retire", self._retire_snapshot(dataset, command.snapshot)
             case commands.UnwatchSources():
                 kind, detail = "unwatch", unwatch_sources(dataset, command)
+            case commands.AnnounceBuild():
+                kind, detail = "load", "started to read an export"
             case commands.RestoreCharges():
                 return self.restoration.restore_releases((command,))
             case commands.RepairSnapshot():

@@ -77,6 +77,10 @@ class UnwatchSources(DatasetCommand, frozen=True, tag=30):
     host: str | None = None
 
 
+class AnnounceBuild(DatasetCommand, frozen=True, tag=31):
+    """Advance the ledger's position, so that a rollback that loses a build's record is detected."""
+
+
 class RetireSnapshot(DatasetCommand, frozen=True, tag=7):
     snapshot: str
 
@@ -176,6 +180,7 @@ StewardCommand = (
     | PublishSnapshot
     | RetireSnapshot
     | UnwatchSources
+    | AnnounceBuild
     | RestoreCharges
     | RestoreReleases
     | RepairSnapshot
