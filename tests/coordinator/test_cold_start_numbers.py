@@ -63,3 +63,20 @@ def test_each_rollback_gets_one_id(state, late_number):
     reboot_coordinator(state)
     assert not report_attempt(state, "a", 1)
     assert report_attempt(state, "b", lost_number)
+
+
+@pytest.mark.parametrize("uncommitted_term", [2, 5])
+def test_uncommitted_incarnation_on_old_disks_hides_no_lost_number(uncommitted_term):
+    def start_term(state, term, random_step):
+        origin = (random_step - 1).to_bytes(2)
+        entry = numbering.create_incarnation_entry(term, state.incarnation_term, 0, origin)
+        numbering.start_incarnation(state, entry)
+
+    sites = {"a": SimpleNamespace(event_number=0, unsettled_attempts={})}
+    lost_state, state = CoordinatorState(sites=sites), CoordinatorState(sites=sites)
+    start_term(lost_state, 1, 1)
+    start_term(lost_state, uncommitted_term + 1, 1)
+    start_term(state, 1, 1)
+    start_term(state, uncommitted_term, numbering.MAX_INCARNATION_STEP)
+    reboot_coordinator(state)
+    assert report_attempt(state, "a", numbering.allocate_attempt_number(lost_state))

@@ -436,8 +436,8 @@ class Coordinator:
                 self._start_incarnation(link.last_attempt)
 
     def _start_incarnation(self, highest_attempt: int) -> None:
-        term = self._group.term
-        self._propose(numbering.create_incarnation_entry(term, highest_attempt, self._origin))
+        terms = (self._group.term, self.machine.state.incarnation_term)
+        self._propose(numbering.create_incarnation_entry(*terms, highest_attempt, self._origin))
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:

@@ -12,11 +12,21 @@ from stickystats.protocol.messages import SparseFloor
 
 COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
+MAX_SKIPPED_TERM_COUNT = 1024  # A quorum override skips far more terms, but is detected by them.
 
 
-def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
-    """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
+def create_incarnation_entry(
+    term: int, previous_term: int, highest_attempt: int, origin: bytes
+) -> StartIncarnation:
+    """`highest_attempt` is the highest that a site reports, and `origin` is random per process.
+
+    `previous_term` is that of the log's latest incarnation. The leader of each term since then may
+    hold an uncommitted one, which old disks can still commit. Exceeding all of those keeps this
+    incarnation's numbers in the range that shows such a rollback.
+    """
+    skipped_term_count = min(max(term - previous_term - 1, 0), MAX_SKIPPED_TERM_COUNT)
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
+    step += skipped_term_count * MAX_INCARNATION_STEP
     return StartIncarnation(
         term,
         highest_attempt,
