@@ -77,7 +77,8 @@ def test_request_that_waits_in_the_backup_is_not_reserved_before_the_sites_repor
     log.machine.state.datasets[DATASET].is_settling = True
     release_id = log.admit_count({"rho": 1}, "ada").release_id
     record_rollback(state := log.machine.state)
-    log.apply_entry(create_incarnation_entry(state.incarnation_term + 1, 0, b"nonce"))
+    term = state.incarnation_term
+    log.apply_entry(create_incarnation_entry(term + 1, term, 0, b"nonce"))
     state.datasets[DATASET].is_settling = False
     for site in SITES:
         assert not log.requests[release_id].attempt

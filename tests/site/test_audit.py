@@ -122,14 +122,14 @@ def test_records_filters_values_and_escaping(network):
         assert read_audit(network, "--values", *options) == [release]
     assert read_audit(network, "--values", "--last", "2") == records[-2:]
     assert read_audit(network, "--until", "2020-01-01") == []
-    assert len(read_audit(network, "--since", "2020-01-01", "--kind", "steward")) == 3
+    assert len(read_audit(network, "--since", "2020-01-01", "--kind", "steward")) == 4
     for options in (("--dataset", "peple"), ("--kind", "relase"), ("--since", "yesterday")):
         assert options[1] in run_audit(network, *options, check=False).stderr
 
     outputs = [run_audit(network, "--values", *it).stdout for it in ([], ["--json"], ["--csv"])]
     assert all(line.isprintable() for output in outputs for line in output.split("\n"))
     rows = list(csv.DictReader(io.StringIO(outputs[2])))
-    assert len(rows) == len(records) and rows[2]["analyst"] == "'+ada"
+    assert len(rows) == len(records) and rows[3]["analyst"] == "'+ada"
     assert not any(cell.startswith(tuple("=+-@")) for row in rows for cell in row.values())
 
 
@@ -148,7 +148,7 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
     assert result.returncode == 1 and "event 3 does not match --head" in result.stderr
 
     name = network.get_followers("site-01")[0]
-    path, key = network.get_data_directory(name) / "records.sqlite", AUDIT_PREFIX + (3).to_bytes(8)
+    path, key = network.get_data_directory(name) / "records.sqlite", AUDIT_PREFIX + (4).to_bytes(8)
     select = "SELECT * FROM contents WHERE instr(value, ?)"
     with closing(sqlite3.connect(path)) as database:
         stored = wait_until(lambda: database.execute(select, [key]).fetchone())
@@ -165,7 +165,7 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
     network.start_node(name)
     wait_until(lambda: f"{name} has diverged" in "".join(network.read_log(name)))
     result = run_audit(network, "--verify", check=False)
-    assert result.returncode == 1 and f"{name}: event 3 was altered" in result.stderr
+    assert result.returncode == 1 and f"{name}: event 4 was altered" in result.stderr
 
 
 def test_rollback_fails_verification_until_the_ledger_is_restored(network):
