@@ -3,14 +3,16 @@
 import datetime
 import random
 import re
+from contextlib import nullcontext
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pytest
 
-from stickystats.store.ingest.sql import subtotals
+from stickystats.store.ingest.sql import subtotals, summary_phrases
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import create_schema, get_days, read_values, write_csv, write_parquet
 
@@ -868,3 +870,17 @@ def test_result_can_be_ordered_after_a_common_table_expression(load_query):
 def test_dates_can_be_ordered_after_nullif_removes_the_invalid_one(load_query):
     sql = "SELECT id, (nullif(v, '0000-00-00') < '2024-01-01')::INT AS x FROM t"
     assert load_query(sql, create_table(["2023-01-31", "0000-00-00"])) == [10, None]
+
+
+@pytest.mark.parametrize("last_value", [40, 9])
+def test_phrase_is_compared_with_all_numeric_columns_at_once(load_query, monkeypatch, last_value):
+    template = Mock(wraps=summary_phrases._AGGREGATE_QUERY)
+    monkeypatch.setattr(summary_phrases, "_AGGREGATE_QUERY", template)
+    rows = [("answer", "v{}", "w"), ("a", "5", 2), ("b", "8", 7), ("All days", "30", last_value)]
+    text = "".join(
+        f"{1 if index else 'id'},{label},{','.join(map(field.format, range(30)))},{last_field}\n"
+        for index, (label, field, last_field) in enumerate(rows)
+    )
+    with pytest.raises(LoadError, match="summary row") if last_value == 9 else nullcontext():
+        assert load_query(COUNT_QUERY.format(""), {"t.csv": text}) == [30]
+    assert template.format.call_count == 1

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from itertools import islice
 
 import duckdb
 import pyarrow as pa
@@ -12,15 +13,18 @@ from stickystats.store.ingest.sql.tokens import quote_identifier
 from stickystats.store.ingest.summary_rows import AFFIX_PATTERN
 
 MIN_PHRASE_KEYS = 10  # A rarer phrase can match by chance, so it counts only with all the others.
+MAX_BATCH_FIELDS = 1_000_000  # One query reads several columns, up to this many fields.
 
 # The label '*' stands for every phrase. Constants and sequence numbers are no evidence.
 _AGGREGATE_QUERY = f"""
     WITH numbers AS MATERIALIZED (
-        SELECT {{key}} AS key, {{label}} AS label, count(*) AS row_count, sum({{number}}) AS total,
-               min({{number}}) AS minimum, max({{number}}) AS maximum
-        FROM {{scan}} GROUP BY 1, 2
+        SELECT key, label, index, count(*) AS row_count, sum(number) AS total,
+               min(number) AS minimum, max(number) AS maximum
+        FROM (SELECT {{key}} AS key, {{label}} AS label, unnest([{{numbers}}]) AS number,
+                     unnest(range({{number_count}})) AS index FROM {{scan}})
+        GROUP BY 1, 2, 3
     ), comparisons AS (
-        SELECT phrase.label, phrase.row_count < other.row_count AS is_comparable,
+        SELECT index, phrase.label, phrase.row_count < other.row_count AS is_comparable,
                other.minimum < other.maximum AS is_varied,
                greatest(phrase.maximum, other.maximum) - least(phrase.minimum, other.minimum)
                    NOT IN (0, phrase.row_count + other.row_count - 1)
@@ -30,17 +34,18 @@ _AGGREGATE_QUERY = f"""
                     OR is_varied AND phrase.row_count = 1
                         AND abs(phrase.total - other.total / other.row_count)
                             <= 0.01 * (other.maximum - other.minimum)) AS is_match
-        FROM numbers AS phrase JOIN numbers AS other USING (key)
+        FROM numbers AS phrase JOIN numbers AS other USING (key, index)
         WHERE phrase.label IS NOT NULL AND other.label IS NULL
     ), totals AS (
-        SELECT label, sum(total) AS total, sum(row_count) AS row_count FROM numbers GROUP BY label
+        SELECT label, index, sum(total) AS total, sum(row_count) AS row_count
+        FROM numbers GROUP BY label, index
     )
     SELECT mode(label) FILTER (is_match)
     FROM (SELECT *, unnest([label, '*']) AS scope FROM comparisons)
-    WHERE is_comparable OR is_match GROUP BY scope
+    WHERE is_comparable OR is_match GROUP BY scope, index
     HAVING count_if(is_match) >= greatest(count(*) / 2, if(scope = '*', 1, {MIN_PHRASE_KEYS}))
     UNION ALL
-    SELECT phrase.label FROM totals AS phrase, totals AS other
+    SELECT phrase.label FROM totals AS phrase JOIN totals AS other USING (index)
     WHERE phrase.label IS NOT NULL AND other.label IS NULL AND phrase.row_count = 1
         AND other.row_count > 2 AND abs(phrase.total - other.total) < 1e-6 * abs(phrase.total)
     ORDER BY 1 LIMIT 1
@@ -92,7 +97,7 @@ def find_summary_phrase(
     names = [name for name, it in view.types.items() if not pa.types.is_nested(it)]
     fields = [f"{quote_identifier(name)}::VARCHAR" for name in names]
     tests = [rf"coalesce(regexp_matches({it}, '^([A-Z]{{3}} )?\W*\d'), false)" for it in fields]
-    examples = ", ".join(f"max({it}) FILTER (contains({it}, ','))" for it in fields)
+    examples = ", ".join(f"max(if(contains({it}, ','), {it}, NULL))" for it in fields)
     query = f"""
         WITH labels AS MATERIALIZED (
             SELECT {label} AS label, [{", ".join(f"avg({it}::INT)" for it in tests)}] AS shares,
@@ -104,18 +109,28 @@ def find_summary_phrase(
                 list_zip(phrase.shares, other.shares), lambda pair: pair[2] - pair[1] = 1)))
         FROM labels AS phrase, labels AS other WHERE other.label IS NULL GROUP BY ALL
         """
+    ((row_count,),) = cursor.execute(f"SELECT count(*) FROM {view.scan}").fetchall()
     for shares, comma_texts, phrase_shares, incomplete in cursor.execute(query).fetchall():
         if incomplete:
             return str(incomplete)
-        queries = [
-            _AGGREGATE_QUERY.format(
-                key=key, label=label, number=format_number(name, separator), scan=view.scan
+        queries = []
+        for key in keys:
+            numbers = (
+                format_number(name, separator)
+                for name, share, text in zip(names, shares, comma_texts, strict=True)
+                if share and quote_identifier(name) != key
+                for separator in (".," if re.search(r"\d", text or "") else ".")
             )
-            for key in keys
-            for name, share, text in zip(names, shares, comma_texts, strict=True)
-            if share and quote_identifier(name) != key
-            for separator in (".," if re.search(r"\d", text or "") else ".")
-        ]
+            while batch := list(islice(numbers, max(1, MAX_BATCH_FIELDS // row_count))):
+                queries.append(
+                    _AGGREGATE_QUERY.format(
+                        key=key,
+                        label=label,
+                        numbers=", ".join(batch),
+                        number_count=len(batch),
+                        scan=view.scan,
+                    )
+                )
         queries += [
             _COUNT_QUERY.format(key=key, label=label, field=quote_identifier(name), scan=view.scan)
             for key in keys
