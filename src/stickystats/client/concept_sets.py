@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any
@@ -126,10 +127,22 @@ class Vocabulary:
                     if name == "invalid_reason":
                         texts = pc.if_else(pc.is_in(texts, pa.array(_INVALID_REASONS)), texts, "")
                     table = table.filter(pc.equal(texts, value.upper()))
-                tables.append(
-                    pa.table([table[headers[it]] for it in id_names], id_names).cast(schema)
-                )
+                ids = [_parse_ids(table[headers[it]], path, it) for it in id_names]
+                tables.append(pa.table(ids, id_names))
         return pa.concat_tables(tables)
+
+
+def _parse_ids(values: pa.ChunkedArray, path: Path, column_name: str) -> pa.ChunkedArray:
+    """pandas writes 4000000.0, and R writes 4e+06. Excel's 4.59E+07 has lost digits."""
+    with suppress(pa.ArrowInvalid):
+        return values.cast(pa.int32())
+    try:
+        is_rounded = pc.any(pc.match_substring(values.cast(pa.string()), "E")).as_py()
+        return (values if is_rounded else values.cast(pa.float64())).cast(pa.int32())
+    except pa.ArrowInvalid as error:
+        raise ValueError(
+            f"{path}, column {column_name!r}: export the ids as 32-bit integers ({error})"
+        ) from None
 
 
 def expand_concept_set(concept_set: Mapping[str, Any], vocabulary: Vocabulary) -> set[int]:
