@@ -35,3 +35,8 @@ as the label of a summary row. The bytes are equal, so that row loads. Only know
 
 **Cost.** A real plain `Total` among events needs an option. A direct load reads a Parquet file's undeclared text columns
 too, and a column with a label twice. A query scans each text column once more, and for one with phrases, each numeric column.
+
+**Comments.** An independent tester (a model) could not load 7 of 8 questionnaires with one comment `Had a total knee
+replacement`, since one of nine small scores had a sum or mean by chance. A sentence with the word in its middle now
+needs matches for 10 keys, so fewer subtotals with such a label load. A comment that starts or ends like a label is
+still refused by chance, and loads with `--exact-spelling` (`test_sql_open_issues.py`).

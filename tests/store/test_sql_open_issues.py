@@ -318,3 +318,36 @@ def test_direct_load_refuses_a_total_with_a_shorter_key(tmp_path):
     path = write_csv(tmp_path, "ward,id,x\nnorth,1000,3\nnorth,2000,4\nClinic Total,150,7\n")
     with pytest.raises(LoadError, match="summary row"):
         read_values(path, SCHEMA, LoadOptions())
+
+
+def create_visits(comment, commented_key_count):
+    """The third score of each of 30 patients is the sum of the first two."""
+    rows = (
+        f"{key},{score},{comment * (score == 5 and key < commented_key_count)}\n"
+        for key in range(30)
+        for score in (1, 4, 5)
+    )
+    return {"t.csv": "id,score,comment\n" + "".join(rows)}
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "Had a total knee replacement in March",
+        "s/p total hip arthroplasty",
+        pytest.param(
+            "Total knee replacement",
+            marks=pytest.mark.xfail(strict=True, raises=LoadError, reason="it starts like a label"),
+        ),
+    ],
+)
+def test_rare_comment_that_has_a_sum_by_chance_is_no_label(tmp_path, comment):
+    assert load_query(tmp_path, COUNT_QUERY, create_visits(comment, 1), ()) == [3] * 30
+
+
+@pytest.mark.parametrize(
+    ("label", "key_count"), [("Patient total of all visits", 1), ("The total across visits", 10)]
+)
+def test_long_label_with_sums_is_refused(tmp_path, label, key_count):
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(tmp_path, COUNT_QUERY, create_visits(label, key_count), ())

@@ -34,6 +34,9 @@ LABEL_PATTERN += "|(?-i: Total)$"
 # A superset, which also has `Total charges` and `Total hip replacement`.
 PHRASE_PATTERN = rf"(?i)(^|\PL){_TOTAL}(\PL|$)|^[^\pL\pN]*({_AGGREGATE}(\PL|$)|(mean|count):?\s*$)"
 AFFIX_PATTERN = rf"(?i)^{_TOTAL}[-:, ]+|[-:, ]+{_TOTAL}$"  # Of `Total North` and `North Total`.
+# A sentence such as `Had a total knee replacement`, and what makes such text a label again.
+SENTENCE_PATTERN = rf"(?i)\pL {_TOTAL} \pL+ \pL"
+SCOPE_PATTERN = rf"(?i){_TOTAL} (for|of) "
 # These name no clinical concept, as `Total cholesterol` and `ALL` do.
 PLAIN_PATTERN = (
     rf"(?i)^[^\pL\pN]*(grand |overall )?({_TOTAL}|sum|average|mean|count)"

@@ -10,12 +10,17 @@ import pyarrow as pa
 from stickystats.store.ingest.sql.origins import format_argument
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.tokens import quote_identifier
-from stickystats.store.ingest.summary_rows import AFFIX_PATTERN
+from stickystats.store.ingest.summary_rows import AFFIX_PATTERN, SCOPE_PATTERN, SENTENCE_PATTERN
 
 MIN_PHRASE_KEYS = 10  # A rarer phrase can match by chance, so it counts only with all the others.
 MAX_BATCH_FIELDS = 1_000_000  # One query reads several columns, up to this many fields.
 
-# The label '*' stands for every phrase. Constants and sequence numbers are no evidence.
+_SENTENCE_TEST = (
+    f"regexp_matches(label, {format_argument(SENTENCE_PATTERN)}) "
+    f"AND NOT regexp_matches(label, {format_argument(SCOPE_PATTERN)})"
+)
+# The label '*' stands for every phrase, and '' for the sentences, which need MIN_PHRASE_KEYS.
+# Constants and sequence numbers are no evidence.
 _AGGREGATE_QUERY = f"""
     WITH numbers AS MATERIALIZED (
         SELECT key, label, index, count(*) AS row_count, sum(number) AS total,
@@ -41,7 +46,7 @@ _AGGREGATE_QUERY = f"""
         FROM numbers GROUP BY label, index
     )
     SELECT mode(label) FILTER (is_match)
-    FROM (SELECT *, unnest([label, '*']) AS scope FROM comparisons)
+    FROM (SELECT *, unnest([label, if({{is_sentence}}, '', '*')]) AS scope FROM comparisons)
     WHERE is_comparable OR is_match GROUP BY scope, index
     HAVING count_if(is_match) >= greatest(count(*) / 2, if(scope = '*', 1, {MIN_PHRASE_KEYS}))
     UNION ALL
@@ -128,6 +133,7 @@ def find_summary_phrase(
                         label=label,
                         numbers=", ".join(batch),
                         number_count=len(batch),
+                        is_sentence=_SENTENCE_TEST,
                         scan=view.scan,
                     )
                 )
