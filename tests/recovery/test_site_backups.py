@@ -86,6 +86,8 @@ def test_replacing_the_rows_of_earlier_snapshots_keeps_the_current_one(network):
     wait_until(are_snapshots_named)
     for snapshot, row_count in (("s3", 13), ("s2", 12), ("s1", 10), ("s1", 10)):
         ages.publish_rows(network, SITE, snapshot, row_count)
+    with pytest.raises(ValueError, match="would retire the current snapshot, s3"):
+        ages.publish_rows(network, SITE, "s2", 12, retire_previous=True)
     assert ages.request_new_counts(network)[SITE] == ("s3", 13)
     assert ages.request_new_counts(network, snapshot=document["snapshot"])[SITE] == ("s2", 12)
     options = ("--snapshot", "s1", network.directory.parent / f"{SITE}-s1.csv")

@@ -75,8 +75,8 @@ def publish_snapshot(
     If the rows are far fewer or older than the current snapshot's, `confirm_refresh` is called with
     that reason before anything changes, and cancels the publication by raising.
     Unless `is_unwatched`, some replica must be able to read `sources`.
-    An earlier snapshot whose rows were lost only gets them back, unless `makes_current` or
-    `retire_previous` is set.
+    An earlier snapshot whose rows were lost only gets them back, unless `makes_current` is set.
+    With `retire_previous` alone, it raises ValueError.
     """
     check_snapshot_id(snapshot)
     as_of = None if as_of is None else _normalize_date(as_of)
@@ -103,9 +103,15 @@ def publish_snapshot(
             upload_store = partial(
                 client.upload_store, store_directory, key, status.erasure_count, on_progress
             )
-            if not (makes_current or retire_previous) and _is_repair(client, status, key):
-                client.submit_command(commands.RepairSnapshot(dataset, snapshot, key.fingerprint))
+            if not makes_current and _is_repair(client, status, key):
                 current = status.current_snapshot or ""
+                if retire_previous:
+                    raise ValueError(
+                        f"{snapshot} is an earlier snapshot, so --retire-previous would retire the "
+                        f"current snapshot, {current}; omit it to restore the rows of {snapshot}, "
+                        "or add --make-current"
+                    )
+                client.submit_command(commands.RepairSnapshot(dataset, snapshot, key.fingerprint))
                 return Publication(report, True, [], 0, upload_store(), {}, current)
             source_files = () if is_unwatched else tuple(report.source_files)
             check_sources(client, dataset, source_files, timeout_s)  # Before any rows are uploaded.
