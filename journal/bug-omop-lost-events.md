@@ -19,7 +19,7 @@ used the later date. `parse_event` now does.
 
 **Missing ancestors.** A truncated `concept_ancestor` was not detected. A first check tolerated a tenth of the concepts
 without the row that lists them as their own ancestors, since OHDSI's GiBleed sample lacks one. That one is concept 0,
-which the recipe ignores. The check is now exact. The recipe also
+which the recipe ignores. The check is now exact, and a steward adds that row for a deprecated concept. The recipe also
 checks that a recorded concept has its ancestors' ancestors. Drugs are exempt, because OHDSI's own table
 [is not transitive there](https://github.com/OHDSI/Vocabulary-v5.0/issues/121).
 
@@ -27,4 +27,6 @@ No check can find every other loss. Without the row for a direct parent, or a dr
 export of a vocabulary in which that relation does not exist. The bytes are equal, and that export must load.
 That argument covers only the two columns that the recipe reads: `min_levels_of_separation` could reveal some such gaps.
 
-A deprecated concept has no rows: see [its own entry](bug-omop-deprecated-concept.md).
+**Open.** An independent tester (a model) noted that one deprecated concept stops the load of a complete export, although its
+`concept` table shows that no row is missing. The recipe does not read that table, so the steward must add the concept's row.
+[An attempt to read it](bug-omop-deprecated-concept.md) failed.

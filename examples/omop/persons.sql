@@ -39,7 +39,6 @@ CREATE VIEW IF NOT EXISTS observation (person_id, observation_concept_id, observ
 CREATE VIEW IF NOT EXISTS observation_period
     (person_id, observation_period_start_date, observation_period_end_date)
     AS SELECT '', '', '' LIMIT 0;
-CREATE VIEW IF NOT EXISTS concept (concept_id) AS SELECT '' LIMIT 0;
 
 CREATE MACRO parse_required_date(x, column_name) AS coalesce(
     parse_event_date(x),
@@ -183,20 +182,12 @@ CREATE TABLE standard_concepts AS
 SELECT DISTINCT concept_id, domain = 'drugs' AS is_drug FROM recorded
 WHERE domain NOT IN ('source_conditions', 'source_procedures') AND concept_id < 2_000_000_000;
 
--- Each standard concept is its own ancestor, unless the export omits all such rows. A deprecated
--- concept has no rows. The comparison of concept_name, and the join on concept_id, tell the load
--- that a concept named "Total" is no summary row. An export may omit every other column.
-WITH deprecated_concepts AS (
-    SELECT parse_integer(concept_id) AS concept_id, concept_name ILIKE '%total%' AS is_named_total
-    FROM (FROM concept UNION ALL BY NAME
-          SELECT '' AS concept_name, '' AS invalid_reason WHERE false)
-    WHERE invalid_reason IN ('D', 'U')
-)
+-- Each standard concept is its own ancestor, unless the export omits all such rows.
 SELECT error('concept_ancestor lacks the rows of ' || count(*) || ' recorded concepts, such as '
              || list(concept_id ORDER BY concept_id)[:100]::VARCHAR || '; export it from the '
-             || 'complete vocabulary. For a deprecated concept, also export the table concept; '
-             || 'for another that has no ancestors, add a row that lists it as its own ancestor')
-FROM (SELECT concept_id FROM standard_concepts ANTI JOIN deprecated_concepts USING (concept_id)
+             || 'complete vocabulary, and for a concept that has no ancestors there, such as a '
+             || 'deprecated one, add a row that lists it as its own ancestor')
+FROM (SELECT concept_id FROM standard_concepts
       EXCEPT SELECT concept_id FROM hierarchy WHERE code = concept_id)
 HAVING count(*) > 0 AND EXISTS (FROM hierarchy WHERE code = concept_id);
 

@@ -119,10 +119,7 @@ def vocabulary(export_directory):
 @pytest.fixture(scope="module")
 def select_persons(export_directory, tmp_path_factory):
     directory = tmp_path_factory.mktemp("store")
-    # As in a download from Athena, CONCEPT has quotes in unquoted fields.
-    options = LoadOptions(
-        sql_file=RECIPE_DIRECTORY / "persons.sql", date_order="dmy", quoting="none"
-    )
+    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql", date_order="dmy")
     build_store(SCHEMA, [export_directory], directory, options)
 
     def select_persons(where):
