@@ -13,6 +13,10 @@ older schemas. The refusal suggests both spellings.
 
 **Test.** `test_three_digits_do_not_miss_an_icd_9_procedure` in `tests/store/test_code_spelling.py`.
 
+**Regression.** Another tester (a model) saw `250*` refused in a column named `dx_proc`, with the advice to add the procedure `25.0*`,
+and the diagnosis `311` stop a load. A name with `diag`, `dx` or `condition` is now exempt:
+`test_three_digits_are_a_prefix_of_other_codes`.
+
 **Cost.** In such a column with no declared spelling, CPT's `992*` is refused, as `9921*` already was.
 
 **Open.** In a column with another name, `470*` is still read as a diagnosis, as a strict expected failure shows. Refusing it

@@ -222,6 +222,8 @@ def test_three_digits_do_not_miss_an_icd_9_procedure(name, pattern):
         ("procedures", "[0-9A-Z]+"),
         ("procedures", "[0-9]{2}[.][0-9]{1,2}|[0-9]{4}[0-9FTU]"),
         ("diagnoses_and_procedures", "[0-9A-Z.]+"),
+        ("dx_proc", None),
+        ("conditions_and_procedures", None),
         ("processed_codes", None),
     ],
 )

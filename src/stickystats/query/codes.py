@@ -84,6 +84,7 @@ _DIAGNOSIS_COLUMN_NAME = re.compile(r"diagnos|icd|(?<![a-z])dx", re.IGNORECASE)
 # 470 is an ICD-9 diagnosis, and the procedure 47.0 without its point. The column's name decides.
 _SHORT_PROCEDURE = re.compile(r"(\d\d)\d")
 _PROCEDURE_COLUMN_NAME = re.compile(r"procedur|(?<![a-z])procs?(?![a-z])|surger", re.IGNORECASE)
+_MIXED_COLUMN_NAME = re.compile(r"diag|condition|(?<![a-z])dx", re.IGNORECASE)
 _CODE_WITH_FILLER = re.compile(r".\d\dX")  # Such as I10X.
 _PLAIN_CODE = re.compile(r"[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?")  # Matches no expression above.
 # ICD-10 and ATC codes are upper case. The prefix e or e1 could also start a name, so only the
@@ -230,7 +231,8 @@ def list_point_insertions(column: Column, code: str) -> list[str]:
 
 
 def _has_only_procedures(column: Column) -> bool:
-    return bool(_PROCEDURE_COLUMN_NAME.search(column.name)) and "diagnos" not in column.name.lower()
+    name = column.name
+    return bool(_PROCEDURE_COLUMN_NAME.search(name)) and not _MIXED_COLUMN_NAME.search(name)
 
 
 @lru_cache(maxsize=256)
