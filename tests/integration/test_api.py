@@ -252,6 +252,15 @@ def test_malformed_request_is_not_logged(network, data):
     assert logs and not any("Error handling request" in log for log in logs)
 
 
+def test_undecodable_host_closes_an_authenticated_connection(network):
+    headers = f"HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {network.token}\r\n\r\n"
+    url = urlsplit(next(iter(network.urls.values())))
+    with socket.create_connection((url.hostname, url.port), timeout=30) as connection:
+        connection.sendall(f"GET /v1/datasets {headers}GET http://xn--a/ {headers}".encode())
+        with connection.makefile("rb") as stream:
+            assert stream.read().startswith(b"HTTP/1.1 200")  # `read` returns at EOF.
+
+
 def test_idempotency_key_is_per_analyst_and_request(network):
     headers = {"Idempotency-Key": uuid.uuid4().hex}
     first = network.request_release([build_count(5)], headers=headers)

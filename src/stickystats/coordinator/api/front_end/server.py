@@ -63,6 +63,14 @@ class _ConnectionHandler(web.RequestHandler):
         self.guard.close()
         super().connection_lost(exc)
 
+    async def start(self) -> None:
+        try:
+            await super().start()
+        except UnicodeError:
+            # The host of a target such as http://xn--a/ is invalid IDNA. aiohttp decodes it outside
+            # its error handling, and its keep-alive timeout ignores a connection without a task.
+            self.force_close()
+
     async def finish_response(
         self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
     ) -> tuple[web.StreamResponse, bool]:
