@@ -75,3 +75,7 @@ The exemption of `de3fce0` is reverted, because it loosened a test that had fail
 test again, so the failure of run H can recur. The system is not fixed: a worker imports from a directory
 that the installation replaces. One remedy, not built, is to install into a new environment and have
 `cluster restart` switch to its interpreter.
+
+**The tool and 0.6.0.** It calls the old replicas with this version's steward client, and crashed once that client's calls had
+changed. It now adapts two calls, and also starts from 0.5.0. Its third site comes from `cluster init`, and it changes no roster,
+because the operator's calls changed too. One run from each of 0.3.0, 0.4.0 (with SIGKILL) and 0.5.0 held every promise.

@@ -1,4 +1,4 @@
-"""Upgrades a network from 0.3.0 or 0.4.0 with a short stop, under load, and checks every promise.
+"""Upgrades a network from 0.3.0 or later with a short stop, under load, and checks every promise.
 
     pip install --no-deps --target OLD_DIRECTORY OLD_CHECKOUT
     python -m tests.faults.upgrade OLD_VERSION OLD_DIRECTORY [--kill]
@@ -23,23 +23,44 @@ from stickystats.cluster.node import get_node_command
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.net import connection
 from stickystats.runtime.net.rpc import RpcError
+from stickystats.site.server.methods import SubmitCommand
+from stickystats.site.state.commands import StewardCall
 from stickystats.steward import operations
+from stickystats.steward.client import StewardClient, get_actor
 from tests.faults import analysts, stewards
 from tests.faults.injector import Injector
 from tests.faults.record import Fault
-from tests.faults.recorder import ACTION_NAMES, Options, Recorder
-from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, join_sites, record_disks, report_record
+from tests.faults.recorder import Options, Recorder
+from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, record_disks, report_record
 from tests.support.network import start_network, wait_until
 
 HEAVY_REQUEST_WEIGHT = 20
-WIRE_VERSIONS = {"0.3.0": 1, "0.4.0": 2}
+WIRE_VERSIONS = {"0.3.0": 1, "0.4.0": 2, "0.5.0": 3}
 OLD_VERSION_DURATION_S = 15.0
 OLD_POLICY_NAMES = ("pause", "forbid=sex", "cap=0.1", "none")
 
 
+def call_old_leader(client, request, call_leader=StewardClient.call_leader):
+    client._is_rollback_check_due = False
+    return call_leader(client, request)
+
+
+def submit_old_command(client, command):
+    call = StewardCall(b"", b"")  # Earlier versions ignore this field.
+    return client.call_leader(SubmitCommand(command, get_actor(), call))
+
+
+def list_client_replacements(wire_version: int) -> list[tuple[object, str, object]]:
+    return [
+        (connection, "WIRE_VERSION", wire_version),
+        (StewardClient, "call_leader", call_old_leader),
+        (StewardClient, "submit_command", submit_old_command),
+    ]
+
+
 def read_old_ledger_changes(wire_version: int, site_directory: Path) -> tuple:
     """Runs in a sampling process, which the recorder's patches do not reach."""
-    with patch.object(connection, "WIRE_VERSION", wire_version):
+    with patch_attributes(list_client_replacements(wire_version)):
         return stewards._read_changes(site_directory)
 
 
@@ -67,7 +88,7 @@ def use_old_version(version: str, old_directory: Path) -> ExitStack:
 
     replacements = [
         (processes, "get_node_command", get_old_command),
-        (connection, "WIRE_VERSION", wire_version),
+        *list_client_replacements(wire_version),
         (stewards, "_read_changes", partial(read_old_ledger_changes, wire_version)),
         (operations, "publish_snapshot", publish_old_store),
     ]
@@ -143,11 +164,10 @@ def main() -> bool:
             use_old_version(version, arguments.old_directory) as old_version,
             omit_later_features() if version == "0.3.0" else ExitStack(),
             patch.dict(analysts.BEHAVIOUR_WEIGHTS, request_heavy=HEAVY_REQUEST_WEIGHT),
-            start_network(directory, 2, fault_rate=CALL_FAULT_RATE) as network,
+            start_network(directory, 3, fault_rate=CALL_FAULT_RATE) as network,
         ):
-            join_sites(network, 1)
             groups = [*network.sites, COORDINATOR_GROUP]
-            actions = [name for name in ACTION_NAMES if name != "pooled" or version != "0.3.0"]
+            actions = [name for name in stewards.ACTIONS if name != "pooled" or version != "0.3.0"]
             options = Options(arguments.seed, 1, arguments.rate, actions=actions)
             recorder = Recorder(network.directory, directory / RECORD_NAME, options)
             injector = Injector(network, groups, recorder.writer, recorder.operator, options.seed)
