@@ -14,7 +14,7 @@ from stickystats.cluster.processes import remove_witnesses, start_cluster, stop_
 from stickystats.cluster.replacement import Addresses, replace_replica
 from stickystats.cluster.status import list_nodes
 from stickystats.cluster.tokens import reset_token
-from stickystats.runtime.config import load_group_config
+from stickystats.runtime.config import load_group_config, load_node_config
 
 FIRST, SECOND, MOVED = (f"coordinator-r{number}" for number in (1, 2, 3))
 PASSPHRASE = "correct horse battery staple"
@@ -54,6 +54,9 @@ def test_second_replacement_keeps_the_first(tmp_path, moved_addresses):
     for config in (load_group_config(local), *(node.config for node in list_nodes(local))):
         assert config.peers[FIRST] == addresses.group
         assert config.peers[MOVED] == moved_addresses.group
+    # `local` has a copy of the directory of MOVED, which runs from `remote`.
+    remote_config = load_node_config(tmp_path / "remote" / MOVED / "node.toml")
+    assert remote_config.peers[FIRST] == addresses.group
     with pytest.raises(ValueError, match="correct the outdated file"):
         replace_replica(tmp_path / "outdated", FIRST, addresses)
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stickystats.cluster.credentials import renew_certificates, revoke_superseded
 from stickystats.cluster.groups import create_missing_replica, create_witness_path
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
+from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.status import (
     Node,
     StatusClient,
@@ -136,16 +137,17 @@ async def _check_saved_peers(group_directory: Path, replaced_name: str) -> None:
 
 
 async def _update_remote_replicas(group_directory: Path, name: str, address: str) -> dict[str, str]:
-    """Have each replica whose directory is on another machine save the new `address` of `name`."""
+    """Have each replica that runs on another machine save the new `address` of `name`."""
     failures = {}
     async with StatusClient() as client:
         for node in list_members(group_directory):
+            if node.name == name or get_node_pid(node.config_path) is not None:
+                continue
             try:
-                if not is_present(node.config_path):
-                    await client.call(
-                        node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address))
-                    )
+                await client.call(node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address)))
             except (RpcError, ConfigError) as error:
+                if is_present(node.config_path):
+                    continue  # It is stopped, and its file is among the changed ones.
                 table = "peers" if name in node.config.peers else "coordinators"
                 remedy = f'set {name} = "{address}" under [{table}] in its node.toml'
                 failures[node.name] = f"{error}; {remedy}"
