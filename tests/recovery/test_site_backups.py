@@ -138,3 +138,5 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
         ages.publish_rows(network, SITE, "s2", 12)
     ages.assert_refused(network.request_release(statistics), "budget_exceeded", [SITE])
     assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200
+    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout

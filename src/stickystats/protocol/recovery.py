@@ -80,6 +80,7 @@ class AttemptEvent(Message, frozen=True):
 class CommitPage(Message, frozen=True):
     events: Annotated[tuple[AttemptEvent, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
     next_sequence: Number | None
+    has_lost_time: bool = False  # The site can have made commits that its audit trail lacks.
 
 
 class ReadVotes(Message, frozen=True, tag=6):

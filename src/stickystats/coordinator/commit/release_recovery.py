@@ -77,6 +77,7 @@ class ReleaseRecovery:
         self._first_payers = FirstPayers(run)
         self._unpublished: set[tuple[bytes, int]] = set()  # Release ids, with attempt numbers.
         self._scanned_sites: set[str] = set()  # Those whose events `_unpublished` has.
+        self._incomplete_sites: set[str] = set()  # Those whose audit trails can lack commits.
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
@@ -121,6 +122,7 @@ class ReleaseRecovery:
                 self._unpublished.update(
                     (it.release_id, it.attempt) for it in page.events if it.is_unpublished
                 )
+            self._incomplete_sites.update(site for site, it in pages.items() if it.has_lost_time)
             cursors = {site: it.next_sequence for site, it in pages.items() if it.next_sequence}
         self._scanned_sites.update(sites)
 
@@ -130,7 +132,20 @@ class ReleaseRecovery:
             lost.release.release_id,
             lost.commits[self._site].attempt,
         ) in self._unpublished
-        return len(lost.commits) == len(lost.network.record.sites) and not is_aborted
+        missing_sites = set(lost.network.record.sites) - lost.commits.keys()
+        return missing_sites <= self._incomplete_sites and not is_aborted
+
+    def _select_recoverable(self, releases: Iterable[_LostRelease]) -> Iterator[_LostRelease]:
+        """Yield those that every site has committed, and count those that a site may have lost."""
+        for lost in filter(self._may_be_published, releases):
+            if missing_sites := set(lost.network.record.sites) - lost.commits.keys():
+                cause = (
+                    f"{min(missing_sites)} was rolled back too, and has no record of them; "
+                    "any that were published return when their requests are sent again"
+                )
+                self._failure_counts[cause] += 1
+            else:
+                yield lost
 
     def _is_lost(self, release_id: bytes) -> bool:
         if isinstance(release := self._machine.get_release(release_id), Request):
@@ -224,7 +239,7 @@ class ReleaseRecovery:
                 self._check_roster(roster_id)
                 yield from self._find_commits(releases, sites)
                 yield from self._read_unpublished_attempts(sites)
-                published = list(filter(self._may_be_published, releases.values()))
+                published = list(self._select_recoverable(releases.values()))
                 for site in sites:
                     yield from self._read_missing_analysts(published, site)
                 ends = {

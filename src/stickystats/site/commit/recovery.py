@@ -121,7 +121,7 @@ class HistoryReader:
                         restricted_ids=event.restricted_ids,
                     )
                 )
-        return recovery.CommitPage(tuple(events), None)
+        return recovery.CommitPage(tuple(events), None, self._machine.state.has_lost_time)
 
     def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
         requests, size_bytes = [], 0
