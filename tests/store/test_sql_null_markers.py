@@ -1,5 +1,8 @@
 """A marker of a missing value without a `--null` option is not counted as a value."""
 
+import re
+import shlex
+
 import pytest
 
 from stickystats.store.options import LoadError
@@ -64,3 +67,19 @@ def test_undeclared_marker_is_not_joined_with_itself(load_query):
     with pytest.raises(LoadError, match="would match with itself"):
         load_query(sql, files)
     assert load_query(sql, files, null_tokens=("NULL",)) == [10, 0]
+
+
+@pytest.mark.parametrize("expression", ["count(v) OVER (PARTITION BY id)", "v"])
+def test_recommended_option_for_a_backslash_works_in_a_shell(load_query, expression):
+    sql, files = f"SELECT id, {expression} AS x FROM t", create_table(["1", r"\N"])
+    with pytest.raises(LoadError) as error:
+        load_query(sql, files)
+    _, token = shlex.split(re.search("--null '.*?'", str(error.value))[0])
+    assert load_query(sql, files, null_tokens=(token,))[0] == 10
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a use does not separate its operands")
+def test_marker_in_two_columns_of_one_side_of_a_join_needs_no_option(load_query):
+    sql = "SELECT id, count(code) AS x FROM t LEFT JOIN d ON code IN (dx1, dx2) GROUP BY id"
+    files = {"t.csv": "id,dx1,dx2\n1,I10,NULL\n2,NULL,NULL\n", "d.csv": "code,v\nI10,1\n"}
+    assert load_query(sql, files) == [10, 0]

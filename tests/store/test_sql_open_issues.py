@@ -1,6 +1,7 @@
 """Ambiguous queries that must not give wrong rows, and similar ones that must load."""
 
 import datetime
+import re
 from contextlib import suppress
 
 import pytest
@@ -351,3 +352,32 @@ def test_rare_comment_that_has_a_sum_by_chance_is_no_label(tmp_path, comment):
 def test_long_label_with_sums_is_refused(tmp_path, label, key_count):
     with pytest.raises(LoadError, match="summary row"):
         load_query(tmp_path, COUNT_QUERY, create_visits(label, key_count), ())
+
+
+PIVOT_QUERY = "SELECT id, max(v::INT) FILTER (name {}) + count(*) {} AS x FROM t GROUP BY id"
+LIPID_FILES = {"t.csv": "id,name,v,low\n1,HDL,50,40\n1,Glucose,90,70\n1,Total cholesterol,210,\n"}
+
+
+@pytest.mark.parametrize("condition", ["= 'Total cholesterol'", "ILIKE 'total%'"])
+def test_recommended_exclusion_keeps_the_selected_value(tmp_path, condition):
+    with pytest.raises(LoadError, match="every other aggregate") as error:
+        load_query(tmp_path, PIVOT_QUERY.format(condition, ""), LIPID_FILES, ())
+    clause = re.search(r"FILTER \(.*?\)", str(error.value))[0]
+    assert load_query(tmp_path, PIVOT_QUERY.format(condition, clause), LIPID_FILES, ()) == [212]
+
+
+def test_label_that_the_query_does_not_name_is_excluded_from_all_aggregates(tmp_path):
+    with pytest.raises(LoadError, match="exclude it with WHERE"):
+        load_query(tmp_path, PIVOT_QUERY.format("= 'HDL'", ""), LIPID_FILES, ())
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="its rows lack a number, as a total's do")
+def test_selected_phrase_can_be_counted_with_the_other_rows(tmp_path):
+    sql = PIVOT_QUERY.format("= 'Total cholesterol'", "")
+    assert load_query(tmp_path, sql, LIPID_FILES, ()) == [213]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="they have the format of `sty-24`")
+def test_site_codes_can_be_ordered(tmp_path):
+    sql = FLAG_QUERY.format("v = (SELECT max(v) FROM t)")
+    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,NYC-02\n2,BOS-01\n"}, ()) == [1, 0]

@@ -16,7 +16,7 @@ from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import Column
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
 from stickystats.store.ingest.arrays import encode_dictionary, format_decimals, is_numeric_type
-from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_value
+from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_token, quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, ParseError
 from stickystats.store.ingest.values import UNDECLARED_VALUE, Conventions, ValueParser
 
@@ -100,7 +100,7 @@ def describe_value_error(text: str, error: ParseError, column: Column | None = N
     if column and not column.nullable and column.type != "codes":
         return f"{description}, and the column is not nullable"
     if text.lower() in COMMON_NULL_TOKENS:
-        return f"{description}; if it marks a missing value, pass --null {text!r}"
+        return f"{description}; if it marks a missing value, pass --null {quote_token(text)}"
     return f"{description}; pass --invalid null to load invalid values as null"
 
 

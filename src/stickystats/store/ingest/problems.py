@@ -1,5 +1,6 @@
 """The problems of a load, collected in one pass and reported by column and kind."""
 
+import shlex
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -49,6 +50,11 @@ class InvalidSource(LoadError):
 
 def quote_value(text: str) -> str:
     return repr(text if len(text) <= 80 else text[:80] + "...")
+
+
+def quote_token(token: str) -> str:
+    """Quote a `--null` argument for a shell. `repr` would double the backslash of `\\N`."""
+    return shlex.quote(token) if "'" in token else f"'{token}'"
 
 
 def _format_problems(problems: list[Problem]) -> list[str]:

@@ -6,7 +6,6 @@ values that it rejects join the sample, until it rejects none.
 
 import itertools
 import re
-import shlex
 import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -26,7 +25,7 @@ from stickystats.store.ingest.draft import declarations, identifiers
 from stickystats.store.ingest.draft.declarations import NoDeclaration, quote_string
 from stickystats.store.ingest.load import validate_sources
 from stickystats.store.ingest.nulls import AMBIGUOUS_TOKEN, get_null_tokens
-from stickystats.store.ingest.problems import InvalidSource, Problem
+from stickystats.store.ingest.problems import InvalidSource, Problem, quote_token
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_name
@@ -160,7 +159,7 @@ def draft_schema(
 def _format_outlier_flags(outliers: list[Problem]) -> str:
     """These quote records, so unlike the other tokens they are no part of the draft's text."""
     return " ".join(
-        f"--null {_quote_token(f'{it.column_name}={text}')}"
+        f"--null {quote_token(f'{it.column_name}={text}')}"
         for it in outliers
         for text in it.value_counts
     )
@@ -182,7 +181,7 @@ def _list_marker_warnings(
                 continue
             yield (
                 f"column {column.name!r}: the extreme value {marker} will load as a number; if "
-                f"it marks a missing value, pass --null {_quote_token(f'{column.name}={marker}')}"
+                f"it marks a missing value, pass --null {quote_token(f'{column.name}={marker}')}"
             )
 
 
@@ -196,7 +195,7 @@ def _format_draft(
 ) -> Draft:
     if all(line.startswith("#") for line in lines):
         raise LoadError("\n".join(["no column besides the key can be declared:", *lines]))
-    flags = " ".join(f"--null {_quote_token(token)}" for token in tokens)
+    flags = " ".join(f"--null {quote_token(token)}" for token in tokens)
     text = _HEADER + f"# Load with {flags}\n" * bool(flags)
     text += f"\ndataset = {quote_string(dataset)}\n"
     text += f"key = {quote_string(key_name)}  # Must identify a person.\n"
@@ -205,10 +204,6 @@ def _format_draft(
     )
     warnings = warnings + [_LARGE_ROWS_WARNING] * has_large_rows
     return Draft("\n".join([text, "[columns]", *lines, ""]), flags, warnings)
-
-
-def _quote_token(token: str) -> str:
-    return shlex.quote(token) if "'" in token else f"'{token}'"
 
 
 def _read_sample(sources: Sequence[Source]) -> _Sample:

@@ -4,6 +4,7 @@ import shlex
 from collections.abc import Callable, Mapping
 
 from stickystats.query.codes import COMMON_NULL_TOKENS, is_null_token
+from stickystats.store.ingest.problems import quote_token
 from stickystats.store.ingest.spelling import fold_name, has_digit
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.origins import InputColumn, apply_steps, get_input_columns
@@ -51,8 +52,9 @@ class MarkerChecker:
                     effect = "match with itself" if is_join else "count as present"
                     raise LoadError(
                         f"column {column.name!r} of {column.view} has the text {text!r}, which the "
-                        f"query would {effect}; if it marks a missing value, pass --null {text!r}, "
-                        f"and if it is a value, pass --exact-spelling {shlex.quote(column.name)}"
+                        f"query would {effect}; if it marks a missing value, pass --null "
+                        f"{quote_token(text)}, and if it is a value, pass --exact-spelling "
+                        f"{shlex.quote(column.name)}"
                     )
 
     def _list_markers(self, column: InputColumn, constants: set[str], is_join: bool) -> list[str]:

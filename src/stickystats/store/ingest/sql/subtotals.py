@@ -46,11 +46,19 @@ class SubtotalChecker:
         location = ", ".join(it.name for it in self.view.sources[:3])
         errors = []
         for name, label in (dict(self._find_labels()) or dict(self._find_sum_labels())).items():
-            comparison = f"IS DISTINCT FROM {format_argument(label)}" if label else "IS NOT NULL"
-            exclusion = f"exclude it with WHERE {quote_identifier(name)} {comparison}"
-            description = summary_rows.describe_label(name, label, exclusion)
+            description = summary_rows.describe_label(
+                name, label, self._describe_exclusion(name, label)
+            )
             errors.append(f"{location}, column {name!r}: {description}")
         return errors
+
+    def _describe_exclusion(self, name: str, label: str) -> str:
+        """A WHERE clause would also remove the rows from an aggregate that selects `label`."""
+        field, text = quote_identifier(name), format_argument(label)
+        condition = f"{field} IS DISTINCT FROM {text}" if label else f"{field} IS NOT NULL"
+        if self._find_value(name, f"{field} = {text} AND {self._format_named_test(name)}"):
+            return f"exclude it from every other aggregate with FILTER ({condition})"
+        return f"exclude it with WHERE {condition}"
 
     @cached_property
     def _text_names(self) -> list[str]:
