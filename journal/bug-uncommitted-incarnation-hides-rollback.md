@@ -1,7 +1,9 @@
 # An uncommitted incarnation on old disks hid a rollback
 
 **Found by** one failure of `test_site_asks_if_the_coordinator_lost_the_same_charges`, on a busy machine. It did not
-recur in 86 runs, so the cause below comes from its logs and from reading.
+recur in 86 runs, so the cause below comes from its logs and from reading. An independent tester (a model) then produced
+such disks by running two replicas in turns, with SIGSTOP. The rollback went undetected in 5 of 10 runs, exactly those
+with the smaller step, and in none of 4 after the fix.
 
 **How it showed.** The coordinator and one site returned to old disks. Another site still had the lost charge, but the
 coordinator recorded no rollback, and the first site spent that part of its budget again.

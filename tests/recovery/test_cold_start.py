@@ -9,10 +9,11 @@ from stickystats.cluster import processes
 from stickystats.cluster.backup import create_backup
 from stickystats.cluster.status import list_nodes
 from tests.recovery.test_backup import PASSPHRASE, restore_group
+from tests.recovery.test_lost_releases import change_roster
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import approve_all
-from tests.support.recovery import start_ages_network
+from tests.support.recovery import save_group, start_ages_network
 
 
 @pytest.fixture
@@ -60,6 +61,65 @@ def test_site_asks_if_the_coordinator_lost_the_same_charges(network, tmp_path, c
     spent = f"{network.get_budget('site-02')['unit']}={network.get_budget('site-02')['charged']}"
     run_command("site", "account", site, "--dataset", "people", "--spent", spent)
     assert request_count(network).status == 200
+
+
+def wait_for_lost_charges(network):
+    command = ("cluster", "status", network.directory / "coordinator")
+    wait_until(lambda: "lacks charges that site-02" in run_command(*command).stdout)
+
+
+XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rollback is undetected")
+
+
+@pytest.mark.parametrize("is_report_last", [False, pytest.param(True, marks=XFAIL)])
+def test_site_that_the_lost_time_added_to_a_roster_shows_the_rollback(network, is_report_last):
+    change_roster(network, [], ["site-02"])
+    rollbacks = [copy_disks(network, group) for group in ("site-01", "coordinator")]
+    change_roster(network, ["site-02"], [])
+    assert request_count(network).status == 200
+    processes.stop_cluster(network.directory)
+    for roll_back_disks in rollbacks:
+        roll_back_disks()
+    processes.start_cluster(network.directory / "coordinator")
+    if is_report_last:
+        processes.start_cluster(network.directory / "site-01")
+        wait_until(lambda: request_count(network).status == 200)
+    processes.start_cluster(network.directory / "site-02")
+    wait_for_lost_charges(network)
+    network.start_all()
+    assert b"must account for the lost time" in request_count(network).body
+
+
+def test_reboot_needs_no_report_of_a_site_that_is_in_no_roster(network):
+    coordinator = network.directory / "coordinator"
+    change_roster(network, [], ["site-02"])
+    processes.stop_cluster(network.directory)
+    processes.remove_witnesses(network.directory)
+    processes.start_cluster(coordinator)
+    status_command = ("cluster", "status", coordinator)
+    wait_until(lambda: "waiting for site-01\n" in run_command(*status_command).stdout)
+    processes.start_cluster(network.directory / "site-01")
+    wait_until(lambda: network.call_api("POST", "/v1/analysts", {"name": "eve"}).status == 200)
+    assert request_count(network).status == 200
+
+
+@XFAIL
+def test_site_asks_if_it_refuses_an_attempt_that_the_lost_time_published(network):
+    network.stop_node("site-01-r1")
+    disks = {"site-01-r1": network.save_disk("site-01-r1")}
+    release_id = network.request_release([ages.create_new_count()], 1).json()["id"]
+    disks |= save_group(network, "coordinator")
+    network.start_all()
+    wait_until(lambda: network.get_release(release_id).status == 200)
+    network.kill_node(*disks)
+    ages.write_rows(network.sources["site-01"], 11)
+    for name, disk in disks.items():
+        network.reboot_node(name)
+        network.restore_disk(name, disk)
+    network.start_all()
+    wait_until(lambda: network.get_release(release_id).status != 202)
+    ages.publish_rows(network, "site-01", "s2", 11)
+    assert b"must account for the lost time" in request_count(network).body
 
 
 def test_reboot_of_every_machine_needs_no_command(network):

@@ -11,7 +11,7 @@ from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.commit.withheld_schemas import find_withheld_schemas
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
+from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE, list_awaited_sites
 from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.rollback import are_sites_suspended, list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
@@ -53,7 +53,8 @@ class CoordinatorHealth:
         if are_sites_suspended(state):
             yield "no site can connect since the rollback; run `stickystats network confirm-sites`"
         elif state.cold_start is not None:
-            yield f"{COLD_START_MESSAGE}; waiting for {', '.join(state.cold_start.unchecked_sites)}"
+            sites = list_awaited_sites(state, coordinator.machine.archive.get_roster)
+            yield f"{COLD_START_MESSAGE}; waiting for {', '.join(sites)}"
         reports = {
             (site, name): parse_amount(amount)
             for site in state.sites

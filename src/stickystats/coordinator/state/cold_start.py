@@ -115,16 +115,20 @@ def check_site(state: CoordinatorState, entry: CheckSite) -> None:
         record_lost_attempt(state, entry.cold_start_id)
 
 
-def update_cold_start(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> None:
-    """Stop waiting for the sites that are removed, or that every roster omits."""
-    if (cold_start := state.cold_start) is None:
-        return
+def list_awaited_sites(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> list[str]:
+    """Return the unchecked sites, without those that every roster omits."""
     rosters = [get_roster(dataset.roster_id) for dataset in state.datasets.values()]
     members = {site for roster in rosters for site in roster.site_names} or state.sites
+    unchecked_sites = state.cold_start.unchecked_sites if state.cold_start else []
+    return [site for site in unchecked_sites if site in members]
+
+
+def update_cold_start(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> None:
+    """A site in no roster is checked until the end, since lost entries may have added it to one."""
+    if (cold_start := state.cold_start) is None:
+        return
     cold_start.unchecked_sites = [
-        site
-        for site in cold_start.unchecked_sites
-        if site in members and state.sites[site].authority
+        site for site in cold_start.unchecked_sites if state.sites[site].authority
     ]
-    if not cold_start.unchecked_sites:
+    if not list_awaited_sites(state, get_roster):
         state.cold_start = None
