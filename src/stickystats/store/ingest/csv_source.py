@@ -55,11 +55,26 @@ class CsvSource(Source):
         self.column_names = [name.strip() for name in header]
         self._key_index = hints.find_key_index(header)
 
+    @cached_property
+    def numbered_names(self) -> list[str]:
+        """`column_names`, with a number after each repeated one: `Complete? 1`, `Complete? 2`."""
+        names = self.column_names
+        return [
+            f"{name} {names[: index + 1].count(name)}"
+            if fold_name(name) and names.count(name) > 1
+            else name
+            for index, name in enumerate(names)
+        ]
+
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
-        indexes = [self.column_names.index(name) for name in column_names]
+        """A name may also be one of `numbered_names`."""
+        indexes = [
+            (self.column_names if name in self.column_names else self.numbered_names).index(name)
+            for name in column_names
+        ]
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated

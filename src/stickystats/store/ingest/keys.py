@@ -22,6 +22,7 @@ REPEATED_KEY = "is repeated"
 # For RE2 and for `re`. A code such as TOTAL-7 is no label. Excel writes `7 Total`.
 TOTAL_LABEL = r"(?i)^\W*(\S+ )?(sub-?)?totals?(\s*[:(=].*|\s+\d.*)?$"
 MIN_KEYS_PER_LABEL = 5
+BYTES_LITERAL = r"^b'(.*)'$"  # pandas writes the undecoded text of a SAS file like this.
 
 _SUMMARY_LABELS = [
     convert_case(label) + colon
@@ -31,6 +32,7 @@ _SUMMARY_LABELS = [
 ]
 # Each rule is an RE2 expression and its replacement.
 _SPELLING_RULES = (
+    (BYTES_LITERAL, r"\1"),
     (r"^[+'\"={]+|['\"}]+$|[\pZ\pC]", ""),  # Quotes, braces, spaces and invisible characters.
     (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),  # A GUID's hyphens.
     (r"^(\d{3})-(\d{2,3})-(\d{4})$", r"\1\2\3"),  # Those of a social security or NHS number.

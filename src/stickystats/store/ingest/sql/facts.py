@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import is_list_type, is_numeric_type, is_text_type
-from stickystats.store.ingest.keys import fold_keys
+from stickystats.store.ingest.keys import BYTES_LITERAL, fold_keys
 from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.sql.origins import InputColumn, format_argument
 from stickystats.store.ingest.sql.staging import PART_COLUMN, StagedView
@@ -206,7 +206,7 @@ def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.
     The rules are a decimal separator, and optionally `boolean`, `key` and `words` (ignore case).
     """
     texts, rules = chunks.combine_chunks().cast(pa.string()), rule_names[0].as_py().split()
-    texts = pc.utf8_trim_whitespace(texts)
+    texts = pc.utf8_trim_whitespace(pc.replace_substring_regex(texts, BYTES_LITERAL, r"\1"))
     if "boolean" in rules:
         digits = {text: str(int(value)) for text, value in spelling.BOOLEANS.items()}
         texts = pa.array([digits.get(it.lower(), it) for it in texts.to_pylist()])

@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 from stickystats.query.schema import Schema
 from stickystats.store.disk_space import claim_space
 from stickystats.store.ingest import spelling
+from stickystats.store.ingest.csv_source import CsvSource
 from stickystats.store.ingest.nulls import get_null_tokens
 from stickystats.store.ingest.source import (
     Source,
@@ -70,6 +71,7 @@ class Stager:
         directory: Path,
     ) -> None:
         self.views: dict[str, StagedView] = {}
+        self._query = query
         self._query_names = query.names
         self._schema = schema
         self._options = options
@@ -85,7 +87,7 @@ class Stager:
         self, view_name: str, sources: Sequence[Source], allows_missing: bool
     ) -> StagedView:
         """Copy `sources`. With `allows_missing`, a column that a file lacks is null in its rows."""
-        view = self.views[view_name] = self._describe_view(sources, allows_missing)
+        view = self.views[view_name] = self._describe_view(view_name, sources, allows_missing)
         prefix = self._directory / str(len(self.views))
         cleaners: defaultdict[Source, dict[str, ColumnCleaner]] = defaultdict(dict)
         for name, column_cleaners in view.cleaners.items():
@@ -151,12 +153,14 @@ class Stager:
         )
         return next((f"{source.name}, unnamed column: {it.description}" for it in problems), None)
 
-    def _describe_view(self, sources: Sequence[Source], allows_missing: bool) -> StagedView:
+    def _describe_view(
+        self, view_name: str, sources: Sequence[Source], allows_missing: bool
+    ) -> StagedView:
         view = StagedView(sources)
         names: dict[str, str] = {}  # By their lower case.
         name_sets = []
         for source in sources:
-            headers_by_name = self._name_columns(source)
+            headers_by_name = self._name_columns(self._list_headers(view_name, source))
             name_sets.append(set(map(str.lower, headers_by_name)))
             for name, headers in headers_by_name.items():
                 name = names.setdefault(name.lower(), name)
@@ -199,13 +203,26 @@ class Stager:
             source, header, column, tokens, schema, self._options, self._field_names
         )
 
-    def _name_columns(self, source: Source) -> dict[str, list[str]]:
+    def _list_headers(self, view_name: str, source: Source) -> list[str]:
+        """Number a repeated header if the query uses it only by index or within a whole row."""
+        headers, query = source.column_names, self._query
+        if not isinstance(source, CsvSource) or view_name.lower() not in query.positional_names:
+            return headers
+        if query.column_patterns or "natural" in query.names:  # These also select by name.
+            return headers
+        folded_names = set(map(fold_name, headers))
+        return [
+            header if fold_name(header) in self._used_names or fold_name(it) in folded_names else it
+            for header, it in zip(headers, source.numbered_names, strict=True)
+        ]
+
+    def _name_columns(self, source_headers: list[str]) -> dict[str, list[str]]:
         """Name each column as the query spells it, so that `last_visit` finds `Last Visit`."""
         candidates = defaultdict(list)
         headers_by_folded_name = defaultdict(list)
-        for header in source.column_names:
+        for header in source_headers:
             headers_by_folded_name[fold_name(header)].append(header)
-        for header in filter(fold_name, source.column_names):
+        for header in filter(fold_name, source_headers):
             name = self._used_names.get(fold_name(header), "")
             if (
                 header.lower() in self._query_names

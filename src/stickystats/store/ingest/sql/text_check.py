@@ -8,6 +8,7 @@ import re
 
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.conventions import get_unbounded_column
+from stickystats.store.ingest.keys import BYTES_LITERAL
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
 from stickystats.store.ingest.sql.origins import (
@@ -66,6 +67,7 @@ _ICD_10_QUERY = r"""
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
+_FORMATTED_FLOAT = re.compile(r"\d[.,]\d+[eE]\+?(\d\d?)")
 _NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
@@ -270,10 +272,10 @@ class TextChecker:
             "words": use.is_comparison,
         }
         if rules["key"] and not literals and any(len(it) > 6 and it.isdigit() for it in texts):
-            for text in filter(_ROUNDED_KEY.fullmatch, sorted(texts)):
+            for text in self._list_rounded_keys(columns, texts):
                 raise LoadError(
                     f"the query matches {text!r} with long integers in column {columns[0].name!r}, "
-                    "but a spreadsheet may have rounded it; export the column with all its digits"
+                    "but the export may have rounded it; export the column with all its digits"
                 )
         has_ambiguous_number = any(map(spelling.is_ambiguous_number, texts | literals))
         separators = self._get_separators(use.origins) if has_ambiguous_number else (".",)
@@ -284,7 +286,26 @@ class TextChecker:
             pair = pair or self._facts.find_two_spellings(
                 columns, constants, literals, [separator, *filter(rules.get, rules)]
             )
+        for text in (it for it in pair or () if re.match(BYTES_LITERAL, it)):
+            raise LoadError(
+                f"the query matches {text}, which is the text of Python bytes, with another format "
+                f"of that value in column {columns[0].name!r}; export the column as decoded text, "
+                "as pandas.read_sas does with its encoding argument"
+            )
         return pair and f"matches values in different formats, such as {pair[0]!r} and {pair[1]!r}"
+
+    def _list_rounded_keys(self, columns: list[InputColumn], texts: set[str]) -> list[str]:
+        """Return the exponent forms that may stand for an integer with other digits.
+
+        R writes `1.05e+08` only if it is exact, so its column also has integers of that length.
+        """
+        keys = list(filter(_ROUNDED_KEY.fullmatch, texts))
+        lengths = {len(it) for it in texts if it.isdigit()}
+        for examples in map(self._facts.get_examples, columns):
+            missing_lengths = lengths - {len(it) for it in examples if it.isdigit()}
+            matches = filter(None, map(_FORMATTED_FLOAT.fullmatch, examples))
+            keys += [it[0] for it in matches if int(it[1]) + 1 in missing_lengths]
+        return sorted(keys)
 
     def _describe_code_prefix_problem(
         self, literals: frozenset[str], columns: list[InputColumn]

@@ -1,0 +1,13 @@
+# `--sql` omitted the columns of a repeated header
+
+**Found by** an independent tester (a model).
+
+**Symptom.** `SELECT DISTINCT *` was refused on a REDCap export, which has one `Complete?` per form. 0.5.0 loaded it, but
+merged rows that differ only in those columns. An alias list such as `AS t(a, b, c)` named the wrong columns.
+
+**Cause.** Staging reads columns by name, so it replaced all columns of one header with a single null column.
+
+**Fix.** If a query uses a CSV table's columns by index or as whole rows, staging numbers a repeated header. Selecting
+that header by its name, by a pattern or in a natural join is still refused.
+
+**Test.** `tests/store/test_sql_exports.py`.

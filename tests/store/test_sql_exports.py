@@ -1,0 +1,138 @@
+"""Queries over the keys, codes and headers that pandas, R and REDCap write."""
+
+import pytest
+
+from stickystats.store.options import LoadError, LoadOptions
+from tests.support.loading import create_schema, read_values, write_csv
+
+SCHEMA = create_schema('type = "integer", min = 0, max = 1000, nullable = true')
+JOIN_QUERY = "SELECT id, count(ward) AS x FROM p LEFT JOIN t ON p.subject = {} GROUP BY id"
+RANGE_QUERY = "SELECT id, ({})::INT AS x FROM t"
+DISTINCT_QUERY = "SELECT id, count(*) AS x FROM (SELECT DISTINCT * FROM t) {} GROUP BY id"
+REDCAP_HEADER = "id,Complete?,dose,Complete?\n"
+REDCAP_EXPORT = REDCAP_HEADER + "1,Complete,5,Complete\n" * 2 + "1,Complete,5,Incomplete\n"
+
+
+@pytest.fixture
+def load_query(tmp_path):
+    def load_tables(sql, **tables):
+        directory = tmp_path / "export"
+        directory.mkdir(exist_ok=True)
+        for name, content in tables.items():
+            write_csv(directory, content, f"{name}.csv")
+        (tmp_path / "query.sql").write_text(sql)
+        return read_values(directory, SCHEMA, LoadOptions(sql_file=tmp_path / "query.sql"))
+
+    return load_tables
+
+
+def format_table(header, values):
+    return header + "\n" + "".join(f"{index},{it}\n" for index, it in enumerate(values))
+
+
+def join_keys(load_query, person_keys, event_keys, expression="t.subject"):
+    return load_query(
+        JOIN_QUERY.format(expression),
+        p=format_table("id,subject", person_keys),
+        t=format_table("ward,subject", event_keys),
+    )
+
+
+@pytest.mark.parametrize(
+    ("key", "spelling", "message"),
+    [
+        ("Z123", "b'Z123'", "Python bytes"),
+        ("Z123", "b'Z123  '", "Python bytes"),
+        ("0123", "b'123'", "Python bytes"),
+        ("105000000", "1.05e+08", "may have rounded"),
+        ("100000", "1e+05", "different formats"),
+        ("123456789012345678", "1.2345678901234568E17", "may have rounded"),
+        ("105000001", "1.05e+08", "may have rounded"),
+        ("123456789012345678", "1.2345678901234568e+17", "may have rounded"),
+    ],
+)
+def test_join_with_a_reformatted_key_is_refused(load_query, key, spelling, message):
+    with pytest.raises(LoadError, match=message):
+        join_keys(load_query, [key, "17"], [spelling, "17"])
+
+
+def test_join_of_keys_in_one_format_loads(load_query):
+    assert join_keys(load_query, ["b'Z1'", "b'Z2'"], ["b'Z1'"]) == [1, 0]
+    assert join_keys(load_query, ["Z1", "Z2"], ["b'Z1'"], "t.subject[3:-2]") == [1, 0]
+    # R uses an exponent only where it is exact and shorter.
+    keys = ["1.05e+08", "105000001"]
+    assert join_keys(load_query, keys, keys) == [1, 1]
+    assert join_keys(load_query, keys, ["105000001", "105000002"]) == [0, 1]
+
+
+def test_constant_that_misses_python_bytes_is_refused(load_query):
+    with pytest.raises(LoadError, match="Python bytes"):
+        load_query(RANGE_QUERY.format("sex = 'F'"), t=format_table("id,sex", ["b'F'", "b'M'"]))
+
+
+def test_direct_load_refuses_a_key_that_is_repeated_as_python_bytes(tmp_path):
+    path = write_csv(tmp_path, "id,x\n123,1\nb'123',1\n", "t.csv")
+    with pytest.raises(LoadError, match="differ only in spelling"):
+        read_values(path, SCHEMA, LoadOptions())
+
+
+@pytest.mark.parametrize("prefix", ["substr(v, 1, 3)", "left(v, 3)", "upper(v[1:3])"])
+@pytest.mark.parametrize(
+    "codes",
+    [
+        ["49121", "5059", "4019", "0389", "506"],
+        ["491.21", "505", "V58.61", "E849.0", "038.9"],
+        ["49121", "496", "J449", "M1A00X0", "Z3A10"],
+    ],
+)
+def test_range_of_code_prefixes_loads(load_query, prefix, codes):
+    sql = RANGE_QUERY.format(f"{prefix} BETWEEN '490' AND '505'")
+    assert load_query(sql, t=format_table("id,v", codes)) == [1, 1, 0, 0, 0]
+
+
+def test_range_of_subcategories_loads_beside_lettered_codes(load_query):
+    sql = RANGE_QUERY.format("substr(v, 1, 4) BETWEEN '4254' AND '4259'")
+    codes = ["42541", "4259", "4253", "486", "V5861", "I426"]
+    assert load_query(sql, t=format_table("id,v", codes)) == [1, 1, 0, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("left(v, 3) BETWEEN '490' AND '505'", ["49121", "50"]),
+        ("left(v, 3) BETWEEN '490' AND '505'", ["491.21", "50.1"]),
+        ("left(v, 3) BETWEEN '42' AND '505'", ["49121"]),
+        ("left(v, 3) >= '490'", ["49121", "pending"]),
+        ("left(v, 4) BETWEEN '4254' AND '4259'", ["425.4", "V5861"]),
+        ("left(v, 4) >= '1000'", ["950", "12000"]),
+        ("left(v, 4) >= '2024'", ["15032024", "25032023"]),
+        ("left(v, 4) >= '2024'", ["03152024", "12252023"]),
+        ("left(v, 4) >= '2024'", ["240315", "231225"]),
+    ],
+)
+def test_range_of_prefixes_in_another_format_is_refused(load_query, condition, values):
+    with pytest.raises(LoadError, match="compares or sorts"):
+        load_query(RANGE_QUERY.format(condition), t=format_table("id,v", values))
+
+
+def test_distinct_rows_include_each_column_of_a_repeated_header(load_query):
+    assert load_query(DISTINCT_QUERY.format(""), t=REDCAP_EXPORT) == [2]
+    assert load_query(DISTINCT_QUERY.format(""), t=REDCAP_EXPORT + REDCAP_EXPORT) == [2]
+
+
+def test_alias_list_counts_each_column_of_a_repeated_header(load_query):
+    sql = "SELECT id, d AS x FROM t AS u(id, a, b, c, d)"
+    assert load_query(sql, t="id,Complete?,p,Complete?,q,r\n1,Yes,4,No,5,6\n") == [5]
+
+
+@pytest.mark.parametrize(
+    "condition", ["WHERE \"Complete?\" = 'Complete'", "WHERE COLUMNS('(?i)^complete.?$') <> 'x'"]
+)
+def test_selecting_a_repeated_header_is_refused(load_query, condition):
+    with pytest.raises(LoadError, match="appears more than once"):
+        load_query(DISTINCT_QUERY.format(condition), t=REDCAP_EXPORT)
+
+
+def test_unread_part_with_a_repeated_header_is_refused(load_query):
+    with pytest.raises(LoadError, match="looks like a part"):
+        load_query(DISTINCT_QUERY.format(""), t=REDCAP_EXPORT, late=REDCAP_HEADER + "2,a,5,b\n")
