@@ -1,7 +1,9 @@
 """P4 across a rollback of the coordinator; see journal/bug-quota-exceeded-after-rollback.md."""
 
 import pytest
+from msgspec.structs import replace
 
+from stickystats.coordinator.commit.coordinator import MAX_EVENT_BYTES
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.numbering import create_incarnation_entry
 from stickystats.coordinator.state.rollback import record_rollback
@@ -69,6 +71,33 @@ def test_status_that_a_publication_has_overtaken_does_not_hide_a_lost_charge():
     for site, status in statuses.items():
         coordinator.receive(site, status)
     assert request_count(coordinator, 2).refusal.code == "quota_exceeded"
+
+
+def test_oversized_report_of_charges_is_not_logged():
+    coordinator, site = RestorableCoordinator(), SITES[0]
+    coordinator.settle_messages()
+    with coordinator.roll_back_on_exit(silent_site=site):
+        status = coordinator.application.get_link(site).last_status
+    state, amount = coordinator.machine.state, "9" * 30
+    charged = {f"d{index:039}": amount for index in range(MAX_EVENT_BYTES // 70)}
+    coordinator.receive(site, replace(status, rollback_id=state.rollback_id, charged=charged))
+    coordinator.flush()
+    assert len(coordinator.application.serialize()) < MAX_EVENT_BYTES
+    coordinator.settle_messages()
+    assert not state.outdated_sites
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report has commits in progress")
+def test_commit_of_a_pending_release_does_not_count_against_another_quota():
+    coordinator = RestorableCoordinator()
+    coordinator.apply_command(commands.CreateAnalyst("ben", b"ben"))
+    coordinator.apply_command(commands.SetQuota("ben", {DATASET: "0.1"}))
+    coordinator.submit(create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1]))
+    with coordinator.roll_back_on_exit(silent_site=SITES[-1]):
+        coordinator.settle_messages()
+    while coordinator.machine.state.outdated_sites:
+        coordinator.exchange_messages(100)
+    assert request_count(coordinator, 1, "ben").refusal is None
 
 
 def test_request_that_waits_in_the_backup_is_not_reserved_before_the_sites_report():

@@ -102,6 +102,8 @@ class Simulation:
                 self._run_phase(self._repair_coordinator())
             for dataset in self._datasets:
                 self._run_phase(dataset.probe_budgets())
+            if self.coordinator.rollback_count:
+                self._run_phase(self._wait_for_recovered_charges())
             self._run_phase(self._wait_for_recovery())
             self._audit_ledgers()
         finally:
@@ -206,6 +208,12 @@ class Simulation:
     def _repair_coordinator(self):
         stewards = self._datasets[0].stewards.values()
         yield from self.run_concurrently(steward.repair_coordinator() for steward in stewards)
+
+    def _wait_for_recovered_charges(self):
+        """After the repair, no amount may keep counting against every quota."""
+        yield from wait_until(
+            lambda: (state := self.get_coordinator_state()) and not state.unrecovered_charges
+        )
 
     def run_concurrently(self, generators):
         results = []

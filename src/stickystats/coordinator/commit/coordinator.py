@@ -422,7 +422,8 @@ class Coordinator:
         if is_outdated or select_lower_amounts(logged, amounts) != logged:
             charges = {name: format_amount(amount) for name, amount in amounts.items()}
             entry = commands.ConfirmView(state.rollback_id, site, status.event_number, charges)
-            if link.take_log_credit(len(encode(entry)), self._now_ms):
+            size_bytes = len(encode(entry))  # Every checkpoint holds it, as it does an event.
+            if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
                 self._propose(entry)
 
     def _acknowledge_all_sites(self) -> None:
