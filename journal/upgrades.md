@@ -77,5 +77,5 @@ that the installation replaces. One remedy, not built, is to install into a new 
 `cluster restart` switch to its interpreter.
 
 **The tool and 0.6.0.** It calls the old replicas with this version's steward client, and crashed once that client's calls had
-changed. It now adapts two calls, and also starts from 0.5.0. Its third site comes from `cluster init`, and it changes no roster,
-because the operator's calls changed too. One run from each of 0.3.0, 0.4.0 (with SIGKILL) and 0.5.0 held every promise.
+changed. It now adapts the steward's and the operator's calls, and also starts from 0.5.0. A first repair omitted the invited site
+and the roster changes; a tester (a model) restored both. One run from each of 0.3.0, 0.4.0 (with SIGKILL) and 0.5.0 held every promise.

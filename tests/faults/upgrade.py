@@ -18,8 +18,12 @@ from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
+from stickystats.cluster import network as cluster_network
 from stickystats.cluster import processes
+from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.node import get_node_command
+from stickystats.coordinator.state.commands import SUBMIT_METHOD
+from stickystats.protocol.messages import encode
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.net import connection
 from stickystats.runtime.net.rpc import RpcError
@@ -30,8 +34,8 @@ from stickystats.steward.client import StewardClient, get_actor
 from tests.faults import analysts, stewards
 from tests.faults.injector import Injector
 from tests.faults.record import Fault
-from tests.faults.recorder import Options, Recorder
-from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, record_disks, report_record
+from tests.faults.recorder import ACTION_NAMES, Options, Recorder
+from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, join_sites, record_disks, report_record
 from tests.support.network import start_network, wait_until
 
 HEAVY_REQUEST_WEIGHT = 20
@@ -50,11 +54,16 @@ def submit_old_command(client, command):
     return client.call_leader(SubmitCommand(command, get_actor(), call))
 
 
+def submit_old_operator_command(client, command):
+    client._call_leader(SUBMIT_METHOD, encode(command))
+
+
 def list_client_replacements(wire_version: int) -> list[tuple[object, str, object]]:
     return [
         (connection, "WIRE_VERSION", wire_version),
         (StewardClient, "call_leader", call_old_leader),
         (StewardClient, "submit_command", submit_old_command),
+        (OperatorClient, "submit_command", submit_old_operator_command),
     ]
 
 
@@ -88,6 +97,7 @@ def use_old_version(version: str, old_directory: Path) -> ExitStack:
 
     replacements = [
         (processes, "get_node_command", get_old_command),
+        (cluster_network, "get_running_addresses", lambda _: {}),  # An old status has none.
         *list_client_replacements(wire_version),
         (stewards, "_read_changes", partial(read_old_ledger_changes, wire_version)),
         (operations, "publish_snapshot", publish_old_store),
@@ -164,10 +174,11 @@ def main() -> bool:
             use_old_version(version, arguments.old_directory) as old_version,
             omit_later_features() if version == "0.3.0" else ExitStack(),
             patch.dict(analysts.BEHAVIOUR_WEIGHTS, request_heavy=HEAVY_REQUEST_WEIGHT),
-            start_network(directory, 3, fault_rate=CALL_FAULT_RATE) as network,
+            start_network(directory, 2, fault_rate=CALL_FAULT_RATE) as network,
         ):
+            join_sites(network, 1)
             groups = [*network.sites, COORDINATOR_GROUP]
-            actions = [name for name in stewards.ACTIONS if name != "pooled" or version != "0.3.0"]
+            actions = [name for name in ACTION_NAMES if name != "pooled" or version != "0.3.0"]
             options = Options(arguments.seed, 1, arguments.rate, actions=actions)
             recorder = Recorder(network.directory, directory / RECORD_NAME, options)
             injector = Injector(network, groups, recorder.writer, recorder.operator, options.seed)
